@@ -17,13 +17,13 @@ use hawser_protocol::peer::control::{AskId, FromBroker, FromController, Heartbea
 use hawser_protocol::peer::control::{Registration, TimeReply, WitnessReport};
 use hawser_protocol::peer::status_query::{Overview, PartitionView};
 
+use crate::Effect;
 use crate::creation_queue::{Ask, CreationQueue};
 use crate::image::MetadataImage;
 use crate::log_start_batch::LogStartBatch;
 use crate::publisher::Publisher;
 use crate::quorum::Quorum;
-use crate::state_machine::{Admission, EventText, PendingImage, StateMachine};
-use crate::{Effect, Settings};
+use crate::state_machine::{Admission, PendingImage, StateMachine, overview};
 
 /// For this long after a takeover, the controller ignores standbys' reports that brokers cannot
 /// reach it, because brokers go on calling the standbys for a moment.
@@ -65,7 +65,6 @@ impl Active {
         id: NodeId,
         pending: PendingImage,
         image: &MetadataImage,
-        settings: &Settings,
         metadata_log_id: MetadataLogId,
         out: &mut Vec<Effect>,
     ) -> Self {
@@ -73,13 +72,8 @@ impl Active {
             out.push(Effect::Locate { node: broker.id, address: broker.peer.clone() });
             out.push(alive(broker.id, image, None));
         }
-        let (term, since) = (image.applied.term, pending.now);
-        let mut state_machine =
-            StateMachine::new(id, pending, image, settings.clone(), metadata_log_id);
-        if image.resumed().is_some_and(|resumed| resumed.index + 1 == image.applied.index) {
-            state_machine.log_event(EventText::metadata_salvaged());
-        }
-        state_machine.log_event(EventText::controller_took_over(id, term));
+        let (term, since) = (image.applied.term, pending.now());
+        let state_machine = StateMachine::new(id, pending, image, metadata_log_id);
         Self {
             id,
             term,
@@ -144,8 +138,7 @@ impl Active {
     }
 
     fn answer(&mut self, now: Instant, Ask { from, id, request }: Ask, quorum: &Quorum) {
-        self.state_machine.missing_controllers = quorum.missing(now);
-        let mut reply = self.state_machine.ask(now, id, request);
+        let mut reply = self.state_machine.ask(now, id, request, &quorum.missing(now));
         if let Reply::Status(status) = &mut reply {
             self.add_controllers(now, status, quorum);
         }
@@ -164,14 +157,14 @@ impl Active {
         Overview {
             status,
             peers: running.map(|broker| (broker.id, broker.peer.clone())).collect(),
-            topics: self.state_machine.topic_summaries(),
+            topics: overview::topic_summaries(self.state_machine.pending()),
             event_log: image.event_log.entries(),
-            leader_changes: self.state_machine.leader_changes(),
+            leader_changes: self.state_machine.pending().leader_changes(),
         }
     }
 
     pub fn partitions(&self, topic: TopicId, first: u32) -> Vec<PartitionView> {
-        self.state_machine.partition_views(topic, first)
+        overview::partition_views(self.state_machine.pending(), topic, first)
     }
 
     fn register(

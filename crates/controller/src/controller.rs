@@ -221,12 +221,10 @@ impl Controller {
         }
         let pending =
             (self.spare_pending_image.take().and_then(|pending| pending.follow(now, image)))
-                .unwrap_or_else(|| PendingImage::new(now, image, self.settings.comparison_wait));
+                .unwrap_or_else(|| PendingImage::new(now, image, &self.settings));
         if self.quorum.leading_term().is_some() && image.applied == self.quorum.last() {
-            let (settings, metadata_log_id) =
-                (&self.settings, MetadataLogId::new(self.rng.random()));
-            let mut active =
-                Active::take_over(self.id, pending, image, settings, metadata_log_id, out);
+            let metadata_log_id = MetadataLogId::new(self.rng.random());
+            let mut active = Active::take_over(self.id, pending, image, metadata_log_id, out);
             active.record_founders(&self.contacts);
             for (node, at) in std::mem::take(&mut self.ended) {
                 if now - at < ENDS_REMEMBERED {

@@ -6,6 +6,12 @@
 //! All state that must outlive a controller is in the records and the [notes](crate::notes).
 //! Brokers repeat the rest to each new controller: their heartbeats, the sizes of replicas, and the
 //! candidates for elections.
+//!
+//! # Parts
+//!
+//! Every decision is an edit of the [`PendingImage`]. A part that remembers more than that is a
+//! field of [`StateMachine`], and one that does not is a module of functions. No part knows the
+//! state machine, so each can be tested with a pending image alone.
 
 mod access;
 mod balance;
@@ -21,9 +27,11 @@ mod log_start;
 mod mover;
 mod old_disks;
 mod operations;
-mod overview;
+mod outcome;
+pub mod overview;
 mod pending;
 mod placement;
+mod progress;
 mod racks;
 mod relief;
 mod repair;
@@ -31,30 +39,34 @@ mod replicas;
 mod reporter;
 mod spread;
 mod status;
+#[cfg(test)]
+mod tests;
 mod time;
 mod topics;
 mod unclean;
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
-use hawser_model::metadata::{Position, Record};
-use hawser_model::{Instant, Map, MetadataLogId, NodeId, Now, ReplicaId, TopicSettings};
-use hawser_protocol::kafka::ErrorCode;
-use hawser_protocol::peer::admin::{ClockStatus, Place, Rejection, Reply, Request};
-use hawser_protocol::peer::control::{AskId, ReplicaReport};
+use hawser_model::metadata::{Controller, Record};
+use hawser_model::{Instant, MetadataLogId, NodeId, Now};
+use hawser_protocol::peer::admin::{Reply, Request, Status};
+use hawser_protocol::peer::control::{AskId, ClockReading, Heartbeat, Registration, TimeReply};
 
+use self::access::change_access;
 use self::balance::Balancer;
 pub use self::brokers::Admission;
-use self::liveness::Contact;
+use self::brokers::Sessions;
+use self::disks::Disks;
+use self::limits::record_configs;
+use self::operations::Operator;
 pub use self::pending::PendingImage;
+use self::progress::ReplicaProgress;
 use self::repair::Repair;
-use self::reporter::EventReporter;
-pub use self::reporter::EventText;
-use crate::Settings;
+use self::reporter::EventText;
+use self::status::StatusSources;
+use self::time::Clocks;
 use crate::image::{Decisions, MetadataImage};
 use crate::notes::Note;
-use crate::timekeeper::Timekeeper;
 
 const LIVENESS_INTERVAL: Duration = Duration::from_millis(50);
 const POSITION_INTERVAL: Duration = Duration::from_secs(2);
@@ -68,33 +80,20 @@ const REPORTS_WAIT: Duration = Duration::from_millis(1500);
 /// A longer answer is not written to the log, so a repeat of its request is served again.
 const LONGEST_REMEMBERED_ANSWER_BYTES: usize = 16 << 10;
 
-type Outcome<T = ()> = Result<T, Rejection>;
-
 pub struct StateMachine {
-    settings: Settings,
-    topic_defaults: TopicSettings,
     pending: PendingImage,
-    /// The metadata position that includes all the decisions of earlier controllers.
-    took_over_at: Position,
-    contacts: Map<NodeId, Contact>,
-    /// The disks' write counters that have been reported but not yet written to the notes.
-    positions: BTreeMap<Place, u64>,
-    /// The replicas that are backfilling or in conflict.
-    progress: BTreeMap<ReplicaId, ReplicaReport>,
+    sessions: Sessions,
+    disks: Disks,
+    progress: ReplicaProgress,
+    repair: Repair,
+    balancer: Balancer,
+    clocks: Clocks,
     liveness_check: PeriodicTask,
     position_noting: PeriodicTask,
     time_noting: PeriodicTask,
     repair_pass: PeriodicTask,
     leadership_pass: PeriodicTask,
     balance_pass: PeriodicTask,
-    repair: Repair,
-    balancer: Balancer,
-    reporter: EventReporter,
-    timekeeper: Timekeeper,
-    /// The clock status that was last written to the event log.
-    reported_clocks: ClockStatus,
-    /// Those that the quorum has not heard from lately, as of the request that is being served.
-    pub missing_controllers: Vec<NodeId>,
 }
 
 /// A task that runs at a fixed interval.
@@ -109,76 +108,107 @@ impl StateMachine {
         id: NodeId,
         mut pending: PendingImage,
         image: &MetadataImage,
-        settings: Settings,
         metadata_log_id: MetadataLogId,
     ) -> Self {
         pending.take_over(image);
-        let now = pending.now;
-        let contact = |id| (id, Contact::new(now, settings.broker_session_timeout));
-        let mut state_machine = Self {
-            topic_defaults: settings.default_topic_settings().expect("the settings were checked"),
-            pending,
-            took_over_at: image.cluster.position,
-            contacts: image.cluster.brokers().map(|broker| contact(broker.id)).collect(),
-            positions: BTreeMap::new(),
-            progress: BTreeMap::new(),
+        let now = pending.now();
+        if image.cluster.metadata_log_id().is_none() {
+            pending.record(Record::Genesis(metadata_log_id));
+        }
+        topics::refresh_defaults(&mut pending);
+        pending.refresh_racks(placement::usable_brokers(&pending));
+        if image.resumed().is_some_and(|resumed| resumed.index + 1 == image.applied.index) {
+            pending.log_event(EventText::metadata_salvaged());
+        }
+        pending.log_event(EventText::controller_took_over(id, image.applied.term));
+        Self {
+            sessions: Sessions::new(&pending),
+            disks: Disks::default(),
+            progress: ReplicaProgress::default(),
+            repair: Repair::default(),
+            balancer: Balancer::default(),
+            clocks: Clocks::new(id, &pending),
             liveness_check: PeriodicTask { interval: LIVENESS_INTERVAL, due: now },
             position_noting: PeriodicTask { interval: POSITION_INTERVAL, due: now },
             time_noting: PeriodicTask { interval: TIME_INTERVAL, due: now + REPORTS_WAIT },
             repair_pass: PeriodicTask { interval: REPAIR_INTERVAL, due: now + REPORTS_WAIT },
             leadership_pass: PeriodicTask { interval: LEADERSHIP_INTERVAL, due: now },
             balance_pass: PeriodicTask { interval: BALANCE_INTERVAL, due: now + REPORTS_WAIT },
-            repair: Repair::default(),
-            balancer: Balancer::default(),
-            reporter: EventReporter::default(),
-            timekeeper: Timekeeper::new(id, image.notes.steady_time(), now),
-            reported_clocks: ClockStatus::default(),
-            missing_controllers: Vec::new(),
-            settings,
-        };
-        if image.cluster.metadata_log_id().is_none() {
-            state_machine.pending.record(Record::Genesis(metadata_log_id));
+            pending,
         }
-        state_machine.refresh_defaults();
-        state_machine.refresh_racks();
-        state_machine
+    }
+
+    /// Begins a step. `awake` leaves out the time for which the controller was paused.
+    pub fn read_clocks(&mut self, now: Now, awake: Instant) {
+        self.clocks.read_clocks(&self.pending, now, awake);
+    }
+
+    pub fn tell_time(&mut self, broker: NodeId, reading: ClockReading) -> TimeReply {
+        self.clocks.tell_time(&self.pending, broker, reading)
+    }
+
+    pub fn register(&mut self, now: Instant, id: NodeId, registration: &Registration) -> Admission {
+        self.pending.advance(now);
+        self.sessions.register(&mut self.pending, id, registration)
+    }
+
+    pub fn heartbeat(&mut self, now: Instant, id: NodeId, heartbeat: &Heartbeat) {
+        let pending = &mut self.pending;
+        pending.advance(now);
+        if !self.sessions.hear(pending, id, heartbeat) {
+            return;
+        }
+        self.progress.take_reports(pending, &heartbeat.replicas);
+        if !self.sessions.was_sent_since_takeover(heartbeat) {
+            return;
+        }
+        self.disks.follow(pending, id, heartbeat);
+        self.sessions.follow_state(pending, id, heartbeat.stopping);
+        heartbeat.proposals.iter().for_each(|it| replicas::consider_proposal(pending, id, it));
+        old_disks::discredit_old_disks(pending, id, &heartbeat.candidates);
+        heartbeat.candidates.iter().for_each(|it| replicas::consider_candidate(pending, id, it));
+    }
+
+    pub fn peer_down(&mut self, now: Instant, id: NodeId) {
+        self.pending.advance(now);
+        self.sessions.peer_down(&mut self.pending, id);
     }
 
     /// Runs the periodic tasks that are due, and returns all that was decided since the last call.
     pub fn finish_step(&mut self, Now { instant: now, wall }: Now) -> Decisions {
-        self.pending.now = now;
+        let pending = &mut self.pending;
+        pending.advance(now);
         if self.liveness_check.is_due(now) {
-            self.fence_timed_out_brokers();
+            self.sessions.fence_timed_out_brokers(pending);
         }
         if self.position_noting.is_due(now) {
-            self.note_positions();
-            self.forget_dropped_replicas();
+            self.disks.note_positions(pending);
+            self.progress.forget_dropped_replicas(pending);
         }
-        self.note_time(now);
+        self.clocks.note_time(pending, self.time_noting.is_due(now));
         if self.repair_pass.is_due(now) {
-            self.refresh_racks();
-            self.repair();
+            pending.refresh_racks(placement::usable_brokers(pending));
+            self.repair.run(pending);
         }
         if self.leadership_pass.is_due(now) {
-            self.elect_preferred_leaders();
+            leadership::elect_preferred_leaders(pending);
         }
         if self.balance_pass.is_due(now) {
-            self.balance();
+            self.balancer.run(pending, &self.progress);
         }
-        let event_log = self.take_events(wall);
-        Decisions { event_log, ..self.pending.take_decisions() }
+        pending.take_decisions(wall)
     }
 
     /// Serves an admin request. A request that changed something gets the same reply if it is
-    /// repeated.
-    pub fn ask(&mut self, now: Instant, id: AskId, request: Request) -> Reply {
-        self.pending.now = now;
+    /// repeated. `missing` are the controllers that the quorum has not heard from lately.
+    pub fn ask(&mut self, now: Instant, id: AskId, request: Request, missing: &[NodeId]) -> Reply {
+        self.pending.advance(now);
         let remembered = self.pending.notes().answer(id);
         if let Some(reply) = remembered.and_then(|bytes| postcard::from_bytes(bytes).ok()) {
             return reply;
         }
         let records_before = self.pending.unproposed().len();
-        let reply = self.serve(request);
+        let reply = self.serve(request, missing);
         // A request that has only one possible reply is safe to serve again.
         if self.pending.unproposed().len() > records_before && reply != Reply::Done {
             let bytes = postcard::to_stdvec(&reply).expect("a reply encodes");
@@ -189,47 +219,76 @@ impl StateMachine {
         reply
     }
 
+    fn serve(&mut self, request: Request, missing: &[NodeId]) -> Reply {
+        let Self { pending, progress, disks, clocks, .. } = self;
+        match request {
+            Request::Barrier => Reply::Done,
+            Request::CreateTopics { topics, validate_only } => {
+                Reply::Created(topics::create_topics(pending, &topics, validate_only))
+            }
+            Request::DeleteTopics(ids) => {
+                Reply::Each(ids.into_iter().map(|id| topics::delete_topic(pending, id)).collect())
+            }
+            Request::CreatePartitions { topics, validate_only } => {
+                Reply::Each(topics::grow_topics(pending, &topics, validate_only))
+            }
+            Request::AlterTopics { topics, validate_only } => {
+                Reply::Each(topics::alter_topics(pending, &topics, validate_only))
+            }
+            Request::AdvanceLogStarts(proposals) => {
+                proposals.into_iter().for_each(|it| log_start::advance_log_start(pending, it));
+                Reply::Done
+            }
+            Request::Operate { operations, dry_run } => {
+                let mut operator = Operator { progress, disks, clocks, missing, dry_run };
+                Reply::Plans(operator.operate(pending, &operations))
+            }
+            Request::ChangeAccess(lists) => {
+                Reply::Each(lists.into_iter().map(|it| change_access(pending, it)).collect())
+            }
+            Request::Status => Reply::Status(Box::new(self.status())),
+            Request::SetQuotas(lists) => {
+                let records = |list: Vec<_>| list.into_iter().map(Box::new).map(Record::Quota);
+                let set = |list| record_configs(pending, records(list).collect());
+                Reply::Each(lists.into_iter().map(set).collect())
+            }
+            Request::SetThrottles(throttles) => {
+                let records = throttles.into_iter().map(Record::Throttle).collect();
+                Reply::Each(vec![record_configs(pending, records)])
+            }
+        }
+    }
+
     /// How many records have been decided in this step.
     pub fn pending_records(&self) -> usize {
         self.pending.unproposed().len()
     }
 
-    fn serve(&mut self, request: Request) -> Reply {
-        match request {
-            Request::Barrier => Reply::Done,
-            Request::CreateTopics { topics, validate_only } => {
-                Reply::Created(self.create_topics(&topics, validate_only))
-            }
-            Request::DeleteTopics(ids) => {
-                Reply::Each(ids.into_iter().map(|id| self.delete_topic(id)).collect())
-            }
-            Request::CreatePartitions { topics, validate_only } => {
-                Reply::Each(self.grow_topics(&topics, validate_only))
-            }
-            Request::AlterTopics { topics, validate_only } => {
-                Reply::Each(self.alter_topics(&topics, validate_only))
-            }
-            Request::AdvanceLogStarts(proposals) => {
-                proposals.into_iter().for_each(|proposal| self.advance_log_start(proposal));
-                Reply::Done
-            }
-            Request::Operate { operations, dry_run } => {
-                Reply::Plans(self.operate(&operations, dry_run))
-            }
-            Request::ChangeAccess(lists) => {
-                Reply::Each(lists.into_iter().map(|it| self.change_access(it)).collect())
-            }
-            Request::Status => Reply::Status(Box::new(self.status())),
-            Request::SetQuotas(lists) => {
-                let records = |list: Vec<_>| list.into_iter().map(Box::new).map(Record::Quota);
-                let set = |list| self.record_configs(records(list).collect());
-                Reply::Each(lists.into_iter().map(set).collect())
-            }
-            Request::SetThrottles(throttles) => {
-                let records = throttles.into_iter().map(Record::Throttle).collect();
-                Reply::Each(vec![self.record_configs(records)])
-            }
-        }
+    pub fn has_lost_most_brokers(&self, now: Instant) -> bool {
+        self.sessions.has_lost_most_brokers(now, self.pending.cluster())
+    }
+
+    /// The controllers, as they will be once all that was decided is committed.
+    pub fn controllers(&self) -> &[Controller] {
+        self.pending.cluster().controllers()
+    }
+
+    pub fn record_controllers(&mut self, controllers: Vec<Controller>) {
+        controllers::record_controllers(&mut self.pending, controllers);
+    }
+
+    pub fn finish_controller_change(&mut self) {
+        controllers::finish_controller_change(&mut self.pending);
+    }
+
+    pub fn status(&self) -> Status {
+        let Self { pending, progress, repair, .. } = self;
+        StatusSources { pending, progress, repair }.status(self.clocks.status())
+    }
+
+    /// The metadata as it will be once all that was decided is committed. It is only for display.
+    pub fn pending(&self) -> &PendingImage {
+        &self.pending
     }
 }
 
@@ -241,8 +300,4 @@ impl PeriodicTask {
         }
         is_due
     }
-}
-
-fn reject<T>(code: ErrorCode, why: impl Into<String>) -> Outcome<T> {
-    Err(Rejection::new(code, why))
 }

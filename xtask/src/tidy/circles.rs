@@ -26,7 +26,6 @@ use source::{Crate, ModuleId};
 /// The crates that still have circles. Remove a crate to see its circles, and add no other.
 const EXEMPT: &[&str] = &[
     "crates/broker",
-    "crates/controller",
     "crates/hawser",
     "crates/model",
     "crates/node",

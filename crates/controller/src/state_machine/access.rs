@@ -4,19 +4,19 @@
 use hawser_model::metadata::{AccessChange, Record};
 use hawser_protocol::kafka::ErrorCode;
 
-use super::{Outcome, StateMachine, reject};
+use super::limits::record_configs;
+use super::outcome::{Outcome, reject};
+use super::pending::PendingImage;
 
-impl StateMachine {
-    pub(super) fn change_access(&mut self, changes: Vec<AccessChange>) -> Outcome {
-        let access = self.pending.cluster().access();
-        for change in &changes {
-            if let AccessChange::Credential { user, hash, credential: None } = change
-                && !access.account(user).is_some_and(|it| it.credentials.contains_key(hash))
-            {
-                let why = format!("{user:?} has no password for that mechanism");
-                return reject(ErrorCode::ResourceNotFound, why);
-            }
+pub fn change_access(pending: &mut PendingImage, changes: Vec<AccessChange>) -> Outcome {
+    let access = pending.cluster().access();
+    for change in &changes {
+        if let AccessChange::Credential { user, hash, credential: None } = change
+            && !access.account(user).is_some_and(|it| it.credentials.contains_key(hash))
+        {
+            let why = format!("{user:?} has no password for that mechanism");
+            return reject(ErrorCode::ResourceNotFound, why);
         }
-        self.record_configs(changes.into_iter().map(Box::new).map(Record::Access).collect())
     }
+    record_configs(pending, changes.into_iter().map(Box::new).map(Record::Access).collect())
 }

@@ -13,11 +13,11 @@ use hawser_model::metadata::{Broker, MoveReason};
 use hawser_model::{Instant, NodeId, PartitionId};
 use hawser_protocol::peer::admin::Place;
 
-use super::StateMachine;
 use super::leadership::even_out_preference;
 use super::mover::{Mover, Queue, staying_brokers, target_places};
 use super::pending::PendingImage;
 use super::placement::healthy_disks;
+use super::progress::ReplicaProgress;
 use super::racks::in_rack_of;
 use super::relief::{COMFORTABLE_PERCENT, relieve_filling_disks};
 use super::spread::restore_spread;
@@ -57,21 +57,22 @@ struct Bin {
     disks: Vec<Place>,
 }
 
-impl StateMachine {
-    pub(super) fn balance(&mut self) {
-        let (now, was_asked) = (self.pending.now, self.pending.notes().is_rebalancing());
-        let is_spreading = (was_asked || self.settings.self_heal) && self.spread_over_racks();
-        let delay = self.settings.balance_delay;
-        let is_due = self.settings.auto_balance && now - self.balancer.rested_at >= delay;
+impl Balancer {
+    pub fn run(&mut self, pending: &mut PendingImage, progress: &ReplicaProgress) {
+        let (now, was_asked) = (pending.now(), pending.notes().is_rebalancing());
+        let is_spreading =
+            (was_asked || pending.settings().self_heal) && self.spread_over_racks(pending);
+        let delay = pending.settings().balance_delay;
+        let is_due = pending.settings().auto_balance && now - self.rested_at >= delay;
         if !was_asked && !is_due {
             return;
         }
-        let is_at_work = was_asked || self.balancer.is_at_work;
+        let is_at_work = was_asked || self.is_at_work;
         let tolerance = if is_at_work { Tolerance::AT_WORK } else { Tolerance::AT_REST };
-        let is_calm = now - self.pending.brokers_changed_at >= delay;
+        let is_calm = now - pending.brokers_changed_at() >= delay;
         let may_even_out =
-            !is_spreading && (was_asked || is_calm && !self.has_more_pressing_moves());
-        let mut mover = Mover::new(&mut self.pending, &self.settings, Queue::Background);
+            !is_spreading && (was_asked || is_calm && !has_more_pressing_moves(pending, progress));
+        let mut mover = Mover::new(pending, Queue::Background);
         // A disk goes on filling even while brokers are coming and going, so this does not wait for
         // the cluster to settle.
         relieve_filling_disks(&mut mover, MOVES_PER_PASS);
@@ -79,42 +80,41 @@ impl StateMachine {
             even_out_everything(&mut mover, tolerance, MOVES_PER_PASS);
         }
         let has_more_to_do = is_spreading || mover.has_been_busy();
-        self.balancer.is_at_work = has_more_to_do || self.has_moves_for(MoveReason::Balance);
-        if !self.balancer.is_at_work {
+        self.is_at_work = has_more_to_do || has_moves_for(pending, MoveReason::Balance);
+        if !self.is_at_work {
             // If brokers changed recently, the next pass is due as soon as `balance_delay` has
             // passed since then.
-            self.balancer.rested_at = if is_calm { now } else { self.pending.brokers_changed_at };
+            self.rested_at = if is_calm { now } else { pending.brokers_changed_at() };
             if was_asked {
-                self.pending.note(Note::Rebalancing(false));
+                pending.note(Note::Rebalancing(false));
             }
         }
     }
 
     /// Starts moves that restore rack spread, and returns whether any are under way or still
     /// needed. Evening out the load waits until none is.
-    fn spread_over_racks(&mut self) -> bool {
-        if self.pending.racks.poorly_spread.is_empty() {
+    fn spread_over_racks(&mut self, pending: &mut PendingImage) -> bool {
+        if pending.racks().poorly_spread.is_empty() {
             return false;
         }
-        let mut mover = Mover::new(&mut self.pending, &self.settings, Queue::Background);
-        let next = &mut self.balancer.next_to_spread;
-        *next = restore_spread(&mut mover, *next, MOVES_PER_PASS);
-        mover.has_been_busy() || self.has_moves_for(MoveReason::Spread)
+        let mut mover = Mover::new(pending, Queue::Background);
+        self.next_to_spread = restore_spread(&mut mover, self.next_to_spread, MOVES_PER_PASS);
+        mover.has_been_busy() || has_moves_for(pending, MoveReason::Spread)
     }
+}
 
-    fn has_moves_for(&self, reason: MoveReason) -> bool {
-        let moves = self.pending.index.moving.iter().map(|&id| &self.pending.partition(id).moving);
-        moves.flatten().any(|moving| moving.reason == reason)
-    }
+fn has_moves_for(pending: &PendingImage, reason: MoveReason) -> bool {
+    let moves = pending.index().moving.iter().map(|&id| &pending.partition(id).moving);
+    moves.flatten().any(|moving| moving.reason == reason)
+}
 
-    /// Whether moves other than the balancer's are making progress. They need the bandwidth, and
-    /// until they end their partitions load too many disks.
-    fn has_more_pressing_moves(&self) -> bool {
-        self.pending.index.moving.iter().map(|&id| self.pending.partition(id)).any(|partition| {
-            partition.moving.as_ref().is_some_and(|it| it.reason != MoveReason::Balance)
-                && self.stall_reason(partition).is_none()
-        })
-    }
+/// Whether moves other than the balancer's are making progress. They need the bandwidth, and
+/// until they end their partitions load too many disks.
+fn has_more_pressing_moves(pending: &PendingImage, progress: &ReplicaProgress) -> bool {
+    pending.index().moving.iter().map(|&id| pending.partition(id)).any(|partition| {
+        partition.moving.as_ref().is_some_and(|it| it.reason != MoveReason::Balance)
+            && progress.stall_reason(pending, partition).is_none()
+    })
 }
 
 pub fn even_out_everything(mover: &mut Mover, tolerance: Tolerance, most_moves: usize) {
@@ -160,7 +160,7 @@ fn even_out(mover: &mut Mover, bins: Vec<&Bin>, tolerance: u64, most_moves: usiz
 fn move_between(mover: &mut Mover, heavy: &Bin, light: &Bin, mean: u64) -> bool {
     let before = mover.started.len();
     for (id, from) in offers(mover.pending, heavy, light).into_iter().take(MOVES_PER_PAIRING) {
-        let (size, spread) = (mover.pending.index.size(id), heavy.above(light, mover.pending));
+        let (size, spread) = (mover.pending.index().size(id), heavy.above(light, mover.pending));
         let suits = |to: Place| {
             let percent = mover.projected_percent(to, size.bytes);
             light.disks.contains(&to)
@@ -182,9 +182,10 @@ fn move_between(mover: &mut Mover, heavy: &Bin, light: &Bin, mean: u64) -> bool 
 /// The replicas that may go from `heavy` to `light`: first those that bring it the fewest new
 /// peers, those with the same new peers together, and among equals the heaviest.
 fn offers(pending: &PendingImage, heavy: &Bin, light: &Bin) -> Vec<(PartitionId, Place)> {
-    let (spread, peers) = (heavy.above(light, pending), &pending.index.broker(light.broker).peers);
+    let (spread, peers) =
+        (heavy.above(light, pending), &pending.index().broker(light.broker).peers);
     let offer = |(id, from): (PartitionId, Place)| {
-        let weight = pending.index.size(id).weight();
+        let weight = pending.index().size(id).weight();
         if spread < light.share(weight) + heavy.share(weight) || pending.notes().is_pinned(id) {
             return None;
         }
@@ -202,7 +203,7 @@ fn offers(pending: &PendingImage, heavy: &Bin, light: &Bin) -> Vec<(PartitionId,
         Some((others.len(), others, Reverse(weight), id, from))
     };
     let replicas = (heavy.disks.iter())
-        .flat_map(|&from| pending.index.disk(from).partitions.iter().map(move |&id| (id, from)));
+        .flat_map(|&from| pending.index().disk(from).partitions.iter().map(move |&id| (id, from)));
     let mut offers: Vec<_> = replicas.filter_map(offer).collect();
     offers.sort();
     offers.into_iter().map(|(.., id, from)| (id, from)).collect()
@@ -211,7 +212,7 @@ fn offers(pending: &PendingImage, heavy: &Bin, light: &Bin) -> Vec<(PartitionId,
 impl Bin {
     /// The load on each of its disks, on average.
     fn level(&self, pending: &PendingImage) -> u64 {
-        self.share(self.disks.iter().map(|&disk| pending.index.disk(disk).load).sum())
+        self.share(self.disks.iter().map(|&disk| pending.index().disk(disk).load).sum())
     }
 
     fn above(&self, other: &Self, pending: &PendingImage) -> u64 {

@@ -8,13 +8,13 @@
 
 use std::time::Duration;
 
-use hawser_model::metadata::{Broker, BrokerState, DiskState};
-use hawser_model::{BrokerEpoch, Instant, NodeId};
+use hawser_model::metadata::{Broker, BrokerState, Cluster, DiskState, Position};
+use hawser_model::{BrokerEpoch, Instant, Map, NodeId};
 use hawser_protocol::peer::control::{Heartbeat, Registration};
 
 use super::liveness::Contact;
-use super::reporter::ChangeKind;
-use super::{EventText, StateMachine};
+use super::pending::PendingImage;
+use super::reporter::{ChangeKind, EventText};
 
 /// The outcome of a registration.
 #[derive(Debug, PartialEq, Eq)]
@@ -30,10 +30,28 @@ pub enum Admission {
     Refused(String),
 }
 
-impl StateMachine {
-    pub fn register(&mut self, now: Instant, id: NodeId, registration: &Registration) -> Admission {
-        self.pending.now = now;
-        let known = self.pending.cluster().broker(id);
+/// The brokers' sessions with this controller.
+pub struct Sessions {
+    /// The metadata position that includes all the decisions of earlier controllers.
+    took_over_at: Position,
+    /// One for each registered broker.
+    contacts: Map<NodeId, Contact>,
+}
+
+impl Sessions {
+    pub fn new(pending: &PendingImage) -> Self {
+        let contacts =
+            pending.cluster().brokers().map(|it| (it.id, new_contact(pending))).collect();
+        Self { took_over_at: pending.cluster().position, contacts }
+    }
+
+    pub fn register(
+        &mut self,
+        pending: &mut PendingImage,
+        id: NodeId,
+        registration: &Registration,
+    ) -> Admission {
+        let (now, known) = (pending.now(), pending.cluster().broker(id));
         match known {
             Some(known) if known.boot == registration.boot => {
                 self.contact(id).hear(now, Duration::ZERO);
@@ -57,110 +75,85 @@ impl StateMachine {
             disk.state = DiskState::Absent;
         }
         let Registration { boot, rack, kafka, peer, .. } = registration.clone();
-        let broker_epoch = self.pending.cluster().next_broker_epoch();
+        let broker_epoch = pending.cluster().next_broker_epoch();
         match known.map(|known| known.state) {
-            None => self.pending.change_counts.note(ChangeKind::BrokerJoined, None, Some(id)),
-            Some(BrokerState::Fenced) => {
-                self.pending.change_counts.note(ChangeKind::BrokerRestarted, None, Some(id))
-            }
-            Some(_) => self.open_event(EventText::broker_restarted(id)),
+            None => pending.count_change(ChangeKind::BrokerJoined, id),
+            Some(BrokerState::Fenced) => pending.count_change(ChangeKind::BrokerRestarted, id),
+            Some(_) => pending.open_event(EventText::broker_restarted(id)),
         }
         let state = BrokerState::Live;
-        self.pending.put_broker(Broker { id, broker_epoch, boot, state, rack, kafka, peer, disks });
-        self.pending.review_broker(id);
-        self.contacts.remove(&id);
-        self.contact(id);
+        pending.put_broker(Broker { id, broker_epoch, boot, state, rack, kafka, peer, disks });
+        pending.review_broker(id);
+        self.contacts.insert(id, new_contact(pending));
         Admission::Accepted
     }
 
-    pub fn heartbeat(&mut self, now: Instant, id: NodeId, heartbeat: &Heartbeat) {
-        self.pending.now = now;
-        let Some(broker) = self.pending.cluster().broker(id) else { return };
-        let state = broker.state;
-        if broker.broker_epoch != heartbeat.broker_epoch
-            || !self.contact(id).admit(heartbeat.serial)
-        {
-            return;
+    /// Notes a heartbeat. False if it is from an earlier broker epoch, or a later one has arrived.
+    pub fn hear(&mut self, pending: &PendingImage, id: NodeId, heartbeat: &Heartbeat) -> bool {
+        let epoch = pending.cluster().broker(id).map(|broker| broker.broker_epoch);
+        let is_new =
+            epoch == Some(heartbeat.broker_epoch) && self.contact(id).admit(heartbeat.serial);
+        if is_new {
+            self.contact(id).hear(pending.now(), heartbeat.unanswered_for);
         }
-        self.contact(id).hear(now, heartbeat.unanswered_for);
-        self.take_replica_reports(&heartbeat.replicas);
-        if heartbeat.applied < self.took_over_at {
-            return;
-        }
-        self.follow_disks(id, heartbeat);
-        if state != BrokerState::Fenced || self.contact(id).has_served_probation() {
-            self.set_state(
-                id,
-                if heartbeat.stopping { BrokerState::Stopping } else { BrokerState::Live },
-            );
-        }
-        heartbeat.proposals.iter().for_each(|proposal| self.consider_proposal(id, proposal));
-        self.discredit_old_disks(id, &heartbeat.candidates);
-        heartbeat.candidates.iter().for_each(|candidate| self.consider_candidate(id, candidate));
+        is_new
     }
 
-    pub fn peer_down(&mut self, now: Instant, id: NodeId) {
-        self.pending.now = now;
-        let state = self.pending.cluster().broker(id).map(|broker| broker.state);
+    pub fn was_sent_since_takeover(&self, heartbeat: &Heartbeat) -> bool {
+        heartbeat.applied >= self.took_over_at
+    }
+
+    /// Unfences a broker that has been heard for long enough, or begins its controlled shutdown.
+    pub fn follow_state(&self, pending: &mut PendingImage, id: NodeId, is_stopping: bool) {
+        let old = pending.broker(id).state;
+        let new = if is_stopping { BrokerState::Stopping } else { BrokerState::Live };
+        if new != old && (old != BrokerState::Fenced || self.contacts[&id].has_served_probation()) {
+            pending.open_event(EventText::broker_heard(id, new));
+            pending.put_broker(Broker { state: new, ..pending.broker(id).clone() });
+            pending.review_broker(id);
+        }
+    }
+
+    pub fn peer_down(&mut self, pending: &mut PendingImage, id: NodeId) {
+        let state = pending.cluster().broker(id).map(|broker| broker.state);
         if let Some(state) = state.filter(|&state| state != BrokerState::Fenced) {
-            self.open_event(EventText::broker_ended(id, state));
-            self.fence(id);
+            pending.open_event(EventText::broker_ended(id, state));
+            self.fence(pending, &[id]);
         }
     }
 
-    pub fn has_lost_most_brokers(&self, now: Instant) -> bool {
-        let overdue = self.running().filter(|(_, contact)| contact.is_overdue(now)).count();
-        2 * overdue > self.running().count()
+    pub fn has_lost_most_brokers(&self, now: Instant, cluster: &Cluster) -> bool {
+        let overdue = running(cluster).filter(|id| self.contacts[id].is_overdue(now)).count();
+        2 * overdue > running(cluster).count()
     }
 
-    /// Fences the brokers whose sessions have timed out. All are fenced before any of their
-    /// partitions is reviewed, so that no leadership moves to another of them.
-    pub(super) fn fence_timed_out_brokers(&mut self) {
-        let silent = self.running().filter(|(_, contact)| contact.is_silent(self.pending.now));
-        let silent: Vec<_> = silent.map(|(id, _)| id).collect();
+    pub fn fence_timed_out_brokers(&mut self, pending: &mut PendingImage) {
+        let (now, running) = (pending.now(), running(pending.cluster()));
+        let silent: Vec<_> = running.filter(|id| self.contacts[id].is_silent(now)).collect();
         let Some(first) = silent.first() else { return };
-        self.open_event(EventText::brokers_silent(
-            &silent,
-            self.contacts[first].silence(self.pending.now),
-        ));
-        silent.iter().for_each(|&id| self.mark_fenced(id));
-        silent.iter().for_each(|&id| self.pending.review_broker(id));
+        pending.open_event(EventText::brokers_silent(&silent, self.contacts[first].silence(now)));
+        self.fence(pending, &silent);
     }
 
-    fn running(&self) -> impl Iterator<Item = (NodeId, &Contact)> {
-        let brokers = self.pending.cluster().brokers();
-        brokers.filter(|it| it.is_up()).map(|it| (it.id, &self.contacts[&it.id]))
-    }
-
-    fn fence(&mut self, id: NodeId) {
-        self.mark_fenced(id);
-        self.pending.review_broker(id);
-    }
-
-    fn mark_fenced(&mut self, id: NodeId) {
-        let now = self.pending.now;
-        self.contact(id).fence(now);
-        self.put_state(id, BrokerState::Fenced);
-    }
-
-    fn set_state(&mut self, id: NodeId, state: BrokerState) {
-        if self.broker(id).state != state {
-            self.open_event(EventText::broker_heard(id, state));
-            self.put_state(id, state);
-            self.pending.review_broker(id);
+    /// All are fenced before any of their partitions is reviewed, so that no leadership moves to
+    /// another of them.
+    fn fence(&mut self, pending: &mut PendingImage, brokers: &[NodeId]) {
+        for &id in brokers {
+            self.contact(id).fence(pending.now());
+            pending.put_broker(Broker { state: BrokerState::Fenced, ..pending.broker(id).clone() });
         }
+        brokers.iter().for_each(|&id| pending.review_broker(id));
     }
 
-    fn put_state(&mut self, id: NodeId, state: BrokerState) {
-        self.pending.put_broker(Broker { state, ..self.broker(id).clone() });
+    fn contact(&mut self, id: NodeId) -> &mut Contact {
+        self.contacts.get_mut(&id).expect("the broker is registered")
     }
+}
 
-    pub(super) fn broker(&self, id: NodeId) -> &Broker {
-        self.pending.cluster().broker(id).expect("the broker is known")
-    }
+fn new_contact(pending: &PendingImage) -> Contact {
+    Contact::new(pending.now(), pending.settings().broker_session_timeout)
+}
 
-    pub(super) fn contact(&mut self, id: NodeId) -> &mut Contact {
-        let fresh = || Contact::new(self.pending.now, self.settings.broker_session_timeout);
-        self.contacts.entry(id).or_insert_with(fresh)
-    }
+fn running(cluster: &Cluster) -> impl Iterator<Item = NodeId> {
+    cluster.brokers().filter(|broker| broker.is_up()).map(|broker| broker.id)
 }

@@ -6,7 +6,7 @@
 //! far each of its replicas can still be trusted. A disk is marked as failed in the same change
 //! that records its replicas' final commit reports, so no election can come between the two.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_model::metadata::{Broker, Disk, DiskState, Replica};
 use hawser_model::{DiskId, LogPosition, Map, NodeId, PartitionId, ReplicaId};
@@ -14,17 +14,23 @@ use hawser_protocol::peer::admin::Place;
 use hawser_protocol::peer::control::{DiskReport, Heartbeat, OpenedDisk};
 use hawser_storage::fs::Space;
 
-use super::reporter::ChangeKind;
-use super::{EventText, StateMachine};
+use super::pending::PendingImage;
+use super::reporter::{ChangeKind, EventText};
 use crate::notes::Note;
 use crate::rules::{self, Reopening};
 
-impl StateMachine {
-    pub(super) fn follow_disks(&mut self, id: NodeId, heartbeat: &Heartbeat) {
-        let known = self.broker(id);
+#[derive(Default)]
+pub struct Disks {
+    /// The disks' write counters that have been reported but not yet written to the notes.
+    positions: BTreeMap<Place, u64>,
+}
+
+impl Disks {
+    pub fn follow(&mut self, pending: &mut PendingImage, id: NodeId, heartbeat: &Heartbeat) {
+        let known = pending.broker(id);
         let is_new = |opened: &&OpenedDisk| !is_attached(known, opened);
         let opened_disks: Vec<_> = (heartbeat.opened_disks.iter().filter(is_new))
-            .map(|opened| (opened, self.judge(known, opened)))
+            .map(|opened| (opened, judge(pending, known, opened)))
             .collect();
         let has_changed = |report: &DiskReport| {
             attached_state(known, report).is_some_and(|state| state != report.state)
@@ -34,30 +40,19 @@ impl StateMachine {
             || heartbeat.disks.iter().any(has_changed)
             || known.disks.values().any(is_just_unreadable)
         {
-            self.change_disks(id, &opened_disks, heartbeat);
+            self.change_disks(pending, id, &opened_disks, heartbeat);
         }
-        heartbeat.disks.iter().for_each(|report| self.take_disk_report(id, report));
-    }
-
-    fn judge(&self, broker: &Broker, opened: &OpenedDisk) -> Reopening {
-        let noted = self.pending.notes().position(Place { broker: broker.id, disk: opened.disk });
-        let last_user = broker.disks.get(&opened.disk).map(|disk| disk.broker_epoch);
-        if opened.lossy || opened.position < noted {
-            Reopening::Lossy
-        } else if opened.closed_by.is_some() && opened.closed_by == last_user {
-            Reopening::Intact
-        } else {
-            Reopening::Unclean
-        }
+        heartbeat.disks.iter().for_each(|report| self.take_disk_report(pending, id, report));
     }
 
     fn change_disks(
         &mut self,
+        pending: &mut PendingImage,
         id: NodeId,
         opened_disks: &[(&OpenedDisk, Reopening)],
         beat: &Heartbeat,
     ) {
-        let old = self.broker(id).clone();
+        let old = pending.broker(id).clone();
         let mut new = old.clone();
         opened_disks.iter().for_each(|(opened, _)| attach(&mut new, opened));
         for report in &beat.disks {
@@ -72,100 +67,121 @@ impl StateMachine {
         let changed: Vec<_> = changed.map(|(&disk, it)| (disk, it)).collect();
         let places = changed.iter().map(|&(disk, _)| Place { broker: id, disk });
         let affected: BTreeSet<PartitionId> =
-            places.flat_map(|place| &self.pending.index.disk(place).partitions).copied().collect();
-        self.log_disk_changes(&old, &changed, opened_disks);
-        self.pending.put_broker(new);
+            places.flat_map(|place| &pending.index().disk(place).partitions).copied().collect();
+        log_disk_changes(pending, &old, &changed, opened_disks);
+        pending.put_broker(new);
         for (opened, _) in opened_disks {
             let place = Place { broker: id, disk: opened.disk };
             self.positions.remove(&place);
-            self.pending.note(Note::Position(place, opened.position));
+            pending.note(Note::Position(place, opened.position));
         }
         let final_commits =
             beat.final_commits.iter().map(|it| (it.replica_id, it.committed)).collect();
         for partition in affected {
-            self.revise_replicas(id, partition, opened_disks, &final_commits);
+            revise_replicas(pending, id, partition, opened_disks, &final_commits);
         }
     }
 
-    /// Reports changed disks to the event log. A disk that opens as expected is routine, and any
-    /// other change is an event.
-    fn log_disk_changes(
+    fn take_disk_report(
         &mut self,
-        old: &Broker,
-        changed: &[(DiskId, &Disk)],
-        opened_disks: &[(&OpenedDisk, Reopening)],
-    ) {
-        let mut notable = Vec::new();
-        for &(id, disk) in changed {
-            let found = opened_disks.iter().find(|(opened, _)| opened.disk == id).map(|it| it.1);
-            let kind = match found {
-                Some(Reopening::Unclean) if old.disks.contains_key(&id) => {
-                    ChangeKind::DiskOpenedAfterCrash
-                }
-                Some(Reopening::Unclean | Reopening::Intact) => ChangeKind::DiskOpened,
-                Some(Reopening::Lossy) | None => {
-                    notable.push((disk.path.as_str(), disk.state, found.is_some()));
-                    continue;
-                }
-            };
-            self.pending.change_counts.note(kind, None, Some(old.id));
-        }
-        if !notable.is_empty() {
-            self.open_event(EventText::disks_changed(old.id, &notable));
-        }
-    }
-
-    fn revise_replicas(
-        &mut self,
+        pending: &mut PendingImage,
         broker: NodeId,
-        id: PartitionId,
-        disks: &[(&OpenedDisk, Reopening)],
-        final_commits: &Map<ReplicaId, LogPosition>,
+        report: &DiskReport,
     ) {
-        let here =
-            self.pending.partition(id).replicas.iter().filter(|replica| replica.node == broker);
-        let here: Vec<Replica> = here.copied().collect();
-        // The verdict on each reopened replica's log, and whether it still has its producer state.
-        let reopened = here.iter().filter_map(|replica| {
-            let (opened, of_disk) = disks.iter().find(|(it, _)| it.disk == replica.disk)?;
-            let is_corrupt = opened.corrupt.contains(&replica.id);
-            let verdict = if is_corrupt { Reopening::Lossy } else { *of_disk };
-            Some((replica, verdict, !opened.without_state.contains(&replica.id)))
-        });
-        self.pending.revise(id, |partition, _| {
-            for &committed in here.iter().filter_map(|replica| final_commits.get(&replica.id)) {
-                rules::raise_known_committed(partition, committed);
-            }
-            for (replica, verdict, has_state) in reopened.clone() {
-                let verdict = if has_state { verdict } else { Reopening::Lossy };
-                rules::reopen(partition, replica.id, verdict);
-            }
-        });
-        let Some(election) = self.pending.elections.get_mut(&id) else { return };
-        for (replica, verdict, has_state) in reopened {
-            if verdict == Reopening::Lossy {
-                election.up_to_date.remove(&replica.id);
-            } else if replica.state.is_holder() && !has_state {
-                election.up_to_date.insert(replica.id);
-            }
-        }
-    }
-
-    fn take_disk_report(&mut self, broker: NodeId, report: &DiskReport) {
-        if attached_state(self.broker(broker), report).is_none() {
+        if attached_state(pending.broker(broker), report).is_none() {
             return;
         }
         let place = Place { broker, disk: report.disk };
-        if report.position > self.pending.notes().position(place) {
+        if report.position > pending.notes().position(place) {
             self.positions.insert(place, report.position);
         }
         let space = Space { total_bytes: report.total_bytes, free_bytes: report.free_bytes };
-        self.pending.spaces.insert(place, space);
+        pending.set_space(place, space);
     }
 
-    pub(super) fn note_positions(&mut self) {
+    pub fn note_positions(&mut self, pending: &mut PendingImage) {
         for (place, position) in std::mem::take(&mut self.positions) {
-            self.pending.note(Note::Position(place, position));
+            pending.note(Note::Position(place, position));
+        }
+    }
+
+    pub fn forget(&mut self, pending: &mut PendingImage, place: Place) {
+        self.positions.remove(&place);
+        pending.note(Note::ForgetDisk(place));
+    }
+}
+
+fn judge(pending: &PendingImage, broker: &Broker, opened: &OpenedDisk) -> Reopening {
+    let noted = pending.notes().position(Place { broker: broker.id, disk: opened.disk });
+    let last_user = broker.disks.get(&opened.disk).map(|disk| disk.broker_epoch);
+    if opened.lossy || opened.position < noted {
+        Reopening::Lossy
+    } else if opened.closed_by.is_some() && opened.closed_by == last_user {
+        Reopening::Intact
+    } else {
+        Reopening::Unclean
+    }
+}
+
+/// Reports changed disks to the event log. A disk that opens as expected is routine, and any
+/// other change is an event.
+fn log_disk_changes(
+    pending: &mut PendingImage,
+    old: &Broker,
+    changed: &[(DiskId, &Disk)],
+    opened_disks: &[(&OpenedDisk, Reopening)],
+) {
+    let mut notable = Vec::new();
+    for &(id, disk) in changed {
+        let found = opened_disks.iter().find(|(opened, _)| opened.disk == id).map(|it| it.1);
+        let kind = match found {
+            Some(Reopening::Unclean) if old.disks.contains_key(&id) => {
+                ChangeKind::DiskOpenedAfterCrash
+            }
+            Some(Reopening::Unclean | Reopening::Intact) => ChangeKind::DiskOpened,
+            Some(Reopening::Lossy) | None => {
+                notable.push((disk.path.as_str(), disk.state, found.is_some()));
+                continue;
+            }
+        };
+        pending.count_change(kind, old.id);
+    }
+    if !notable.is_empty() {
+        pending.open_event(EventText::disks_changed(old.id, &notable));
+    }
+}
+
+fn revise_replicas(
+    pending: &mut PendingImage,
+    broker: NodeId,
+    id: PartitionId,
+    disks: &[(&OpenedDisk, Reopening)],
+    final_commits: &Map<ReplicaId, LogPosition>,
+) {
+    let here = pending.partition(id).replicas.iter().filter(|replica| replica.node == broker);
+    let here: Vec<Replica> = here.copied().collect();
+    // The verdict on each reopened replica's log, and whether it still has its producer state.
+    let reopened = here.iter().filter_map(|replica| {
+        let (opened, of_disk) = disks.iter().find(|(it, _)| it.disk == replica.disk)?;
+        let is_corrupt = opened.corrupt.contains(&replica.id);
+        let verdict = if is_corrupt { Reopening::Lossy } else { *of_disk };
+        Some((replica, verdict, !opened.without_state.contains(&replica.id)))
+    });
+    pending.revise(id, |partition, _| {
+        for &committed in here.iter().filter_map(|replica| final_commits.get(&replica.id)) {
+            rules::raise_known_committed(partition, committed);
+        }
+        for (replica, verdict, has_state) in reopened.clone() {
+            let verdict = if has_state { verdict } else { Reopening::Lossy };
+            rules::reopen(partition, replica.id, verdict);
+        }
+    });
+    let Some(election) = pending.election_mut(id) else { return };
+    for (replica, verdict, has_state) in reopened {
+        if verdict == Reopening::Lossy {
+            election.up_to_date.remove(&replica.id);
+        } else if replica.state.is_holder() && !has_state {
+            election.up_to_date.insert(replica.id);
         }
     }
 }

@@ -3,7 +3,6 @@
 use hawser_model::metadata::MoveReason;
 use hawser_model::{Map, NodeId, PartitionId};
 
-use super::StateMachine;
 use super::mover::{Mover, target_places};
 use super::pending::PendingImage;
 use crate::rules;
@@ -12,22 +11,20 @@ use crate::rules;
 /// retry, and a broker that has just started has cold caches.
 const RETURNS_PER_BROKER_PER_PASS: u32 = 8;
 
-impl StateMachine {
-    pub(super) fn elect_preferred_leaders(&mut self) {
-        if !self.settings.auto_leader_rebalance {
-            return;
-        }
-        let (pending, mut returns) = (&self.pending, Map::<NodeId, u32>::default());
-        let is_due = |&(&id, &since): &(&PartitionId, &_)| {
-            pending.now - since >= self.settings.leader_rebalance_delay && {
-                let count = returns.entry(pending.partition(id).replicas[0].node).or_default();
-                *count += 1;
-                *count <= RETURNS_PER_BROKER_PER_PASS
-            }
-        };
-        let due: Vec<_> = pending.displaced.iter().filter(is_due).map(|(&id, _)| id).collect();
-        due.into_iter().for_each(|id| elect_preferred(&mut self.pending, id));
+pub fn elect_preferred_leaders(pending: &mut PendingImage) {
+    if !pending.settings().auto_leader_rebalance {
+        return;
     }
+    let mut returns = Map::<NodeId, u32>::default();
+    let is_due = |&(&id, &since): &(&PartitionId, &_)| {
+        pending.now() - since >= pending.settings().leader_rebalance_delay && {
+            let count = returns.entry(pending.partition(id).replicas[0].node).or_default();
+            *count += 1;
+            *count <= RETURNS_PER_BROKER_PER_PASS
+        }
+    };
+    let due: Vec<_> = pending.displaced().iter().filter(is_due).map(|(&id, _)| id).collect();
+    due.into_iter().for_each(|id| elect_preferred(pending, id));
 }
 
 /// Makes the preferred replica the leader. It must be in the ISR.
@@ -41,17 +38,18 @@ pub fn elect_preferred(pending: &mut PendingImage, id: PartitionId) {
 /// leave a broker preferred far more often than others. Reordering the replicas corrects that, and
 /// copies no data.
 pub fn even_out_preference(mover: &mut Mover, tolerance_percent: u64, most_moves: usize) {
-    let preferred = |mover: &Mover, broker| u64::from(mover.pending.index.broker(broker).preferred);
+    let preferred =
+        |mover: &Mover, broker| u64::from(mover.pending.index().broker(broker).preferred);
     let mut brokers: Vec<_> = mover.disk_counts.iter().map(|(&id, &disks)| (id, disks)).collect();
     brokers.sort();
     let all_disks: u64 = brokers.iter().map(|(_, disks)| disks).sum();
-    let partitions = u64::from(mover.pending.index.partitions);
+    let partitions = u64::from(mover.pending.index().partitions);
     let share = |disks: u64| (partitions * disks).div_ceil(all_disks);
     for (broker, disks) in brokers {
         if preferred(mover, broker) * 100 <= share(disks) * (100 + tolerance_percent / 2) {
             continue;
         }
-        for id in mover.pending.index.partitions_on(broker) {
+        for id in mover.pending.index().partitions_on(broker) {
             if preferred(mover, broker) <= share(disks) || mover.started.len() >= most_moves {
                 break;
             }

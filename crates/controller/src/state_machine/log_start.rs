@@ -9,21 +9,19 @@
 use hawser_model::metadata::Record;
 use hawser_protocol::peer::admin::{DeletionReason, StartProposal};
 
-use super::StateMachine;
+use super::pending::PendingImage;
 
-impl StateMachine {
-    pub(super) fn advance_log_start(&mut self, proposal: StartProposal) {
-        let StartProposal { partition: id, start, reason } = proposal;
-        let cluster = self.pending.cluster();
-        let Some((topic, partition)) = cluster.topic(id.topic).zip(cluster.partition(id)) else {
-            return;
-        };
-        let is_justified = match reason {
-            DeletionReason::Retention(limits) => limits == topic.settings.effective_retention(),
-            DeletionReason::DeleteRecords => topic.settings.cleanup.delete,
-        };
-        if is_justified && start.epoch == partition.epoch && start > partition.start {
-            self.pending.record(Record::LogStart(id, start));
-        }
+pub fn advance_log_start(pending: &mut PendingImage, proposal: StartProposal) {
+    let StartProposal { partition: id, start, reason } = proposal;
+    let cluster = pending.cluster();
+    let Some((topic, partition)) = cluster.topic(id.topic).zip(cluster.partition(id)) else {
+        return;
+    };
+    let is_justified = match reason {
+        DeletionReason::Retention(limits) => limits == topic.settings.effective_retention(),
+        DeletionReason::DeleteRecords => topic.settings.cleanup.delete,
+    };
+    if is_justified && start.epoch == partition.epoch && start > partition.start {
+        pending.record(Record::LogStart(id, start));
     }
 }

@@ -5,13 +5,12 @@ use std::cell::Cell;
 
 use hawser_model::metadata::{MoveReason, Partition, Replica, ReplicaState};
 use hawser_model::{Map, NodeId, PartitionId};
-use hawser_protocol::peer::admin::{Place, PlannedMove};
+use hawser_protocol::peer::admin::{Place, Plan, PlannedMove};
 
 use super::index::place;
 use super::pending::PendingImage;
 use super::placement::{healthy_disks, peer_limit};
 use super::racks::in_rack_of;
-use crate::Settings;
 use crate::rules::{self, Health};
 
 /// The concurrency limits are counted in slots. A replica smaller than this is copied in a moment,
@@ -67,11 +66,12 @@ pub enum Queue {
 }
 
 impl<'a> Mover<'a> {
-    pub fn new(pending: &'a mut PendingImage, settings: &Settings, queue: Queue) -> Self {
+    pub fn new(pending: &'a mut PendingImage, queue: Queue) -> Self {
+        let settings = pending.settings();
         let disks = |broker| healthy_disks(pending, broker).count() as u64;
         let counts = pending.cluster().brokers().map(|broker| (broker.id, disks(broker)));
         let disk_counts: Map<_, _> = counts.filter(|&(_, disks)| disks > 0).collect();
-        let level = |(&id, disks): (&NodeId, &u64)| (pending.index.broker(id).load / disks, id);
+        let level = |(&id, disks): (&NodeId, &u64)| (pending.index().broker(id).load / disks, id);
         let mut brokers: Vec<_> = disk_counts.iter().map(level).collect();
         brokers.sort();
         let slots = |moves: u32| match queue {
@@ -90,7 +90,7 @@ impl<'a> Mover<'a> {
             was_held_up: Cell::new(false),
             pending,
         };
-        for id in mover.pending.index.moving.clone() {
+        for id in mover.pending.index().moving.clone() {
             let plan = describe_move(mover.pending, id).expect("it is moving");
             // A move of an offline partition copies nothing, so it takes no slots.
             let takes_slots = mover.pending.partition(id).leader.is_some()
@@ -186,7 +186,7 @@ impl<'a> Mover<'a> {
         staying: &[NodeId],
         suits: impl Fn(Place) -> bool + Copy,
     ) -> Result<Place, Obstacle> {
-        let peers = staying.iter().flat_map(|&node| self.pending.index.broker(node).peers.keys());
+        let peers = staying.iter().flat_map(|&node| self.pending.index().broker(node).peers.keys());
         self.find_among(id, peers.chain(&self.light_brokers).copied(), staying, suits)
     }
 
@@ -199,7 +199,7 @@ impl<'a> Mover<'a> {
         suits: impl Fn(Place) -> bool + Copy,
     ) -> Result<Place, Obstacle> {
         let rank = |broker: NodeId| {
-            let level = self.pending.index.broker(broker).load / self.disk_counts.get(&broker)?;
+            let level = self.pending.index().broker(broker).load / self.disk_counts.get(&broker)?;
             let fit = (
                 in_rack_of(self.pending.cluster(), broker, staying),
                 self.is_crowding(broker, staying),
@@ -224,7 +224,7 @@ impl<'a> Mover<'a> {
     /// Whether `broker` already shares partitions with enough other brokers, and with none of
     /// `others`.
     fn is_crowding(&self, broker: NodeId, others: &[NodeId]) -> bool {
-        let peers = &self.pending.index.broker(broker).peers;
+        let peers = &self.pending.index().broker(broker).peers;
         self.peer_limit.is_some_and(|limit| peers.len() >= limit)
             && !others.iter().any(|other| peers.contains_key(other))
     }
@@ -239,7 +239,7 @@ impl<'a> Mover<'a> {
         let broker = self.pending.cluster().broker(broker).ok_or(Obstacle::Nowhere)?;
         let disks = healthy_disks(self.pending, broker)
             .filter(|&it| suits(it) && self.has_free_space(id, it));
-        match disks.min_by_key(|&it| (self.is_busy(it), self.pending.index.disk(it).load)) {
+        match disks.min_by_key(|&it| (self.is_busy(it), self.pending.index().disk(it).load)) {
             Some(disk) if self.is_busy(disk) => {
                 self.was_held_up.set(true);
                 Err(Obstacle::Busy)
@@ -254,8 +254,8 @@ impl<'a> Mover<'a> {
     }
 
     pub fn has_free_space(&self, id: PartitionId, place: Place) -> bool {
-        self.pending.spaces.get(&place).filter(|space| space.total_bytes > 0).is_none_or(|space| {
-            let needed = self.pending.index.size(id).bytes + self.traffic(place).arriving_bytes;
+        self.pending.space(place).filter(|space| space.total_bytes > 0).is_none_or(|space| {
+            let needed = self.pending.index().size(id).bytes + self.traffic(place).arriving_bytes;
             space.free_bytes >= needed + RESERVE_BYTES.min(space.total_bytes / 20)
         })
     }
@@ -263,7 +263,7 @@ impl<'a> Mover<'a> {
     /// How full a disk will be once the moves under way are done and it has taken `more_bytes`.
     pub fn projected_percent(&self, place: Place, more_bytes: u64) -> u64 {
         let DiskTraffic { arriving_bytes, leaving_bytes, .. } = self.traffic(place);
-        self.pending.spaces.get(&place).filter(|space| space.total_bytes > 0).map_or(0, |space| {
+        self.pending.space(place).filter(|space| space.total_bytes > 0).map_or(0, |space| {
             let used = space.total_bytes.saturating_sub(space.free_bytes);
             let projected = (used + arriving_bytes + more_bytes).saturating_sub(leaving_bytes);
             projected / space.total_bytes.div_ceil(100)
@@ -296,6 +296,19 @@ pub fn describe_move(pending: &PendingImage, id: PartitionId) -> Option<PlannedM
         reason: moving.reason,
         leaving: leaving.into_iter().map(place).collect(),
         joining: joining.map(place).collect(),
-        bytes: pending.index.size(id).bytes,
+        bytes: pending.index().size(id).bytes,
     })
+}
+
+pub fn plan_of(pending: &PendingImage, partitions: &[PartitionId]) -> Plan {
+    let moves = partitions.iter().filter_map(|&id| describe_move(pending, id)).collect();
+    Plan { moves, remarks: Vec::new() }
+}
+
+pub fn cancel_move(pending: &mut PendingImage, id: PartitionId) {
+    pending.revise(id, |partition, _| {
+        if let Some(moving) = &mut partition.moving {
+            moving.target = moving.original.clone();
+        }
+    });
 }

@@ -4,22 +4,30 @@
 //!
 //! A rejected operation changes nothing. A dry run is the same code, run and then rolled back.
 
+use std::mem::discriminant;
+
 use hawser_model::metadata::{MoveReason, ReplicaState};
-use hawser_model::{DiskId, NodeId, PartitionId};
+use hawser_model::{NodeId, PartitionId};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::admin::{Operation, Place, Plan};
 
 use super::balance::{Tolerance, even_out_everything};
+use super::controllers::{add_controller, remove_controller};
+use super::disks::Disks;
+use super::drain::{drain, known_places, remove_broker, undrain};
 use super::index::place;
 use super::leadership::elect_preferred;
-use super::mover::{Mover, Queue, describe_move, target_places};
+use super::mover::{Mover, Queue, cancel_move, plan_of, target_places};
+use super::outcome::{Outcome, reject, remark};
 use super::pending::PendingImage;
 use super::placement::listed_disks;
+use super::progress::ReplicaProgress;
 use super::relief::relieve_filling_disks;
-use super::repair::places_of;
+use super::reporter::EventText;
 use super::spread::restore_spread;
+use super::time::Clocks;
 use super::topics::check_brokers;
-use super::{Outcome, StateMachine, reject};
+use super::unclean::{elect_survivor, elect_unclean};
 use crate::notes::Note;
 use crate::rules::{self, Health};
 
@@ -29,154 +37,177 @@ const LONGEST_FORECAST: usize = 1000;
 /// cluster, counts as a forecast's worth.
 const MOST_PARTITIONS_AT_ONCE: usize = 100_000;
 
-impl StateMachine {
-    pub(super) fn operate(
+/// Carries out one request's operations, with the parts of the state machine that they need.
+pub struct Operator<'a> {
+    pub progress: &'a ReplicaProgress,
+    pub disks: &'a mut Disks,
+    pub clocks: &'a mut Clocks,
+    /// The controllers that the quorum has not heard from lately.
+    pub missing: &'a [NodeId],
+    pub dry_run: bool,
+}
+
+impl Operator<'_> {
+    pub fn operate(
         &mut self,
+        pending: &mut PendingImage,
         operations: &[Operation],
-        dry_run: bool,
     ) -> Vec<Outcome<Plan>> {
         let asked = operations.len();
         let operations = as_many_as_fit(operations);
-        let savepoint = dry_run.then(|| self.pending.begin_savepoint());
+        let savepoint = self.dry_run.then(|| pending.begin_savepoint());
         let mut plans = Vec::new();
         // Reassignments come by the thousand, and share one account of the free space on each disk.
         let is_reassignment =
             |operation: &Operation| matches!(operation, Operation::Reassign { .. });
         for run in operations.chunk_by(|a, b| is_reassignment(a) && is_reassignment(b)) {
             match run {
-                [operation] if !is_reassignment(operation) => {
-                    plans.push(self.carry_out(operation, dry_run))
+                [operation] => {
+                    plans.push(pending.all_or_nothing(|it| self.carry_out(it, operation)))
                 }
-                _ => plans.extend(self.reassign_all(run)),
+                _ => plans.extend(reassign_all(pending, run)),
             }
         }
         match savepoint {
-            Some(savepoint) => self.pending.roll_back(savepoint),
-            None => self.log_operations(operations, &plans),
+            Some(savepoint) => pending.roll_back(savepoint),
+            None => log_operations(pending, operations, &plans),
         }
         let why = "the request has too many operations; send this one in another";
         plans.resize_with(asked, || reject(ErrorCode::PolicyViolation, why));
         plans
     }
 
-    fn reassign_all(&mut self, operations: &[Operation]) -> Vec<Outcome<Plan>> {
-        let mut mover = Mover::new(&mut self.pending, &self.settings, Queue::Unlimited);
-        let reassign = |operation: &Operation| match *operation {
-            Operation::Reassign { partition, ref brokers, may_change_replication_factor } => {
-                Some(reassign(&mut mover, partition, brokers, may_change_replication_factor))
-            }
-            _ => None,
-        };
-        operations.iter().filter_map(reassign).collect()
-    }
-
-    fn carry_out(&mut self, operation: &Operation, dry_run: bool) -> Outcome<Plan> {
+    fn carry_out(&mut self, pending: &mut PendingImage, operation: &Operation) -> Outcome<Plan> {
+        let Self { progress, missing, dry_run, .. } = *self;
         match *operation {
             Operation::Reassign { .. } => {
-                self.reassign_all(std::slice::from_ref(operation)).remove(0)
+                reassign_all(pending, std::slice::from_ref(operation)).remove(0)
             }
-            Operation::Cancel(id) => self.cancel(known(&self.pending, id)?),
+            Operation::Cancel(id) => cancel(pending, known(pending, id)?),
             Operation::MoveToDisk { partition, to } => {
-                self.move_to_disk(known(&self.pending, partition)?, to)
+                move_to_disk(pending, known(pending, partition)?, to)
             }
-            Operation::ElectPreferred(id) => self.prefer(known(&self.pending, id)?),
+            Operation::ElectPreferred(id) => prefer(pending, known(pending, id)?),
             Operation::ElectUnclean(id) => {
-                self.elect_unclean(known(&self.pending, id)?).map(remark)
+                elect_unclean(pending, progress, known(pending, id)?).map(remark)
             }
             Operation::ElectSurvivor(id) => {
-                self.elect_survivor(known(&self.pending, id)?).map(remark)
+                elect_survivor(pending, progress, known(pending, id)?).map(remark)
             }
-            Operation::Drain { broker, disk } => self.drain(broker, disk),
-            Operation::Undrain { broker, disk } => self.undrain(broker, disk),
-            Operation::RemoveBroker(broker) => self.remove_broker(broker),
-            Operation::AddController(id, ref peer) => self.add_controller(id, peer, dry_run),
-            Operation::RemoveController(id) => self.remove_controller(id, dry_run),
-            Operation::Rebalance => Ok(self.rebalance()),
-            Operation::TrustClocks => self.trust_clocks(dry_run),
+            Operation::Drain { broker, disk } => drain(pending, broker, disk),
+            Operation::Undrain { broker, disk } => undrain(pending, broker, disk),
+            Operation::RemoveBroker(broker) => remove_broker(pending, self.disks, broker),
+            Operation::AddController(id, ref peer) => add_controller(pending, id, peer, dry_run),
+            Operation::RemoveController(id) => remove_controller(pending, missing, id, dry_run),
+            Operation::Rebalance => Ok(rebalance(pending)),
+            Operation::TrustClocks => self.clocks.trust_clocks(pending, dry_run),
         }
     }
+}
 
-    fn cancel(&mut self, id: PartitionId) -> Outcome<Plan> {
-        if self.pending.partition(id).moving.is_none() {
-            let why = format!("{} is not being moved", self.pending.name(id));
-            return reject(ErrorCode::NoReassignmentInProgress, why);
+fn reassign_all(pending: &mut PendingImage, operations: &[Operation]) -> Vec<Outcome<Plan>> {
+    let mut mover = Mover::new(pending, Queue::Unlimited);
+    let reassign = |operation: &Operation| match *operation {
+        Operation::Reassign { partition, ref brokers, may_change_replication_factor } => {
+            Some(reassign(&mut mover, partition, brokers, may_change_replication_factor))
         }
-        cancel_move(&mut self.pending, id);
-        let mut plan = plan_of(&self.pending, &[id]);
-        if !plan.moves.is_empty() {
-            plan.remarks
-                .push("the new replicas stay until the old ones are back in sync".to_owned());
-        }
-        Ok(plan)
+        _ => None,
+    };
+    operations.iter().filter_map(reassign).collect()
+}
+
+fn cancel(pending: &mut PendingImage, id: PartitionId) -> Outcome<Plan> {
+    if pending.partition(id).moving.is_none() {
+        let why = format!("{} is not being moved", pending.name(id));
+        return reject(ErrorCode::NoReassignmentInProgress, why);
     }
-
-    fn move_to_disk(&mut self, id: PartitionId, to: Place) -> Outcome<Plan> {
-        self.known_places(to.broker, Some(to.disk))?;
-        let mut places = target_places(self.pending.partition(id));
-        let Some(slot) = places.iter().position(|place| place.broker == to.broker) else {
-            let why = format!("broker {} has no replica of {}", to.broker, self.pending.name(id));
-            return reject(ErrorCode::ReplicaNotAvailable, why);
-        };
-        let is_usable =
-            self.pending.health(to) != Health::Gone && !self.pending.notes().is_draining(to);
-        let is_there =
-            self.pending.partition(id).replicas.iter().any(|replica| place(replica) == to);
-        let mut mover = Mover::new(&mut self.pending, &self.settings, Queue::Unlimited);
-        if !is_usable || !(is_there || mover.has_free_space(id, to)) {
-            let why = "that disk has failed, is being drained, or has too little free space";
-            return reject(ErrorCode::KafkaStorageError, why);
-        }
-        places[slot] = to;
-        mover.pending.pin_disks(id);
-        Ok(request_move(&mut mover, id, &places))
+    cancel_move(pending, id);
+    let mut plan = plan_of(pending, &[id]);
+    if !plan.moves.is_empty() {
+        plan.remarks.push("the new replicas stay until the old ones are back in sync".to_owned());
     }
+    Ok(plan)
+}
 
-    fn prefer(&mut self, id: PartitionId) -> Outcome<Plan> {
-        let (partition, name) = (self.pending.partition(id), self.pending.name(id));
-        let preferred = rules::target(partition)[0];
-        let who = format!("broker {}, the preferred leader of {name},", preferred.node);
-        if partition.leader == Some(preferred.id) {
-            return reject(ErrorCode::ElectionNotNeeded, format!("{who} leads already"));
-        }
-        if preferred.state != ReplicaState::InSync {
-            return reject(ErrorCode::PreferredLeaderNotAvailable, format!("{who} is not in sync"));
-        }
-        elect_preferred(&mut self.pending, id);
-        Ok(remark(format!("{who} takes over")))
+fn move_to_disk(pending: &mut PendingImage, id: PartitionId, to: Place) -> Outcome<Plan> {
+    known_places(pending, to.broker, Some(to.disk))?;
+    let mut places = target_places(pending.partition(id));
+    let Some(slot) = places.iter().position(|place| place.broker == to.broker) else {
+        let why = format!("broker {} has no replica of {}", to.broker, pending.name(id));
+        return reject(ErrorCode::ReplicaNotAvailable, why);
+    };
+    let is_usable = pending.health(to) != Health::Gone && !pending.notes().is_draining(to);
+    let is_there = pending.partition(id).replicas.iter().any(|replica| place(replica) == to);
+    let mut mover = Mover::new(pending, Queue::Unlimited);
+    if !is_usable || !(is_there || mover.has_free_space(id, to)) {
+        let why = "that disk has failed, is being drained, or has too little free space";
+        return reject(ErrorCode::KafkaStorageError, why);
     }
+    places[slot] = to;
+    mover.pending.pin_disks(id);
+    Ok(request_move(&mut mover, id, &places))
+}
 
-    fn rebalance(&mut self) -> Plan {
-        self.pending.note(Note::Rebalancing(true));
-        let savepoint = self.pending.begin_savepoint();
-        let mut mover = Mover::new(&mut self.pending, &self.settings, Queue::Unlimited);
-        restore_spread(&mut mover, PartitionId::default(), LONGEST_FORECAST);
-        relieve_filling_disks(&mut mover, LONGEST_FORECAST);
-        even_out_everything(&mut mover, Tolerance::AT_WORK, LONGEST_FORECAST);
-        let mut plan = plan_of(mover.pending, &mover.started);
-        self.pending.roll_back(savepoint);
-        if let pinned @ 1.. = self.pending.notes().pinned_count() {
-            plan.remarks.push(format!("{pinned} partitions that an operator placed stay put"));
-        }
-        if plan.moves.len() >= LONGEST_FORECAST {
-            plan.remarks.push("these are only the first of the moves".to_owned());
-        }
-        plan
+fn prefer(pending: &mut PendingImage, id: PartitionId) -> Outcome<Plan> {
+    let (partition, name) = (pending.partition(id), pending.name(id));
+    let preferred = rules::target(partition)[0];
+    let who = format!("broker {}, the preferred leader of {name},", preferred.node);
+    if partition.leader == Some(preferred.id) {
+        return reject(ErrorCode::ElectionNotNeeded, format!("{who} leads already"));
     }
+    if preferred.state != ReplicaState::InSync {
+        return reject(ErrorCode::PreferredLeaderNotAvailable, format!("{who} is not in sync"));
+    }
+    elect_preferred(pending, id);
+    Ok(remark(format!("{who} takes over")))
+}
 
-    pub(super) fn known_places(&self, broker: NodeId, disk: Option<DiskId>) -> Outcome<Vec<Place>> {
-        let Some(known) = self.pending.cluster().broker(broker) else {
-            return reject(
-                ErrorCode::BrokerIdNotRegistered,
-                format!("there is no broker {broker}"),
-            );
-        };
-        match disk {
-            Some(disk) if known.disks.contains_key(&disk) => Ok(vec![Place { broker, disk }]),
-            Some(disk) => {
-                reject(ErrorCode::LogDirNotFound, format!("broker {broker} has no disk {disk}"))
-            }
-            None => Ok(places_of(known).collect()),
+fn rebalance(pending: &mut PendingImage) -> Plan {
+    pending.note(Note::Rebalancing(true));
+    let savepoint = pending.begin_savepoint();
+    let mut mover = Mover::new(pending, Queue::Unlimited);
+    restore_spread(&mut mover, PartitionId::default(), LONGEST_FORECAST);
+    relieve_filling_disks(&mut mover, LONGEST_FORECAST);
+    even_out_everything(&mut mover, Tolerance::AT_WORK, LONGEST_FORECAST);
+    let mut plan = plan_of(mover.pending, &mover.started);
+    pending.roll_back(savepoint);
+    if let pinned @ 1.. = pending.notes().pinned_count() {
+        plan.remarks.push(format!("{pinned} partitions that an operator placed stay put"));
+    }
+    if plan.moves.len() >= LONGEST_FORECAST {
+        plan.remarks.push("these are only the first of the moves".to_owned());
+    }
+    plan
+}
+
+/// Logs the operations that were carried out. Several of one kind in a row are one event.
+fn log_operations(pending: &mut PendingImage, operations: &[Operation], plans: &[Outcome<Plan>]) {
+    let both = operations.iter().zip(plans);
+    let done: Vec<_> = both.filter_map(|(it, plan)| Some((it, plan.as_ref().ok()?))).collect();
+    for run in done.chunk_by(|a, b| discriminant(a.0) == discriminant(b.0)) {
+        let subjects: Vec<_> = run.iter().map(|(it, _)| subject_of(pending, it)).collect();
+        let remarks: Vec<_> = run.iter().flat_map(|(_, plan)| &plan.remarks).collect();
+        pending.log_event(EventText::operator_asked(run[0].0, &subjects, &remarks));
+    }
+}
+
+fn subject_of(pending: &PendingImage, operation: &Operation) -> String {
+    match *operation {
+        Operation::Reassign { partition, .. }
+        | Operation::MoveToDisk { partition, .. }
+        | Operation::Cancel(partition)
+        | Operation::ElectPreferred(partition)
+        | Operation::ElectUnclean(partition)
+        | Operation::ElectSurvivor(partition) => pending.name(partition),
+        Operation::Drain { broker, disk: Some(_) }
+        | Operation::Undrain { broker, disk: Some(_) } => format!("a disk of broker {broker}"),
+        Operation::Drain { broker, .. }
+        | Operation::Undrain { broker, .. }
+        | Operation::RemoveBroker(broker) => format!("broker {broker}"),
+        Operation::AddController(id, _) | Operation::RemoveController(id) => {
+            format!("controller {id}")
         }
+        Operation::Rebalance | Operation::TrustClocks => "the cluster".to_owned(),
     }
 }
 
@@ -228,11 +259,11 @@ fn disk_for_new_replica(mover: &Mover, id: PartitionId, broker: NodeId) -> Outco
     let usable =
         disks.filter(|&it| pending.health(it) != Health::Gone && mover.has_free_space(id, it));
     match usable
-        .min_by_key(|&it| (pending.health(it) != Health::Healthy, pending.index.disk(it).load))
+        .min_by_key(|&it| (pending.health(it) != Health::Healthy, pending.index().disk(it).load))
     {
         Some(disk) => Ok(disk),
         None => {
-            let bytes = pending.index.size(id).bytes;
+            let bytes = pending.index().size(id).bytes;
             let why = format!("broker {broker} has no working disk with {bytes} bytes free");
             reject(ErrorCode::InvalidReplicaAssignment, why)
         }
@@ -249,26 +280,9 @@ fn request_move(mover: &mut Mover, id: PartitionId, places: &[Place]) -> Plan {
     plan
 }
 
-pub fn cancel_move(pending: &mut PendingImage, id: PartitionId) {
-    pending.revise(id, |partition, _| {
-        if let Some(moving) = &mut partition.moving {
-            moving.target = moving.original.clone();
-        }
-    });
-}
-
 fn known(pending: &PendingImage, id: PartitionId) -> Outcome<PartitionId> {
     match pending.cluster().partition(id) {
         Some(_) => Ok(id),
         None => reject(ErrorCode::UnknownTopicOrPartition, "the partition does not exist"),
     }
-}
-
-pub fn plan_of(pending: &PendingImage, partitions: &[PartitionId]) -> Plan {
-    let moves = partitions.iter().filter_map(|&id| describe_move(pending, id)).collect();
-    Plan { moves, remarks: Vec::new() }
-}
-
-pub fn remark(words: String) -> Plan {
-    Plan { moves: Vec::new(), remarks: vec![words] }
 }

@@ -6,50 +6,43 @@ use hawser_model::metadata::{Partition, Replica, Topic};
 use hawser_model::{PartitionId, TopicId};
 use hawser_protocol::peer::status_query::{PartitionView, ReplicaView, TopicSummary};
 
-use super::StateMachine;
 use super::index::place;
+use super::pending::PendingImage;
 
 const MOST_TOPICS: usize = 500;
 const PARTITIONS_PER_PAGE: usize = 100;
 
-impl StateMachine {
-    pub fn leader_changes(&self) -> u64 {
-        self.reporter.leader_changes
-    }
+pub fn topic_summaries(pending: &PendingImage) -> Vec<TopicSummary> {
+    let mut topics: Vec<_> = pending.cluster().topics().collect();
+    topics.sort_by_cached_key(|topic| Reverse(pending.index().topic_size(topic.id).bytes));
+    topics.into_iter().take(MOST_TOPICS).map(|topic| summary(pending, topic)).collect()
+}
 
-    pub fn topic_summaries(&self) -> Vec<TopicSummary> {
-        let mut topics: Vec<_> = self.pending.cluster().topics().collect();
-        topics.sort_by_cached_key(|topic| Reverse(self.pending.index.topic_size(topic.id).bytes));
-        topics.into_iter().take(MOST_TOPICS).map(|topic| self.summary(topic)).collect()
+fn summary(pending: &PendingImage, topic: &Topic) -> TopicSummary {
+    let [first, last] = [0, u32::MAX].map(|index| PartitionId { topic: topic.id, index });
+    let size = pending.index().topic_size(topic.id);
+    TopicSummary {
+        id: topic.id,
+        name: topic.name.clone(),
+        partitions: topic.partitions.len() as u32,
+        replicas: topic.partitions.first().map_or(0, Partition::replication_factor) as u32,
+        under_replicated: pending.index().under_replicated.range(first..=last).count() as u32,
+        compacted: topic.settings.cleanup.compact,
+        bytes: size.bytes,
+        bytes_per_second: size.bytes_per_second,
     }
+}
 
-    fn summary(&self, topic: &Topic) -> TopicSummary {
-        let [first, last] = [0, u32::MAX].map(|index| PartitionId { topic: topic.id, index });
-        let size = self.pending.index.topic_size(topic.id);
-        TopicSummary {
-            id: topic.id,
-            name: topic.name.clone(),
-            partitions: topic.partitions.len() as u32,
-            replicas: topic.partitions.first().map_or(0, Partition::replication_factor) as u32,
-            under_replicated: self.pending.index.under_replicated.range(first..=last).count()
-                as u32,
-            compacted: topic.settings.cleanup.compact,
-            bytes: size.bytes,
-            bytes_per_second: size.bytes_per_second,
-        }
-    }
-
-    pub fn partition_views(&self, topic: TopicId, first: u32) -> Vec<PartitionView> {
-        let view = |(id, partition): (PartitionId, &Partition)| {
-            let replica_view = |replica: &Replica| ReplicaView {
-                place: place(replica),
-                state: replica.state,
-                leads: partition.leader == Some(replica.id),
-            };
-            let replicas = partition.replicas.iter().map(replica_view).collect();
-            PartitionView { index: id.index, bytes: self.pending.index.size(id).bytes, replicas }
+pub fn partition_views(pending: &PendingImage, topic: TopicId, first: u32) -> Vec<PartitionView> {
+    let view = |(id, partition): (PartitionId, &Partition)| {
+        let replica_view = |replica: &Replica| ReplicaView {
+            place: place(replica),
+            state: replica.state,
+            leads: partition.leader == Some(replica.id),
         };
-        let all = self.pending.cluster().topic(topic).into_iter().flat_map(Topic::partitions);
-        all.skip(first as usize).take(PARTITIONS_PER_PAGE).map(view).collect()
-    }
+        let replicas = partition.replicas.iter().map(replica_view).collect();
+        PartitionView { index: id.index, bytes: pending.index().size(id).bytes, replicas }
+    };
+    let all = pending.cluster().topic(topic).into_iter().flat_map(Topic::partitions);
+    all.skip(first as usize).take(PARTITIONS_PER_PAGE).map(view).collect()
 }

@@ -5,6 +5,9 @@
 //! The pending image changes only by records, and each is queued for the log, so replaying the log
 //! gives the same cluster. Applying the [`rules`] again would change no partition in it: whoever
 //! changes a broker or a disk revises the partitions on it in the same batch.
+//!
+//! Every partition is checked before it is recorded, so a bug in a decision stops this controller
+//! before the decision reaches the log.
 
 mod savepoint;
 
@@ -13,13 +16,15 @@ use std::time::Duration;
 
 use hawser_model::metadata::{Broker, BrokerState, Cluster, DiskState, Partition, Record, Replica};
 use hawser_model::{Instant, LeaderEpoch, Map, NodeId, Nonce, PartitionId, ReplicaId};
+use hawser_model::{Timestamp, TopicSettings};
 use hawser_protocol::peer::admin::Place;
 use hawser_protocol::peer::control::Candidate;
 use hawser_storage::fs::Space;
 
 use super::index::{Index, Size, is_displaced, place};
 use super::racks::{Racks, most_in_one_rack};
-use super::reporter::ChangeCounts;
+use super::reporter::{ChangeCounts, ChangeKind, EventReporter, EventText};
+use crate::Settings;
 use crate::image::{Decisions, MetadataImage};
 use crate::notes::{Note, Notes};
 use crate::rules::{self, Environment, Health, Report};
@@ -30,23 +35,23 @@ use crate::rules::{self, Environment, Health, Report};
 const OUTLIVING: Duration = Duration::from_secs(5);
 
 pub struct PendingImage {
+    settings: Settings,
+    topic_defaults: TopicSettings,
     cluster: Cluster,
     notes: Notes,
     unproposed: Decisions,
     /// How to undo each record since the latest savepoint, if there is one.
     undo: Option<Vec<savepoint::Undo>>,
-    pub index: Index,
-    pub racks: Racks,
-    /// The changes that have been recorded but not yet reported to the event log.
-    pub change_counts: ChangeCounts,
-    pub now: Instant,
-    pub brokers_changed_at: Instant,
-    comparison_wait: Duration,
-    pub elections: BTreeMap<PartitionId, Election>,
+    index: Index,
+    racks: Racks,
+    reporter: EventReporter,
+    now: Instant,
+    brokers_changed_at: Instant,
+    elections: BTreeMap<PartitionId, Election>,
     /// Since when each partition's preferred replica has been able to lead, and has not.
-    pub displaced: BTreeMap<PartitionId, Instant>,
+    displaced: BTreeMap<PartitionId, Instant>,
     /// Each disk's total and free space, as last reported.
-    pub spaces: Map<Place, Space>,
+    spaces: Map<Place, Space>,
 }
 
 /// An election in progress: the state of an offline partition during one leader epoch.
@@ -68,18 +73,19 @@ pub struct View<'a> {
 }
 
 impl PendingImage {
-    pub fn new(now: Instant, image: &MetadataImage, comparison_wait: Duration) -> Self {
+    pub fn new(now: Instant, image: &MetadataImage, settings: &Settings) -> Self {
         let mut pending = Self {
+            settings: settings.clone(),
+            topic_defaults: settings.default_topic_settings().expect("the settings were checked"),
             cluster: Cluster::clone(&image.cluster),
             notes: Notes::default(),
             unproposed: Decisions::default(),
             undo: None,
             index: Index::default(),
             racks: Racks::default(),
-            change_counts: ChangeCounts::default(),
+            reporter: EventReporter::default(),
             now,
             brokers_changed_at: now,
-            comparison_wait,
             elections: BTreeMap::new(),
             displaced: BTreeMap::new(),
             spaces: Map::default(),
@@ -114,12 +120,52 @@ impl PendingImage {
         self.brokers_changed_at = self.now;
     }
 
+    pub fn settings(&self) -> &Settings {
+        &self.settings
+    }
+
+    pub fn topic_defaults(&self) -> &TopicSettings {
+        &self.topic_defaults
+    }
+
     pub fn cluster(&self) -> &Cluster {
         &self.cluster
     }
 
     pub fn notes(&self) -> &Notes {
         &self.notes
+    }
+
+    pub fn index(&self) -> &Index {
+        &self.index
+    }
+
+    pub fn racks(&self) -> &Racks {
+        &self.racks
+    }
+
+    pub fn now(&self) -> Instant {
+        self.now
+    }
+
+    pub fn brokers_changed_at(&self) -> Instant {
+        self.brokers_changed_at
+    }
+
+    pub fn elections(&self) -> &BTreeMap<PartitionId, Election> {
+        &self.elections
+    }
+
+    pub fn displaced(&self) -> &BTreeMap<PartitionId, Instant> {
+        &self.displaced
+    }
+
+    pub fn space(&self, place: Place) -> Option<Space> {
+        self.spaces.get(&place).copied()
+    }
+
+    pub fn broker(&self, id: NodeId) -> &Broker {
+        self.cluster.broker(id).expect("the broker is known")
     }
 
     pub fn partition(&self, id: PartitionId) -> &Partition {
@@ -149,6 +195,10 @@ impl PendingImage {
         }
     }
 
+    pub fn is_running(&self, replica: &Replica) -> bool {
+        self.health(place(replica)) >= Health::Degraded
+    }
+
     pub fn disk_session(&self, replica: &Replica) -> Option<Nonce> {
         Some(self.cluster.broker(replica.node)?.disks.get(&replica.disk)?.disk_session)
     }
@@ -162,8 +212,60 @@ impl PendingImage {
         &self.unproposed.records
     }
 
-    pub fn take_decisions(&mut self) -> Decisions {
-        std::mem::take(&mut self.unproposed)
+    /// Runs `decide`, and asserts that it has recorded and noted nothing if it fails.
+    pub fn all_or_nothing<T, E>(
+        &mut self,
+        decide: impl FnOnce(&mut Self) -> Result<T, E>,
+    ) -> Result<T, E> {
+        let decided = |it: &Self| (it.unproposed.records.len(), it.unproposed.notes.len());
+        let (before, outcome) = (decided(self), decide(self));
+        assert!(outcome.is_ok() || decided(self) == before, "a rejected request changed something");
+        outcome
+    }
+
+    /// Ends a step, and returns its records, notes and events.
+    pub fn take_decisions(&mut self, wall: Timestamp) -> Decisions {
+        assert!(self.undo.is_none(), "a savepoint was not rolled back");
+        let is_under_replicated = !self.index.under_replicated.is_empty();
+        let event_log =
+            self.reporter.take_events(self.now, wall, &self.cluster, is_under_replicated);
+        Decisions { event_log, ..std::mem::take(&mut self.unproposed) }
+    }
+
+    pub fn advance(&mut self, now: Instant) {
+        self.now = now;
+    }
+
+    /// See [`EventReporter::open_event`].
+    pub fn open_event(&mut self, text: EventText) {
+        self.reporter.open_event(self.now, &self.cluster, text);
+    }
+
+    /// See [`EventReporter::log_event`].
+    pub fn log_event(&mut self, text: EventText) {
+        self.reporter.log_event(self.now, &self.cluster, text);
+    }
+
+    /// Counts a routine change to a broker or to one of its disks, for the event log.
+    pub fn count_change(&mut self, kind: ChangeKind, broker: NodeId) {
+        self.reporter.change_counts.note(kind, None, Some(broker));
+    }
+
+    pub fn leader_changes(&self) -> u64 {
+        self.reporter.leader_changes
+    }
+
+    pub fn election_mut(&mut self, id: PartitionId) -> Option<&mut Election> {
+        self.elections.get_mut(&id)
+    }
+
+    pub fn set_space(&mut self, place: Place, space: Space) {
+        self.spaces.insert(place, space);
+    }
+
+    /// See [`Racks::refresh`].
+    pub fn refresh_racks(&mut self, usable: Vec<NodeId>) {
+        self.racks.refresh(&self.cluster, usable);
     }
 
     pub fn note(&mut self, note: Note) {
@@ -189,10 +291,10 @@ impl PendingImage {
     pub fn record(&mut self, record: Record) {
         let undo = self.undo.is_some().then(|| self.undo_for(&record));
         self.undo.iter_mut().zip(undo).for_each(|(list, undo)| list.push(undo));
-        if let Record::Partition(id, new) = &record
-            && let Some(old) = self.cluster.partition(*id)
-        {
-            self.change_counts.observe(*id, old, new);
+        if let Record::Partition(id, new) = &record {
+            let old = self.cluster.partition(*id);
+            assert_sound(old, new);
+            old.inspect(|old| self.reporter.change_counts.observe(*id, old, new));
         }
         self.apply(&record);
         self.notes.follow(&record);
@@ -282,11 +384,34 @@ impl PendingImage {
         let asked = self.cluster.topic(id.topic).expect("the topic is known").settings.min_isr;
         let capped = |partition: &Partition| partition.replication_factor().min(asked.into()) as u8;
         let view = self.view(id);
+        let holders = partition.replicas.iter().filter(|it| it.state.is_holder());
+        let holders: Vec<_> = holders.map(|it| it.id).collect();
         rules::review(partition, &view);
         partition.min_isr = capped(partition);
         rules::advance_move(partition, &view);
         partition.min_isr = capped(partition);
+        let was_holder = |it: &Replica| !it.state.is_holder() || holders.contains(&it.id);
+        assert!(
+            partition.replicas.iter().all(was_holder),
+            "the rules made a holder: {partition:?}"
+        );
     }
+}
+
+/// Asserts what holds for every partition, and for every change to one.
+fn assert_sound(old: Option<&Partition>, new: &Partition) {
+    let is_led_from_isr = match new.leader {
+        Some(leader) => new.in_sync().any(|replica| replica.id == leader),
+        None => new.in_sync().next().is_none(),
+    };
+    assert!(is_led_from_isr, "the leader and the ISR disagree: {new:?}");
+    assert!((1..=new.replication_factor()).contains(&new.min_isr.into()), "bad min ISR: {new:?}");
+    let Some(old) = old else { return };
+    let least_epoch = if new.leader == old.leader { old.epoch } else { old.epoch.next() };
+    assert!(
+        new.version > old.version && new.epoch >= least_epoch,
+        "an epoch did not rise: {old:?} {new:?}"
+    );
 }
 
 impl<'a> View<'a> {
@@ -321,7 +446,8 @@ impl Environment for View<'_> {
     }
 
     fn has_comparison_wait_expired(&self) -> bool {
-        self.election.is_some_and(|it| self.pending.now - it.since >= self.pending.comparison_wait)
+        self.election
+            .is_some_and(|it| self.pending.now - it.since >= self.pending.settings.comparison_wait)
     }
 
     fn leader_count(&self, replica: &Replica) -> u32 {

@@ -55,10 +55,10 @@ struct Rank {
 }
 
 impl Placer {
-    pub fn new(pending: &PendingImage, copyset_peers: u32) -> Self {
+    pub fn new(pending: &PendingImage) -> Self {
         let rank = |broker: &Broker| {
             let disks = healthy_disks(pending, broker).count() as u64;
-            let load_per_disk = pending.index.broker(broker.id).load / disks.max(1);
+            let load_per_disk = pending.index().broker(broker.id).load / disks.max(1);
             let has_only_failed_disks = has_only_failed_disks(pending, broker.id);
             (
                 broker.id,
@@ -71,7 +71,7 @@ impl Placer {
         let healthy =
             ranks.iter().filter(|(_, rank)| !rank.is_unhealthy).map(|(id, _)| rack_of[id]);
         Self {
-            peer_limit: peer_limit(copyset_peers, ranks.len()),
+            peer_limit: peer_limit(pending.settings().copyset_peers, ranks.len()),
             order: ranks.iter().map(|(&id, &rank)| (rank, id)).collect(),
             racks: healthy.collect::<BTreeSet<_>>().len(),
             rack_of,
@@ -92,7 +92,7 @@ impl Placer {
         let mut chosen = self.choose_set(pending, first, replicas);
         chosen.sort_by_key(|id| {
             let led = self.led.get(id).copied().unwrap_or(0);
-            (self.ranks[id].is_unhealthy, led, pending.index.broker(*id).preferred)
+            (self.ranks[id].is_unhealthy, led, pending.index().broker(*id).preferred)
         });
         *self.led.entry(chosen[0]).or_default() += 1;
         for &id in &chosen {
@@ -113,7 +113,7 @@ impl Placer {
             }
             chosen
         };
-        let peers = |id: NodeId| pending.index.broker(id).peers.len();
+        let peers = |id: NodeId| pending.index().broker(id).peers.len();
         let Some(limit) = self.peer_limit.filter(|&limit| 2 * peers(first) >= limit) else {
             return fresh();
         };
@@ -130,7 +130,7 @@ impl Placer {
         first: NodeId,
         replicas: usize,
     ) -> Option<Vec<NodeId>> {
-        let tally = pending.index.broker(first);
+        let tally = pending.index().broker(first);
 
         let is_healthy = |id| self.ranks.get(id).is_some_and(|rank| !rank.is_unhealthy);
         let sets = tally.copysets.iter().filter(|(set, _)| {
@@ -150,7 +150,7 @@ impl Placer {
         let others = self.order.iter().filter(|(_, id)| !chosen.contains(id));
         for (seen, &(rank, id)) in others.enumerate() {
             let clashes = self.in_rack_of(id, chosen);
-            let peers = &pending.index.broker(id).peers;
+            let peers = &pending.index().broker(id).peers;
             let shared: u32 = chosen.iter().filter_map(|other| peers.get(other)).sum();
             let is_crowded = self.peer_limit.is_some_and(|limit| peers.len() >= limit);
             let score = (rank.is_unhealthy, clashes, is_crowded, rank.placed, shared, rank, id);
@@ -168,7 +168,7 @@ impl Placer {
             health: Reverse(pending.health(place)),
             is_filling: used_percent(pending, place) >= FILLING_PERCENT,
             placed: 0,
-            load: pending.index.disk(place).load,
+            load: pending.index().disk(place).load,
             place,
         };
         let known = pending.cluster().broker(broker)?;
@@ -221,13 +221,14 @@ pub fn healthy_disks<'a>(
     places.filter(|&place| !pending.notes().is_draining(place))
 }
 
-/// How many brokers may be given replicas, even if they are down just now.
-pub fn usable_brokers(pending: &PendingImage) -> usize {
-    pending.cluster().brokers().filter(|it| listed_disks(pending, it).next().is_some()).count()
+/// The brokers that may be given replicas, even if they are down just now.
+pub fn usable_brokers(pending: &PendingImage) -> Vec<NodeId> {
+    let has_disks = |broker: &&Broker| listed_disks(pending, broker).next().is_some();
+    pending.cluster().brokers().filter(has_disks).map(|broker| broker.id).collect()
 }
 
 fn used_percent(pending: &PendingImage, place: Place) -> u64 {
-    let space = pending.spaces.get(&place).filter(|space| space.total_bytes > 0);
+    let space = pending.space(place).filter(|space| space.total_bytes > 0);
     space
         .map_or(0, |it| it.total_bytes.saturating_sub(it.free_bytes) / it.total_bytes.div_ceil(100))
 }

@@ -14,9 +14,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use hawser_model::metadata::{Cluster, Partition};
 use hawser_model::{NodeId, PartitionId};
 
-use super::StateMachine;
-use super::placement::listed_disks;
-
 #[derive(Default)]
 pub struct Racks {
     /// The brokers that may be given replicas, by rack. Brokers without a rack do not count as
@@ -50,20 +47,16 @@ impl Racks {
         });
         racks.flat_map(|(_, brokers)| brokers).copied().filter(|it| !holding.contains(it))
     }
-}
 
-impl StateMachine {
-    pub(super) fn refresh_racks(&mut self) {
-        let (pending, mut racks) = (&self.pending, Racks::default());
-        for broker in pending.cluster().brokers().filter(|it| listed_disks(pending, it).count() > 0)
-        {
-            racks.brokers.entry(broker.rack.clone()).or_default().push(broker.id);
+    /// Takes in the brokers that may be given replicas now, and reviews every partition if they differ.
+    pub fn refresh(&mut self, cluster: &Cluster, usable: Vec<NodeId>) {
+        let mut brokers = BTreeMap::<_, Vec<_>>::new();
+        for id in usable {
+            brokers.entry(rack_of(cluster, id).map(str::to_owned)).or_default().push(id);
         }
-        if racks.brokers != pending.racks.brokers {
-            for (id, partition) in pending.cluster().partitions() {
-                racks.watch(pending.cluster(), id, Some(partition));
-            }
-            self.pending.racks = racks;
+        if brokers != self.brokers {
+            self.brokers = brokers;
+            cluster.partitions().for_each(|(id, it)| self.watch(cluster, id, Some(it)));
         }
     }
 }

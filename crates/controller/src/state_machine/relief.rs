@@ -22,7 +22,7 @@ pub fn relieve_filling_disks(mover: &mut Mover, most_moves: usize) {
         .filter(|&(Reverse(percent), disk)| {
             percent >= FILLING_PERCENT
                 && pending.health(disk) >= Health::Degraded
-                && pending.index.disk(disk).bytes > 0
+                && pending.index().disk(disk).bytes > 0
         })
         .collect();
     filling.sort();
@@ -32,7 +32,7 @@ pub fn relieve_filling_disks(mover: &mut Mover, most_moves: usize) {
 }
 
 fn relieve(mover: &mut Mover, disk: Place, most_moves: usize) {
-    let index = &mover.pending.index;
+    let index = mover.pending.index();
     let sized = index.disk(disk).partitions.iter().map(|&id| (index.size(id).bytes, id));
     let mut largest: Vec<_> = sized.filter(|&(bytes, _)| bytes > 0).collect();
     largest.sort_by_key(|&(bytes, _)| Reverse(bytes));

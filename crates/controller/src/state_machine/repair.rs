@@ -14,7 +14,6 @@ use hawser_model::metadata::{Broker, BrokerState, DiskState, MoveReason, Topic};
 use hawser_model::{Instant, PartitionId};
 use hawser_protocol::peer::admin::Place;
 
-use super::StateMachine;
 use super::index::place;
 use super::mover::{Mover, Obstacle, Queue, staying_brokers, target_places};
 use super::pending::PendingImage;
@@ -38,7 +37,7 @@ pub struct Repair {
     is_mass_outage: bool,
     passes: usize,
     /// Partitions with a replica that, when last tried, had nowhere to go.
-    pub unplaceable: BTreeSet<PartitionId>,
+    unplaceable: BTreeSet<PartitionId>,
 }
 
 /// What is to become of the replicas on a disk.
@@ -52,81 +51,84 @@ pub enum RepairAction {
     MassOutage,
 }
 
-impl StateMachine {
-    pub(super) fn repair(&mut self) {
-        self.refresh_disk_health();
-        self.repair.passes += 1;
+impl Repair {
+    pub fn run(&mut self, pending: &mut PendingImage) {
+        self.refresh_disk_health(pending);
+        self.passes += 1;
         let mut evacuations = BTreeMap::new();
-        for (place, disk) in self.pending.index.occupied_disks() {
-            if let RepairAction::Leave(reason) = self.repair_action(place) {
+        for (place, disk) in pending.index().occupied_disks() {
+            if let RepairAction::Leave(reason) = self.action(pending, place) {
                 disk.partitions.iter().for_each(|&id| {
-                    mark_for_evacuation(&self.pending, &mut evacuations, id, place, reason)
+                    mark_for_evacuation(pending, &mut evacuations, id, place, reason)
                 });
             }
         }
-        for &id in &self.pending.index.moving {
-            for place in self.failing_targets(id) {
-                mark_for_evacuation(&self.pending, &mut evacuations, id, place, MoveReason::Repair);
+        for &id in &pending.index().moving {
+            for place in self.failing_targets(pending, id) {
+                mark_for_evacuation(pending, &mut evacuations, id, place, MoveReason::Repair);
             }
         }
-        self.repair.unplaceable.retain(|id| evacuations.contains_key(id));
-        let short = self.short_partitions();
+        self.unplaceable.retain(|id| evacuations.contains_key(id));
+        let short = short_partitions(pending);
         if !evacuations.is_empty() || !short.is_empty() {
-            let mut mover = Mover::new(&mut self.pending, &self.settings, Queue::Urgent);
-            self.repair.evacuate_in_order(&mut mover, &evacuations);
+            let mut mover = Mover::new(pending, Queue::Urgent);
+            self.evacuate_in_order(&mut mover, &evacuations);
             short.into_iter().for_each(|id| add_replica(&mut mover, id));
         }
     }
 
-    fn refresh_disk_health(&mut self) {
-        let (pending, now) = (&self.pending, self.pending.now);
+    pub fn is_unplaceable(&self, id: PartitionId) -> bool {
+        self.unplaceable.contains(&id)
+    }
+
+    fn refresh_disk_health(&mut self, pending: &mut PendingImage) {
+        let now = pending.now();
         let places = pending.cluster().brokers().flat_map(places_of);
-        let since = |place| self.repair.unhealthy_since.get(&place).copied().unwrap_or(now);
+        let since = |place| self.unhealthy_since.get(&place).copied().unwrap_or(now);
         let unhealthy = places.filter(|&place| pending.health(place) != Health::Healthy);
-        self.repair.unhealthy_since = unhealthy.map(|place| (place, since(place))).collect();
+        self.unhealthy_since = unhealthy.map(|place| (place, since(place))).collect();
         let brokers = pending.cluster().brokers();
         let away = brokers.filter(|broker| broker.state != BrokerState::Live).count();
-        self.repair.is_mass_outage =
+        self.is_mass_outage =
             away > 1 && away * MASS_OUTAGE_ONE_IN > pending.cluster().brokers().count();
-        let unhealthy = self.repair.unhealthy_since.keys().copied();
-        for place in unhealthy.filter(|&place| self.is_forgettable(place)).collect::<Vec<_>>() {
-            let mut broker = self.broker(place.broker).clone();
+        let unhealthy = self.unhealthy_since.keys().copied();
+        let forgettable = unhealthy.filter(|&place| self.is_forgettable(pending, place));
+        for place in forgettable.collect::<Vec<_>>() {
+            let mut broker = pending.broker(place.broker).clone();
             broker.disks.remove(&place.disk);
-            self.pending.put_broker(broker);
-            self.pending.note(Note::ForgetDisk(place));
+            pending.put_broker(broker);
+            pending.note(Note::ForgetDisk(place));
         }
     }
 
     /// Whether a disk has been taken out of its broker, and nothing is left on it.
-    fn is_forgettable(&self, place: Place) -> bool {
-        let is_long_gone = self.unhealthy_for(place) >= self.settings.repair_grace
-            && self.broker(place.broker).state == BrokerState::Live;
-        self.pending.index.disk(place).partitions.is_empty()
-            && match self.pending.disk_state(place) {
+    fn is_forgettable(&self, pending: &PendingImage, place: Place) -> bool {
+        let is_long_gone = self.unhealthy_for(pending, place) >= pending.settings().repair_grace
+            && pending.broker(place.broker).state == BrokerState::Live;
+        pending.index().disk(place).partitions.is_empty()
+            && match pending.disk_state(place) {
                 Some(DiskState::Absent) => is_long_gone,
                 state => state == Some(DiskState::Replaced),
             }
     }
 
-    fn unhealthy_for(&self, place: Place) -> Duration {
-        self.repair
-            .unhealthy_since
-            .get(&place)
-            .map_or(Duration::ZERO, |&since| self.pending.now - since)
+    fn unhealthy_for(&self, pending: &PendingImage, place: Place) -> Duration {
+        self.unhealthy_since.get(&place).map_or(Duration::ZERO, |&since| pending.now() - since)
     }
 
-    pub(super) fn repair_action(&self, place: Place) -> RepairAction {
-        let health = self.pending.health(place);
-        let grace_left = self.settings.repair_grace.saturating_sub(self.unhealthy_for(place));
-        match self.pending.disk_state(place) {
-            _ if self.pending.notes().is_draining(place) => RepairAction::Leave(MoveReason::Drain),
+    pub fn action(&self, pending: &PendingImage, place: Place) -> RepairAction {
+        let health = pending.health(place);
+        let grace_left =
+            pending.settings().repair_grace.saturating_sub(self.unhealthy_for(pending, place));
+        match pending.disk_state(place) {
+            _ if pending.notes().is_draining(place) => RepairAction::Leave(MoveReason::Drain),
             _ if health == Health::Healthy => RepairAction::Stay,
             // A removed or replaced disk can never come back, so its replicas are rebuilt even with
             // self-healing off.
             None | Some(DiskState::Replaced) => RepairAction::Leave(MoveReason::Repair),
-            _ if !self.settings.self_heal => RepairAction::SelfHealingIsOff,
+            _ if !pending.settings().self_heal => RepairAction::SelfHealingIsOff,
             Some(DiskState::Failed) => RepairAction::Leave(MoveReason::Repair),
-            _ if self.repair.is_mass_outage => RepairAction::MassOutage,
+            _ if self.is_mass_outage => RepairAction::MassOutage,
             _ if grace_left.is_zero() => RepairAction::Leave(MoveReason::Repair),
             _ => RepairAction::Grace(grace_left),
         }
@@ -134,8 +136,8 @@ impl StateMachine {
 
     /// The disks that the controller itself chose as a move's targets, and that have since failed
     /// or stayed unhealthy.
-    fn failing_targets(&self, id: PartitionId) -> Vec<Place> {
-        let partition = self.pending.partition(id);
+    fn failing_targets(&self, pending: &PendingImage, id: PartitionId) -> Vec<Place> {
+        let partition = pending.partition(id);
         let Some(moving) =
             partition.moving.as_ref().filter(|it| it.reason != MoveReason::Requested)
         else {
@@ -143,62 +145,12 @@ impl StateMachine {
         };
         let newcomers = partition.replicas.iter().filter(|it| !moving.original.contains(&it.id));
         let is_failing = |&place: &Place| {
-            self.pending.health(place) == Health::Gone
-                || self.unhealthy_for(place) >= NEW_REPLICA_GRACE
+            pending.health(place) == Health::Gone
+                || self.unhealthy_for(pending, place) >= NEW_REPLICA_GRACE
         };
         newcomers.map(place).filter(is_failing).collect()
     }
 
-    /// The partitions that should gain replicas because brokers have joined a cluster that began
-    /// small: those of the internal topics, and of topics that took the default on a standalone
-    /// node.
-    fn short_partitions(&mut self) -> Vec<PartitionId> {
-        let default = usize::from(self.settings.default_replication_factor);
-        let possible = default.min(usable_brokers(&self.pending));
-        let internal = [Topic::GROUPS, Topic::TRANSACTIONS].into_iter();
-        let internal =
-            internal.filter_map(|name| Some(self.pending.cluster().topic_named(name)?.id));
-        let mut topics = BTreeSet::from_iter(internal);
-        // A node that stays alone may have any number of such topics, and is spared the search.
-        topics.extend(self.pending.notes().growing().take_while(|_| possible > 1));
-        let mut short = Vec::new();
-        for id in topics {
-            let (pending, before) = (&self.pending, short.len());
-            let partitions = pending.cluster().topic(id).into_iter().flat_map(Topic::partitions);
-            let lacking = partitions.filter(|&(id, partition)| {
-                partition.replication_factor() < possible && !pending.notes().is_pinned(id)
-            });
-            short.extend(lacking.map(|(id, _)| id));
-            if possible == default && short.len() == before && pending.notes().is_growing(id) {
-                self.pending.note(Note::Growing(id, false));
-            }
-        }
-        short.retain(|&id| self.pending.partition(id).moving.is_none());
-        short
-    }
-}
-
-/// For each partition, the disks of its target that it should leave, and why.
-type Evacuations = BTreeMap<PartitionId, BTreeMap<Place, MoveReason>>;
-
-fn mark_for_evacuation(
-    pending: &PendingImage,
-    evacuations: &mut Evacuations,
-    id: PartitionId,
-    place: Place,
-    reason: MoveReason,
-) {
-    let partition = pending.partition(id);
-    if partition.leader.is_some() && target_places(partition).contains(&place) {
-        evacuations.entry(id).or_default().entry(place).or_insert(reason);
-    }
-}
-
-pub fn places_of(broker: &Broker) -> impl Iterator<Item = Place> + '_ {
-    broker.disks.keys().map(|&disk| Place { broker: broker.id, disk })
-}
-
-impl Repair {
     fn evacuate_in_order(&mut self, mover: &mut Mover, evacuations: &Evacuations) {
         let mut by_danger = BTreeMap::<_, Vec<_>>::new();
         for (&id, places) in evacuations {
@@ -222,6 +174,53 @@ impl Repair {
             }
         }
     }
+}
+
+/// For each partition, the disks of its target that it should leave, and why.
+type Evacuations = BTreeMap<PartitionId, BTreeMap<Place, MoveReason>>;
+
+fn mark_for_evacuation(
+    pending: &PendingImage,
+    evacuations: &mut Evacuations,
+    id: PartitionId,
+    place: Place,
+    reason: MoveReason,
+) {
+    let partition = pending.partition(id);
+    if partition.leader.is_some() && target_places(partition).contains(&place) {
+        evacuations.entry(id).or_default().entry(place).or_insert(reason);
+    }
+}
+
+pub fn places_of(broker: &Broker) -> impl Iterator<Item = Place> + '_ {
+    broker.disks.keys().map(|&disk| Place { broker: broker.id, disk })
+}
+
+/// The partitions that should gain replicas because brokers have joined a cluster that began
+/// small: those of the internal topics, and of topics that took the default on a standalone
+/// node.
+fn short_partitions(pending: &mut PendingImage) -> Vec<PartitionId> {
+    let default = usize::from(pending.settings().default_replication_factor);
+    let possible = default.min(usable_brokers(pending).len());
+    let internal = [Topic::GROUPS, Topic::TRANSACTIONS].into_iter();
+    let internal = internal.filter_map(|name| Some(pending.cluster().topic_named(name)?.id));
+    let mut topics = BTreeSet::from_iter(internal);
+    // A node that stays alone may have any number of such topics, and is spared the search.
+    topics.extend(pending.notes().growing().take_while(|_| possible > 1));
+    let mut short = Vec::new();
+    for id in topics {
+        let before = short.len();
+        let partitions = pending.cluster().topic(id).into_iter().flat_map(Topic::partitions);
+        let lacking = partitions.filter(|&(id, partition)| {
+            partition.replication_factor() < possible && !pending.notes().is_pinned(id)
+        });
+        short.extend(lacking.map(|(id, _)| id));
+        if possible == default && short.len() == before && pending.notes().is_growing(id) {
+            pending.note(Note::Growing(id, false));
+        }
+    }
+    short.retain(|&id| pending.partition(id).moving.is_none());
+    short
 }
 
 /// Starts to replace as many as possible of the partition's replicas on these disks. Fails if any

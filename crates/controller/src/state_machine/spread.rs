@@ -20,7 +20,7 @@ const FAILURES_PER_PASS: usize = 64;
 /// Starts moves, beginning at partition `first`. Returns where the next pass should begin, so that
 /// every partition gets its turn.
 pub fn restore_spread(mover: &mut Mover, first: PartitionId, most_moves: usize) -> PartitionId {
-    let all = &mover.pending.racks.poorly_spread;
+    let all = &mover.pending.racks().poorly_spread;
     let due = all.range(first..).chain(all.range(..first)).copied();
     let due = due.filter(|&id| {
         mover.pending.partition(id).moving.is_none() && !is_as_requested(mover.pending, id)
@@ -48,16 +48,16 @@ fn spread(mover: &mut Mover, id: PartitionId) -> Result<(), Obstacle> {
     partition.leader.ok_or(Obstacle::Nowhere)?;
     let holding = settled_brokers(partition);
     let leaving = partition.replicas.iter().max_by_key(|replica| {
-        let load = pending.index.broker(replica.node).load;
+        let load = pending.index().broker(replica.node).load;
         let in_its_rack = in_rack_of(pending.cluster(), replica.node, &holding);
         (in_its_rack, replica.state != ReplicaState::InSync, load)
     });
     let leaving = place(leaving.expect("a partition has replicas"));
     let mut places = target_places(partition);
     // On a disk that is filling up, the replica would only be moved away again.
-    let bytes = pending.index.size(id).bytes;
+    let bytes = pending.index().size(id).bytes;
     let has_space = |disk| mover.projected_percent(disk, bytes) < FILLING_PERCENT;
-    let homes = pending.racks.better_brokers(pending.cluster(), &holding);
+    let homes = pending.racks().better_brokers(pending.cluster(), &holding);
     let home = mover.find_among(id, homes, &staying_brokers(&places, leaving), has_space)?;
     places.iter_mut().filter(|place| **place == leaving).for_each(|place| *place = home);
     mover.start(id, &places, MoveReason::Spread);

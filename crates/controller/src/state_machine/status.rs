@@ -1,28 +1,38 @@
 //! Tells an operator what is wrong, and what each thing is waiting for.
 
-use hawser_model::metadata::{Broker, BrokerState, DiskState, Partition, Replica, ReplicaState};
+use hawser_model::metadata::{Broker, DiskState, Partition, Replica, ReplicaState};
 use hawser_model::{NodeId, PartitionId};
 use hawser_protocol::peer::admin::{
     BrokerStatus, DiskStatus, MoveStatus, UnderReplicatedPartition,
 };
-use hawser_protocol::peer::admin::{Place, Status, Totals};
+use hawser_protocol::peer::admin::{ClockStatus, Place, Status, Totals};
 use hawser_protocol::peer::control::ReplicaReport;
 
-use super::StateMachine;
 use super::index::place;
 use super::mover::describe_move;
-use super::repair::{RepairAction, places_of};
+use super::pending::PendingImage;
+use super::progress::ReplicaProgress;
+use super::repair::{Repair, RepairAction, places_of};
 use super::spread::is_as_requested;
-use super::unclean::describe_gaps;
-use crate::rules::{self, Comparison, Health};
+use super::unclean::{
+    describe_gaps, gaps_that_no_replica_can_fill, running_candidates, unclean_election_command,
+};
+use crate::rules::{self, Comparison};
 
 const LONGEST_LIST: usize = 1000;
 
-impl StateMachine {
+/// The parts of the state machine that the status is read from.
+pub struct StatusSources<'a> {
+    pub pending: &'a PendingImage,
+    pub progress: &'a ReplicaProgress,
+    pub repair: &'a Repair,
+}
+
+impl StatusSources<'_> {
     /// The cluster's status. The caller fills in the fields about controllers, which only the
     /// quorum knows.
-    pub fn status(&self) -> Status {
-        let (pending, index) = (&self.pending, &self.pending.index);
+    pub fn status(&self, clocks: ClockStatus) -> Status {
+        let (pending, index) = (self.pending, self.pending.index());
         let mut under_replicated: Vec<_> = index.under_replicated.iter().copied().collect();
         under_replicated.extend(self.in_sync_but_incomplete());
         under_replicated.sort_by_cached_key(|&id| {
@@ -31,12 +41,12 @@ impl StateMachine {
         let is_under_min_isr = |id: &&PartitionId| {
             pending.partition(**id).leader.is_some() && !pending.partition(**id).meets_min_isr()
         };
-        let poorly_spread = &pending.racks.poorly_spread;
+        let poorly_spread = &pending.racks().poorly_spread;
         let as_requested = poorly_spread.iter().filter(|&&id| is_as_requested(pending, id)).count();
         let totals = Totals {
             topics: pending.cluster().topics().count() as u32,
             partitions: index.partitions,
-            offline: pending.elections.len() as u32,
+            offline: pending.elections().len() as u32,
             under_min_isr: under_replicated.iter().filter(is_under_min_isr).count() as u32,
             under_replicated: under_replicated.len() as u32,
             unprotected: index.unprotected,
@@ -46,7 +56,7 @@ impl StateMachine {
         };
         Status {
             active_controller: NodeId::default(),
-            controllers: self.controllers().to_vec(),
+            controllers: pending.cluster().controllers().to_vec(),
             missing_controllers: Vec::new(),
             totals,
             brokers: pending.cluster().brokers().map(|broker| self.broker_status(broker)).collect(),
@@ -57,14 +67,14 @@ impl StateMachine {
                 .collect(),
             moves: index.moving.iter().take(LONGEST_LIST).map(|&id| self.move_status(id)).collect(),
             rebalancing: pending.notes().is_rebalancing(),
-            clocks: self.timekeeper.status(),
+            clocks,
         }
     }
 
     fn broker_status(&self, broker: &Broker) -> BrokerStatus {
         let disk_status = |place: Place| {
-            let (disk, tally) = (&broker.disks[&place.disk], self.pending.index.disk(place));
-            let space = self.pending.spaces.get(&place);
+            let (disk, tally) = (&broker.disks[&place.disk], self.pending.index().disk(place));
+            let space = self.pending.space(place);
             DiskStatus {
                 id: place.disk,
                 path: disk.path.clone(),
@@ -86,7 +96,7 @@ impl StateMachine {
             rack: broker.rack.clone(),
             draining: self.pending.notes().is_broker_draining(broker.id),
             replicas: disks.iter().map(|disk| disk.replicas).sum(),
-            leaders: self.pending.index.broker(broker.id).leaders,
+            leaders: self.pending.index().broker(broker.id).leaders,
             disks,
         }
     }
@@ -118,28 +128,34 @@ impl StateMachine {
             let partition = self.pending.cluster().partition(report.partition);
             partition.is_some_and(|it| it.leader == Some(report.replica_id))
         };
-        self.progress.values().filter(leads).map(|report| report.partition).filter(|id| {
-            !self.pending.index.under_replicated.contains(id) && self.advice_on_gaps(*id).is_some()
+        self.progress.reports().filter(leads).map(|report| report.partition).filter(|id| {
+            !self.pending.index().under_replicated.contains(id)
+                && self.advice_on_gaps(*id).is_some()
         })
     }
 
     fn advice_on_gaps(&self, id: PartitionId) -> Option<String> {
-        let gaps = Some(self.gaps_that_no_replica_can_fill(id)).filter(|gaps| !gaps.is_empty())?;
+        let gaps = gaps_that_no_replica_can_fill(self.pending, self.progress, id);
+        if gaps.is_empty() {
+            return None;
+        }
         Some(format!(
             "a lost disk or broker to be brought back, since no running replica has all records; \
              or for {}, with which {}",
-            self.unclean_election_command(id),
+            unclean_election_command(self.pending, id),
             describe_gaps(&gaps)
         ))
     }
 
     fn awaited_for_election(&self, id: PartitionId, partition: &Partition) -> Vec<String> {
-        let describe = |replica: &Replica| match self.fault(replica) {
+        let describe = |replica: &Replica| match self.progress.fault(self.pending, replica) {
             Some(fault) => format!("a replica that may hold acknowledged records: {fault}"),
             None => format!("broker {} to say how far its replica has come", replica.node),
         };
-        let election = match self.running_candidates(id) {
-            Ok(_) => format!("an unclean election ({})", self.unclean_election_command(id)),
+        let election = match running_candidates(self.pending, id) {
+            Ok(_) => {
+                format!("an unclean election ({})", unclean_election_command(self.pending, id))
+            }
             Err(awaited) => format!("{awaited}, and then an unclean election"),
         };
         match rules::compare(partition, &self.pending.view(id)) {
@@ -149,7 +165,9 @@ impl StateMachine {
                      hold every acknowledged record"
                 )]
             }
-            Comparison::Awaiting(holders) if !holders.iter().any(|it| self.is_running(it)) => {
+            Comparison::Awaiting(holders)
+                if !holders.iter().any(|it| self.pending.is_running(it)) =>
+            {
                 let mut awaited: Vec<_> = holders.iter().map(describe).collect();
                 awaited[holders.len() - 1] += &format!("; or, if none comes back, {election}");
                 awaited
@@ -167,12 +185,12 @@ impl StateMachine {
 
     /// What will bring a replica, or its replacement, into sync.
     fn awaited_for_replica(&self, id: PartitionId, replica: &Replica) -> String {
-        let Some(fault) = self.fault(replica) else {
+        let Some(fault) = self.progress.fault(self.pending, replica) else {
             return format!("the replica on broker {} to catch up", replica.node);
         };
-        match self.repair_action(place(replica)) {
+        match self.repair.action(self.pending, place(replica)) {
             RepairAction::Stay => fault,
-            RepairAction::Leave(_) if self.repair.unplaceable.contains(&id) => {
+            RepairAction::Leave(_) if self.repair.is_unplaceable(id) => {
                 format!(
                     "{fault}, and its replica has nowhere to go; add or undrain a disk or broker"
                 )
@@ -188,36 +206,12 @@ impl StateMachine {
         }
     }
 
-    fn fault(&self, replica: &Replica) -> Option<String> {
-        let node = replica.node;
-        let Some(broker) = self.pending.cluster().broker(node) else {
-            return Some(format!("broker {node} was removed"));
-        };
-        let path = broker.disks.get(&replica.disk).map_or("a disk", |disk| &disk.path);
-        let disk = |trouble| Some(format!("{path} on broker {node} {trouble}"));
-        match (broker.state, self.pending.disk_state(place(replica))) {
-            (_, None | Some(DiskState::Replaced)) => disk("was replaced"),
-            (_, Some(DiskState::Failed)) => disk("has failed"),
-            (BrokerState::Fenced, _) => Some(format!("broker {node} is down")),
-            (BrokerState::Stopping, _) => Some(format!("broker {node} is stopping")),
-            (_, Some(DiskState::Absent)) => disk("has not been opened"),
-            (_, Some(DiskState::Starved)) => disk("is waiting for file descriptors or memory"),
-            (_, Some(DiskState::Stalled)) => disk("is stalled"),
-            (_, Some(DiskState::Full)) => disk("is full"),
-            (_, Some(DiskState::Online)) => {
-                let is_stopped = self.progress.get(&replica.id).is_some_and(|it| it.in_conflict);
-                let alarm = "holds committed records that its leader lacks, and has stopped";
-                is_stopped.then(|| format!("the replica on broker {node} {alarm}"))
-            }
-        }
-    }
-
     fn move_status(&self, id: PartitionId) -> MoveStatus {
-        let plan = describe_move(&self.pending, id).expect("it is moving");
+        let plan = describe_move(self.pending, id).expect("it is moving");
         let partition = self.pending.partition(id);
         let (mut done_bytes, mut remaining_bytes, mut bytes_per_second) = (0, 0, 0);
         for replica in partition.replicas.iter().filter(|it| plan.joining.contains(&place(it))) {
-            match self.progress.get(&replica.id).and_then(|report| report.backfill) {
+            match self.progress.report(replica.id).and_then(|report| report.backfill) {
                 _ if replica.state == ReplicaState::InSync => done_bytes += plan.bytes,
                 Some(backfill) => {
                     done_bytes += backfill.done_bytes;
@@ -227,28 +221,10 @@ impl StateMachine {
                 None => remaining_bytes += plan.bytes,
             }
         }
-        let stalled = self.stall_reason(partition);
+        let stalled = self.progress.stall_reason(self.pending, partition);
         let eta_seconds = (stalled.is_none() && bytes_per_second > 0)
             .then(|| remaining_bytes.div_ceil(bytes_per_second));
         MoveStatus { plan, done_bytes, remaining_bytes, bytes_per_second, eta_seconds, stalled }
-    }
-
-    /// Why a move is making no progress. `None` while any new replica is being filled.
-    pub(super) fn stall_reason(&self, partition: &Partition) -> Option<String> {
-        if partition.leader.is_none() {
-            return Some("the partition has no leader".to_owned());
-        }
-        let stall_reason = |replica: &Replica| {
-            let backfill = self.progress.get(&replica.id).and_then(|report| report.backfill);
-            let lacks_source = backfill.is_some_and(|backfill| backfill.lacks_source)
-                && self.pending.health(place(replica)) == Health::Healthy;
-            let starved =
-                || format!("no replica can supply what broker {} still lacks", replica.node);
-            lacks_source.then(starved).or_else(|| self.fault(replica))
-        };
-        let target = rules::target(partition);
-        let awaited = target.iter().filter(|replica| replica.state != ReplicaState::InSync);
-        Some(awaited.map(stall_reason).collect::<Option<Vec<_>>>()?.join("; "))
     }
 }
 

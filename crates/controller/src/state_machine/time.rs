@@ -7,55 +7,76 @@ use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::admin::{ClockStatus, Plan};
 use hawser_protocol::peer::control::{ClockReading, TimeReply};
 
-use super::{EventText, Outcome, StateMachine, reject};
+use super::outcome::{Outcome, reject, remark};
+use super::pending::PendingImage;
+use super::reporter::EventText;
 use crate::notes::Note;
+use crate::timekeeper::Timekeeper;
 
-impl StateMachine {
-    /// Begins a step. `awake` leaves out the time for which the controller was paused.
-    pub fn read_clocks(&mut self, now: Now, awake: Instant) {
-        self.timekeeper.advance(now, awake);
-        self.review_clocks();
+pub struct Clocks {
+    timekeeper: Timekeeper,
+    /// The clock status that was last written to the event log.
+    reported_clocks: ClockStatus,
+}
+
+impl Clocks {
+    pub fn new(id: NodeId, pending: &PendingImage) -> Self {
+        let timekeeper = Timekeeper::new(id, pending.notes().steady_time(), pending.now());
+        Self { timekeeper, reported_clocks: ClockStatus::default() }
     }
 
-    pub fn tell_time(&mut self, broker: NodeId, reading: ClockReading) -> TimeReply {
+    pub fn status(&self) -> ClockStatus {
+        self.timekeeper.status()
+    }
+
+    pub fn read_clocks(&mut self, pending: &PendingImage, now: Now, awake: Instant) {
+        self.timekeeper.advance(now, awake);
+        self.review_clocks(pending);
+    }
+
+    pub fn tell_time(
+        &mut self,
+        pending: &PendingImage,
+        broker: NodeId,
+        reading: ClockReading,
+    ) -> TimeReply {
         self.timekeeper.hear(broker, reading);
-        self.review_clocks();
+        self.review_clocks(pending);
         self.timekeeper.reply(reading)
     }
 
-    fn review_clocks(&mut self) {
-        self.timekeeper.review(self.pending.cluster().brokers().map(|broker| broker.id));
+    fn review_clocks(&mut self, pending: &PendingImage) {
+        self.timekeeper.review(pending.cluster().brokers().map(|broker| broker.id));
     }
 
     /// Writes the steady time to the log for the next controller, and reports any change in the
     /// clock status.
-    pub(super) fn note_time(&mut self, now: Instant) {
+    pub fn note_time(&mut self, pending: &mut PendingImage, is_due: bool) {
         let steady = self.timekeeper.steady_time();
-        let has_changed = steady.has_more_agreeing_clocks_than(self.pending.notes().steady_time());
-        if self.time_noting.is_due(now) || has_changed {
-            self.pending.note(Note::Time(steady));
+        let has_changed = steady.has_more_agreeing_clocks_than(pending.notes().steady_time());
+        if is_due || has_changed {
+            pending.note(Note::Time(steady));
         }
         let status = self.timekeeper.status();
         if !is_same_trouble(&status, &self.reported_clocks) {
-            self.log_event(EventText::clocks(&status));
+            pending.log_event(EventText::clocks(&status));
             self.reported_clocks = status;
         }
     }
 
-    pub(super) fn trust_clocks(&mut self, dry_run: bool) -> Outcome<Plan> {
+    pub fn trust_clocks(&mut self, pending: &mut PendingImage, dry_run: bool) -> Outcome<Plan> {
         let Some(leap_ms) = self.timekeeper.status().leap_ms else {
             let why = "no majority of the nodes' clocks differs from the cluster time";
             return reject(ErrorCode::InvalidRequest, why);
         };
         if !dry_run {
             self.timekeeper.trust_clocks();
-            self.pending.note(Note::Time(self.timekeeper.steady_time()));
+            pending.note(Note::Time(self.timekeeper.steady_time()));
         }
-        let remark = format!(
+        Ok(remark(format!(
             "the cluster time moves by {} s; whatever has expired by the new time is deleted",
             leap_ms / 1000
-        );
-        Ok(Plan { remarks: vec![remark], ..Plan::default() })
+        )))
     }
 }
 

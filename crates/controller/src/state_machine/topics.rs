@@ -14,9 +14,11 @@ use hawser_protocol::peer::admin::{
 };
 use hawser_protocol::peer::admin::{Place, Rejection};
 
+use super::limits::{check_limit_on_configs, check_limit_on_replicas, check_limit_on_topic};
+use super::outcome::{Outcome, reject};
 use super::pending::PendingImage;
 use super::placement::{Placer, has_only_failed_disks, listed_disks, usable_brokers};
-use super::{EventText, Outcome, StateMachine, reject};
+use super::reporter::EventText;
 use crate::notes::Note;
 use crate::rules;
 
@@ -36,259 +38,242 @@ struct Shape<'a> {
     assigned: Option<&'a [Vec<NodeId>]>,
 }
 
-impl StateMachine {
-    pub(super) fn create_topics(
-        &mut self,
-        topics: &[NewTopic],
-        validate_only: bool,
-    ) -> Vec<Outcome<CreatedTopic>> {
-        let repeated = repeated(topics.iter().map(|topic| &topic.name));
-        let mut budget = MOST_REPLICAS_AT_ONCE;
-        let create = |topic: &NewTopic| {
-            if repeated.contains(&topic.name) {
-                return reject(ErrorCode::InvalidRequest, "the request names this topic twice");
-            }
-            self.create_topic(topic, validate_only, &mut budget)
-        };
-        first_topics_of(topics, create)
-    }
+pub fn create_topics(
+    pending: &mut PendingImage,
+    topics: &[NewTopic],
+    validate_only: bool,
+) -> Vec<Outcome<CreatedTopic>> {
+    let mut budget = MOST_REPLICAS_AT_ONCE;
+    let create = |pending: &mut _, it: &_| create_topic(pending, it, validate_only, &mut budget);
+    serve_each(pending, topics, |topic| &topic.name, create)
+}
 
-    fn create_topic(
-        &mut self,
-        NewTopic { name, layout, settings }: &NewTopic,
-        validate_only: bool,
-        budget: &mut usize,
-    ) -> Outcome<CreatedTopic> {
-        check_name(name)?;
-        if self.pending.cluster().topic_named(name).is_some() {
-            return reject(ErrorCode::TopicAlreadyExists, format!("topic '{name}' already exists"));
-        }
-        let mut overrides = settings.clone();
-        if Topic::is_internal_name(name) {
-            overrides.entry("cleanup.policy".to_owned()).or_insert("compact".to_owned());
-        }
-        let settings = self.resolve(overrides)?;
-        check_cleanup(name, &settings)?;
-        let shape = match layout {
-            Layout::Assigned(assigned) => Shape::assigned(assigned),
-            Layout::Counts { partitions, replicas } => {
-                let partitions = partitions.unwrap_or(self.settings.default_partitions) as usize;
-                let replicas = replicas
-                    .map_or_else(|| self.default_replication_factor(), |it| Ok(it.into()))?;
-                Shape { partitions, replicas, assigned: None }
-            }
-        };
-        let placer = self.check_shape(&shape, budget)?;
-        check_min_isr(&settings, shape.replicas)?;
-        // Groups and transactions must work in a cluster that is full.
-        if !Topic::is_internal_name(name) {
-            self.check_limit_on_topic()?;
-            self.check_limit_on_configs(settings.config_bytes())?;
-            self.check_limit_on_replicas(shape.partitions * shape.replicas)?;
-        }
-        let id = (!validate_only).then(|| self.pending.cluster().next_topic());
-        if let Some(id) = id {
-            self.log_event(EventText::topic_created(name, shape.partitions, shape.replicas));
-            self.put_topic(id, name, settings.clone());
-            self.add_partitions(id, &shape, placer);
-            let took_default = matches!(layout, Layout::Counts { replicas: None, .. });
-            if took_default && shape.replicas < self.settings.default_replication_factor.into() {
-                self.pending.note(Note::Growing(id, true));
-            }
-        }
-        let (partitions, replicas) = (shape.partitions as u32, shape.replicas as u16);
-        Ok(CreatedTopic { id, partitions, replicas, settings })
+fn create_topic(
+    pending: &mut PendingImage,
+    NewTopic { name, layout, settings }: &NewTopic,
+    validate_only: bool,
+    budget: &mut usize,
+) -> Outcome<CreatedTopic> {
+    check_name(name)?;
+    if pending.cluster().topic_named(name).is_some() {
+        return reject(ErrorCode::TopicAlreadyExists, format!("topic '{name}' already exists"));
     }
-
-    /// Brokers that have not started yet look just like brokers that there will never be. So only a
-    /// standalone node, whose configuration says that it may be the whole cluster, uses a lower
-    /// replication factor.
-    fn default_replication_factor(&self) -> Outcome<usize> {
-        let (wanted, brokers) =
-            (self.settings.default_replication_factor.into(), usable_brokers(&self.pending));
-        if brokers < wanted && !self.settings.is_standalone {
-            let why = format!(
-                "the default replication factor is {wanted}, and the cluster has brokers for only \
-                 {brokers}; start or undrain the others and try again, or, if the cluster is meant \
-                 to be this small, set controller.default_replication_factor on the controllers"
-            );
-            return reject(ErrorCode::InvalidReplicationFactor, why);
-        }
-        Ok(brokers.clamp(1, wanted))
+    let mut overrides = settings.clone();
+    if Topic::is_internal_name(name) {
+        overrides.entry("cleanup.policy".to_owned()).or_insert("compact".to_owned());
     }
-
-    pub(super) fn grow_topics(
-        &mut self,
-        topics: &[NewPartitions],
-        validate_only: bool,
-    ) -> Vec<Outcome> {
-        let repeated = repeated(topics.iter().map(|growth| growth.topic));
-        let mut budget = MOST_REPLICAS_AT_ONCE;
-        let grow = |growth: &NewPartitions| {
-            if repeated.contains(&growth.topic) {
-                return reject(ErrorCode::InvalidRequest, "the request names this topic twice");
-            }
-            let shape = Shape::of_growth(self.known_topic(growth.topic)?, growth)?;
-            let placer = self.check_shape(&shape, &mut budget)?;
-            self.check_limit_on_replicas(shape.partitions * shape.replicas)?;
-            if !validate_only {
-                self.add_partitions(growth.topic, &shape, placer);
-            }
-            Ok(())
-        };
-        first_topics_of(topics, grow)
+    let settings = resolve(pending, overrides)?;
+    check_cleanup(name, &settings)?;
+    let shape = match layout {
+        Layout::Assigned(assigned) => Shape::assigned(assigned),
+        Layout::Counts { partitions, replicas } => {
+            let partitions = partitions.unwrap_or(pending.settings().default_partitions) as usize;
+            let replicas =
+                replicas.map_or_else(|| default_replication_factor(pending), |it| Ok(it.into()))?;
+            Shape { partitions, replicas, assigned: None }
+        }
+    };
+    let placer = check_shape(pending, &shape, budget)?;
+    check_min_isr(&settings, shape.replicas)?;
+    // Groups and transactions must work in a cluster that is full.
+    if !Topic::is_internal_name(name) {
+        check_limit_on_topic(pending)?;
+        check_limit_on_configs(pending, settings.config_bytes())?;
+        check_limit_on_replicas(pending, shape.partitions * shape.replicas)?;
     }
-
-    pub(super) fn delete_topic(&mut self, id: TopicId) -> Outcome {
-        let Some(topic) = self.pending.cluster().topic(id) else {
-            return reject(ErrorCode::UnknownTopicId, "the topic does not exist");
-        };
-        if topic.is_internal() {
-            return reject(ErrorCode::InvalidRequest, "the brokers' own topics cannot be deleted");
+    let id = (!validate_only).then(|| pending.cluster().next_topic());
+    if let Some(id) = id {
+        pending.log_event(EventText::topic_created(name, shape.partitions, shape.replicas));
+        put_topic(pending, id, name, settings.clone());
+        add_partitions(pending, id, &shape, placer);
+        let took_default = matches!(layout, Layout::Counts { replicas: None, .. });
+        if took_default && shape.replicas < pending.settings().default_replication_factor.into() {
+            pending.note(Note::Growing(id, true));
         }
-        self.log_event(EventText::topic_deleted(&topic.name));
-        self.pending.record(Record::RemoveTopic(id));
-        Ok(())
     }
+    let (partitions, replicas) = (shape.partitions as u32, shape.replicas as u16);
+    Ok(CreatedTopic { id, partitions, replicas, settings })
+}
 
-    pub(super) fn alter_topics(
-        &mut self,
-        topics: &[ConfigChange],
-        validate_only: bool,
-    ) -> Vec<Outcome> {
-        let repeated = repeated(topics.iter().map(|alteration| alteration.topic));
-        first_topics_of(topics, |alteration| {
-            if repeated.contains(&alteration.topic) {
-                return reject(ErrorCode::InvalidRequest, "the request names this topic twice");
-            }
-            self.alter_topic(alteration, validate_only)
-        })
+/// Brokers that have not started yet look just like brokers that there will never be. So only a
+/// standalone node, whose configuration says that it may be the whole cluster, uses a lower
+/// replication factor.
+fn default_replication_factor(pending: &PendingImage) -> Outcome<usize> {
+    let (wanted, brokers) =
+        (pending.settings().default_replication_factor.into(), usable_brokers(pending).len());
+    if brokers < wanted && !pending.settings().is_standalone {
+        let why = format!(
+            "the default replication factor is {wanted}, and the cluster has brokers for only \
+             {brokers}; start or undrain the others and try again, or, if the cluster is meant \
+             to be this small, set controller.default_replication_factor on the controllers"
+        );
+        return reject(ErrorCode::InvalidReplicationFactor, why);
     }
+    Ok(brokers.clamp(1, wanted))
+}
 
-    fn alter_topic(&mut self, alteration: &ConfigChange, validate_only: bool) -> Outcome {
-        let topic = self.known_topic(alteration.topic)?;
-        if let Some(name) = repeated(alteration.edits.iter().map(|(name, _)| name)).first() {
-            return reject(ErrorCode::InvalidRequest, format!("the request names {name} twice"));
-        }
-        let mut overrides = topic.settings.overrides.clone();
-        overrides.retain(|_, _| !alteration.replace_all);
-        for (name, edit) in &alteration.edits {
-            match edited(&topic.settings, name, edit)? {
-                Some(value) => overrides.insert(name.clone(), value),
-                None => overrides.remove(name),
-            };
-        }
-        let settings = self.resolve(overrides)?;
-        check_cleanup(&topic.name, &settings)?;
-        if settings.min_isr > topic.settings.min_isr {
-            let fewest = topic.partitions().map(|(_, it)| rules::target(it).len()).min();
-            check_min_isr(&settings, fewest.unwrap_or(0))?;
-        }
-        let growth = settings.config_bytes().saturating_sub(topic.settings.config_bytes());
-        self.check_limit_on_configs(growth)?;
+pub fn grow_topics(
+    pending: &mut PendingImage,
+    topics: &[NewPartitions],
+    validate_only: bool,
+) -> Vec<Outcome> {
+    let mut budget = MOST_REPLICAS_AT_ONCE;
+    let grow = |pending: &mut PendingImage, growth: &NewPartitions| {
+        let shape = Shape::of_growth(known_topic(pending, growth.topic)?, growth)?;
+        let placer = check_shape(pending, &shape, &mut budget)?;
+        check_limit_on_replicas(pending, shape.partitions * shape.replicas)?;
         if !validate_only {
-            self.change_settings(alteration.topic, settings);
+            add_partitions(pending, growth.topic, &shape, placer);
         }
         Ok(())
-    }
+    };
+    serve_each(pending, topics, |growth| growth.topic, grow)
+}
 
-    /// Applies the cluster's defaults to every topic, in case they changed with a restart.
-    pub(super) fn refresh_defaults(&mut self) {
-        let resolve = |it: &Topic| Some((it.id, self.resolve(it.settings.overrides.clone()).ok()?));
-        let resolved: Vec<_> = self.pending.cluster().topics().filter_map(resolve).collect();
-        resolved.into_iter().for_each(|(id, settings)| self.change_settings(id, settings));
-    }
+pub fn alter_topics(
+    pending: &mut PendingImage,
+    topics: &[ConfigChange],
+    validate_only: bool,
+) -> Vec<Outcome> {
+    serve_each(
+        pending,
+        topics,
+        |it| it.topic,
+        |pending, it| alter_topic(pending, it, validate_only),
+    )
+}
 
-    fn change_settings(&mut self, id: TopicId, settings: TopicSettings) {
-        let topic = self.pending.cluster().topic(id).expect("the topic is known");
-        if topic.settings != settings {
-            let partitions: Vec<_> = topic.partitions().map(|(id, _)| id).collect();
-            self.put_topic(id, &topic.name.clone(), settings);
-            self.pending.review(partitions);
-        }
+fn alter_topic(
+    pending: &mut PendingImage,
+    alteration: &ConfigChange,
+    validate_only: bool,
+) -> Outcome {
+    let topic = known_topic(pending, alteration.topic)?;
+    if let Some(name) = repeated(alteration.edits.iter().map(|(name, _)| name)).first() {
+        return reject(ErrorCode::InvalidRequest, format!("the request names {name} twice"));
     }
-
-    fn put_topic(&mut self, id: TopicId, name: &str, settings: TopicSettings) {
-        self.pending.record(Record::Topic {
-            id,
-            name: name.to_owned(),
-            settings: Box::new(settings),
-        });
-    }
-
-    fn resolve(&self, overrides: BTreeMap<String, String>) -> Outcome<TopicSettings> {
-        let invalid = |why| Rejection::new(ErrorCode::InvalidConfig, why);
-        let settings = self.topic_defaults.overridden(overrides).map_err(invalid)?;
-        let longest = settings.overrides.values().map(String::len).max().unwrap_or(0);
-        if longest > MAX_STRING_BYTES || settings.config_bytes() > MOST_CONFIG_BYTES_PER_TOPIC {
-            return Err(invalid(format!(
-                "a config's value may have {MAX_STRING_BYTES} bytes, and all of a topic's \
-                 {MOST_CONFIG_BYTES_PER_TOPIC}; for every replica of a topic, write *"
-            )));
-        }
-        Ok(settings)
-    }
-
-    fn known_topic(&self, id: TopicId) -> Outcome<&Topic> {
-        let unknown =
-            || Rejection::new(ErrorCode::UnknownTopicOrPartition, "the topic does not exist");
-        self.pending.cluster().topic(id).ok_or_else(unknown)
-    }
-
-    fn check_shape(&self, shape: &Shape, budget: &mut usize) -> Outcome<Placer> {
-        let Shape { partitions, replicas, assigned } = *shape;
-        if partitions == 0 {
-            return reject(ErrorCode::InvalidPartitions, "a topic needs at least one partition");
-        }
-        for brokers in assigned.unwrap_or_default() {
-            check_brokers(&self.pending, brokers, |_| false)?;
-            if brokers.len() != replicas {
-                let why =
-                    format!("every partition must have {replicas} replicas, not {}", brokers.len());
-                return reject(ErrorCode::InvalidReplicaAssignment, why);
-            }
-            if brokers.iter().all(|&id| has_only_failed_disks(&self.pending, id)) {
-                let why = "every disk of a partition's brokers has failed; choose another broker";
-                return reject(ErrorCode::InvalidReplicaAssignment, why);
-            }
-        }
-        let placer = Placer::new(&self.pending, self.settings.copyset_peers);
-        if !(1..=placer.brokers()).contains(&replicas) {
-            let why = format!(
-                "{replicas} replicas cannot be placed on {} usable brokers",
-                placer.brokers()
-            );
-            return reject(ErrorCode::InvalidReplicationFactor, why);
-        }
-        if self.pending.cluster().brokers().all(|it| has_only_failed_disks(&self.pending, it.id)) {
-            let why = "every disk that could take a replica has failed; replace one and try again";
-            return reject(ErrorCode::InvalidReplicationFactor, why);
-        }
-        let Some(left) = budget.checked_sub(partitions.saturating_mul(replicas)) else {
-            let why =
-                format!("one request may create {MOST_REPLICAS_AT_ONCE} replicas; use several");
-            return reject(ErrorCode::PolicyViolation, why);
+    let mut overrides = topic.settings.overrides.clone();
+    overrides.retain(|_, _| !alteration.replace_all);
+    for (name, edit) in &alteration.edits {
+        match edited(&topic.settings, name, edit)? {
+            Some(value) => overrides.insert(name.clone(), value),
+            None => overrides.remove(name),
         };
-        *budget = left;
-        Ok(placer)
     }
+    let settings = resolve(pending, overrides)?;
+    check_cleanup(&topic.name, &settings)?;
+    if settings.min_isr > topic.settings.min_isr {
+        let fewest = topic.partitions().map(|(_, it)| rules::target(it).len()).min();
+        check_min_isr(&settings, fewest.unwrap_or(0))?;
+    }
+    let growth = settings.config_bytes().saturating_sub(topic.settings.config_bytes());
+    check_limit_on_configs(pending, growth)?;
+    if !validate_only {
+        change_settings(pending, alteration.topic, settings);
+    }
+    Ok(())
+}
 
-    fn add_partitions(&mut self, topic: TopicId, shape: &Shape, mut placer: Placer) {
-        let first = self.pending.cluster().topic(topic).map_or(0, |topic| topic.partitions.len());
-        for offset in 0..shape.partitions {
-            let id = PartitionId { topic, index: (first + offset) as u32 };
-            let brokers = match shape.assigned {
-                Some(assigned) => assigned[offset].clone(),
-                None => placer.choose_brokers(&self.pending, shape.replicas),
-            };
-            let disk = |broker| placer.choose_disk(&self.pending, broker).expect("it has a disk");
-            let places: Vec<_> = brokers.into_iter().map(disk).collect();
-            let mut partition = empty_partition(self.pending.cluster().next_replica(), &places);
-            self.pending.settle(id, &mut partition);
-            self.pending.record(Record::Partition(id, partition));
-            if let Some(assigned) = shape.assigned {
-                self.pending.pin(id, &assigned[offset]);
-            }
+/// Applies the cluster's defaults to every topic, in case they changed with a restart.
+pub fn refresh_defaults(pending: &mut PendingImage) {
+    let resolve = |it: &Topic| Some((it.id, resolve(pending, it.settings.overrides.clone()).ok()?));
+    let resolved: Vec<_> = pending.cluster().topics().filter_map(resolve).collect();
+    resolved.into_iter().for_each(|(id, settings)| change_settings(pending, id, settings));
+}
+
+fn resolve(pending: &PendingImage, overrides: BTreeMap<String, String>) -> Outcome<TopicSettings> {
+    let invalid = |why| Rejection::new(ErrorCode::InvalidConfig, why);
+    let settings = pending.topic_defaults().overridden(overrides).map_err(invalid)?;
+    let longest = settings.overrides.values().map(String::len).max().unwrap_or(0);
+    if longest > MAX_STRING_BYTES || settings.config_bytes() > MOST_CONFIG_BYTES_PER_TOPIC {
+        return Err(invalid(format!(
+            "a config's value may have {MAX_STRING_BYTES} bytes, and all of a topic's \
+             {MOST_CONFIG_BYTES_PER_TOPIC}; for every replica of a topic, write *"
+        )));
+    }
+    Ok(settings)
+}
+
+fn check_shape(pending: &PendingImage, shape: &Shape, budget: &mut usize) -> Outcome<Placer> {
+    let Shape { partitions, replicas, assigned } = *shape;
+    if partitions == 0 {
+        return reject(ErrorCode::InvalidPartitions, "a topic needs at least one partition");
+    }
+    for brokers in assigned.unwrap_or_default() {
+        check_brokers(pending, brokers, |_| false)?;
+        if brokers.len() != replicas {
+            let why =
+                format!("every partition must have {replicas} replicas, not {}", brokers.len());
+            return reject(ErrorCode::InvalidReplicaAssignment, why);
+        }
+        if brokers.iter().all(|&id| has_only_failed_disks(pending, id)) {
+            let why = "every disk of a partition's brokers has failed; choose another broker";
+            return reject(ErrorCode::InvalidReplicaAssignment, why);
+        }
+    }
+    let placer = Placer::new(pending);
+    if !(1..=placer.brokers()).contains(&replicas) {
+        let why =
+            format!("{replicas} replicas cannot be placed on {} usable brokers", placer.brokers());
+        return reject(ErrorCode::InvalidReplicationFactor, why);
+    }
+    if pending.cluster().brokers().all(|it| has_only_failed_disks(pending, it.id)) {
+        let why = "every disk that could take a replica has failed; replace one and try again";
+        return reject(ErrorCode::InvalidReplicationFactor, why);
+    }
+    let Some(left) = budget.checked_sub(partitions.saturating_mul(replicas)) else {
+        let why = format!("one request may create {MOST_REPLICAS_AT_ONCE} replicas; use several");
+        return reject(ErrorCode::PolicyViolation, why);
+    };
+    *budget = left;
+    Ok(placer)
+}
+
+pub fn delete_topic(pending: &mut PendingImage, id: TopicId) -> Outcome {
+    let Some(topic) = pending.cluster().topic(id) else {
+        return reject(ErrorCode::UnknownTopicId, "the topic does not exist");
+    };
+    if topic.is_internal() {
+        return reject(ErrorCode::InvalidRequest, "the brokers' own topics cannot be deleted");
+    }
+    pending.log_event(EventText::topic_deleted(&topic.name));
+    pending.record(Record::RemoveTopic(id));
+    Ok(())
+}
+
+fn change_settings(pending: &mut PendingImage, id: TopicId, settings: TopicSettings) {
+    let topic = pending.cluster().topic(id).expect("the topic is known");
+    if topic.settings != settings {
+        let partitions: Vec<_> = topic.partitions().map(|(id, _)| id).collect();
+        put_topic(pending, id, &topic.name.clone(), settings);
+        pending.review(partitions);
+    }
+}
+
+fn put_topic(pending: &mut PendingImage, id: TopicId, name: &str, settings: TopicSettings) {
+    pending.record(Record::Topic { id, name: name.to_owned(), settings: Box::new(settings) });
+}
+
+fn known_topic(pending: &PendingImage, id: TopicId) -> Outcome<&Topic> {
+    let unknown = || Rejection::new(ErrorCode::UnknownTopicOrPartition, "the topic does not exist");
+    pending.cluster().topic(id).ok_or_else(unknown)
+}
+
+fn add_partitions(pending: &mut PendingImage, topic: TopicId, shape: &Shape, mut placer: Placer) {
+    let first = pending.cluster().topic(topic).map_or(0, |topic| topic.partitions.len());
+    for offset in 0..shape.partitions {
+        let id = PartitionId { topic, index: (first + offset) as u32 };
+        let brokers = match shape.assigned {
+            Some(assigned) => assigned[offset].clone(),
+            None => placer.choose_brokers(pending, shape.replicas),
+        };
+        let disk = |broker| placer.choose_disk(pending, broker).expect("it has a disk");
+        let places: Vec<_> = brokers.into_iter().map(disk).collect();
+        let mut partition = empty_partition(pending.cluster().next_replica(), &places);
+        pending.settle(id, &mut partition);
+        pending.record(Record::Partition(id, partition));
+        if let Some(assigned) = shape.assigned {
+            pending.pin(id, &assigned[offset]);
         }
     }
 }
@@ -416,10 +401,17 @@ fn edited(settings: &TopicSettings, name: &str, edit: &Edit) -> Outcome<Option<S
 }
 
 /// Serves as many of a request's topics as one request may have, and refuses the rest.
-fn first_topics_of<Asked, T>(
-    topics: &[Asked],
-    serve: impl FnMut(&Asked) -> Outcome<T>,
+fn serve_each<'a, Asked, Key: Ord + Copy, T>(
+    pending: &mut PendingImage,
+    topics: &'a [Asked],
+    key: impl Fn(&'a Asked) -> Key,
+    mut serve: impl FnMut(&mut PendingImage, &Asked) -> Outcome<T>,
 ) -> Vec<Outcome<T>> {
+    let repeated = repeated(topics.iter().map(&key));
+    let serve = |topic| match repeated.contains(&key(topic)) {
+        true => reject(ErrorCode::InvalidRequest, "the request names this topic twice"),
+        false => pending.all_or_nothing(|pending| serve(pending, topic)),
+    };
     let mut outcomes: Vec<_> = topics.iter().take(MOST_TOPICS_AT_ONCE).map(serve).collect();
     let why = format!("one request may name {MOST_TOPICS_AT_ONCE} topics; use several");
     outcomes.resize_with(topics.len(), || reject(ErrorCode::PolicyViolation, &why));

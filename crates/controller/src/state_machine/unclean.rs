@@ -17,154 +17,166 @@ use hawser_protocol::peer::control::{Candidate, ProducerStateCondition};
 
 use super::index::place;
 use super::mover::{Mover, Queue, staying_brokers, target_places};
-use super::{Outcome, StateMachine, reject};
+use super::outcome::{Outcome, reject};
+use super::pending::PendingImage;
+use super::progress::ReplicaProgress;
 use crate::rules::{self, Environment, Health};
 
 /// More gaps than this are described by their count and their bounds.
 const MOST_LISTED_GAPS: usize = 20;
 
-impl StateMachine {
-    pub(super) fn elect_survivor(&mut self, id: PartitionId) -> Outcome<String> {
-        if self.pending.partition(id).leader.is_some() {
-            return self.reject_as_needless(id);
+pub fn elect_survivor(
+    pending: &mut PendingImage,
+    progress: &ReplicaProgress,
+    id: PartitionId,
+) -> Outcome<String> {
+    if pending.partition(id).leader.is_some() {
+        return reject_as_needless(pending, id);
+    }
+    let mut places = pending.partition(id).replicas.iter().map(place);
+    if places.all(|it| pending.health(it) < Health::Degraded) {
+        let why =
+            "no replica is running; start one, or give up all records with `hawser elect-unclean`";
+        return reject(ErrorCode::EligibleLeadersNotAvailable, why);
+    }
+    elect_unclean(pending, progress, id)
+}
+
+/// Holds an unclean election, and returns what is lost, in words for the operator.
+pub fn elect_unclean(
+    pending: &mut PendingImage,
+    progress: &ReplicaProgress,
+    id: PartitionId,
+) -> Outcome<String> {
+    if pending.partition(id).leader.is_some() {
+        return write_off_leaders_gaps(pending, progress, id);
+    }
+    let candidates = running_candidates(pending, id).or_else(|awaited| {
+        let why = format!("waiting for {awaited}; try again");
+        reject(ErrorCode::EligibleLeadersNotAvailable, why)
+    })?;
+    let survivor = choose_survivor(&candidates);
+    let (home, written_off, loss) = match &survivor {
+        Some((candidate, replica)) => {
+            let truncation = truncation_by_electing(pending, id, candidate, replica);
+            let earlier = pending.partition(id).written_off.as_deref();
+            let written_off = WriteOff {
+                gaps: with_earlier_gaps(&candidate.gaps, earlier, candidate.position.end),
+                truncation: truncation.or(pending.partition(id).truncation()),
+            };
+            (place(replica), written_off, describe_loss(candidate, truncation))
         }
-        let mut places = self.pending.partition(id).replicas.iter().map(place);
-        if places.all(|it| self.pending.health(it) < Health::Degraded) {
-            let why = "no replica is running; start one, or give up all records with `hawser elect-unclean`";
-            return reject(ErrorCode::EligibleLeadersNotAvailable, why);
+        None => {
+            let loss = "ALL of its records are lost".to_owned();
+            let truncation = Truncation { at: Offset::ZERO, epoch: pending.partition(id).epoch };
+            let written_off = WriteOff { gaps: Vec::new(), truncation: Some(truncation) };
+            (home_for_empty_replica(pending, id)?, written_off, loss)
         }
-        self.elect_unclean(id)
-    }
+    };
+    let (survivor, first_fresh) = (survivor.map(|(_, it)| it.id), pending.cluster().next_replica());
+    pending.revise(id, |partition, _| {
+        start_again(partition, home, survivor, first_fresh);
+        partition.written_off = Some(Box::new(written_off));
+    });
+    let is_fresh_or_survivor = |it: &Replica| it.id >= first_fresh || Some(it.id) == survivor;
+    let replicas = &pending.partition(id).replicas;
+    assert!(replicas.iter().all(is_fresh_or_survivor), "an old replica survived: {replicas:?}");
+    Ok(format!("{} goes to broker {}, and {loss}", pending.name(id), home.broker))
+}
 
-    /// Holds an unclean election, and returns what is lost, in words for the operator.
-    pub(super) fn elect_unclean(&mut self, id: PartitionId) -> Outcome<String> {
-        if self.pending.partition(id).leader.is_some() {
-            return self.write_off_leaders_gaps(id);
+/// Each running replica's candidate report or, as the error, what an unclean election has to
+/// wait for.
+pub fn running_candidates(
+    pending: &PendingImage,
+    id: PartitionId,
+) -> Result<Vec<(Candidate, Replica)>, String> {
+    let view = pending.view(id);
+    let replicas = pending.partition(id).replicas.iter();
+    let candidate = |replica: &Replica| match view.candidate(replica) {
+        None => Err(format!("broker {} to say what it holds", replica.node)),
+        Some(it) if it.producer_state_condition == ProducerStateCondition::Rebuilding => {
+            Err(format!("broker {} to rebuild its producer state from its log", replica.node))
         }
-        let candidates = self.running_candidates(id).or_else(|awaited| {
-            let why = format!("waiting for {awaited}; try again");
-            reject(ErrorCode::EligibleLeadersNotAvailable, why)
-        })?;
-        let survivor = choose_survivor(&candidates);
-        let (home, written_off, loss) = match &survivor {
-            Some((candidate, replica)) => {
-                let truncation = self.truncation_by_electing(id, candidate, replica);
-                let earlier = self.pending.partition(id).written_off.as_deref();
-                let written_off = WriteOff {
-                    gaps: with_earlier_gaps(&candidate.gaps, earlier, candidate.position.end),
-                    truncation: truncation.or(self.pending.partition(id).truncation()),
-                };
-                (place(replica), written_off, describe_loss(candidate, truncation))
-            }
-            None => {
-                let loss = "ALL of its records are lost".to_owned();
-                let truncation =
-                    Truncation { at: Offset::ZERO, epoch: self.pending.partition(id).epoch };
-                let written_off = WriteOff { gaps: Vec::new(), truncation: Some(truncation) };
-                (self.home_for_empty_replica(id)?, written_off, loss)
-            }
-        };
-        let first_fresh = self.pending.cluster().next_replica();
-        self.pending.revise(id, |partition, _| {
-            start_again(partition, home, survivor.map(|(_, best)| best.id), first_fresh);
-            partition.written_off = Some(Box::new(written_off));
-        });
-        Ok(format!("{} goes to broker {}, and {loss}", self.pending.name(id), home.broker))
-    }
+        Some(it) => Ok((it.clone(), *replica)),
+    };
+    replicas.filter(|it| view.health(it) >= Health::Degraded).map(candidate).collect()
+}
 
-    /// Each running replica's candidate report or, as the error, what an unclean election has to
-    /// wait for.
-    pub(super) fn running_candidates(
-        &self,
-        id: PartitionId,
-    ) -> Result<Vec<(Candidate, Replica)>, String> {
-        let view = self.pending.view(id);
-        let replicas = self.pending.partition(id).replicas.iter();
-        let candidate = |replica: &Replica| match view.candidate(replica) {
-            None => Err(format!("broker {} to say what it holds", replica.node)),
-            Some(it) if it.producer_state_condition == ProducerStateCondition::Rebuilding => {
-                Err(format!("broker {} to rebuild its producer state from its log", replica.node))
-            }
-            Some(it) => Ok((it.clone(), *replica)),
-        };
-        replicas.filter(|it| view.health(it) >= Health::Degraded).map(candidate).collect()
-    }
+/// `None` if the survivor was given every committed batch, and nothing shows it to have lost any
+/// from its end.
+fn truncation_by_electing(
+    pending: &PendingImage,
+    id: PartitionId,
+    survivor: &Candidate,
+    replica: &Replica,
+) -> Option<Truncation> {
+    let election = &pending.elections()[&id];
+    let known = election.reports.values().map(|(_, it)| it.committed);
+    let was_holder = replica.state.is_holder() || election.up_to_date.contains(&replica.id);
+    let is_up_to_date = was_holder
+        && survivor.position >= known.fold(pending.partition(id).known_committed, LogPosition::max);
+    (!is_up_to_date).then_some(Truncation { at: survivor.position.end, epoch: election.epoch })
+}
 
-    /// `None` if the survivor was given every committed batch, and nothing shows it to have lost any
-    /// from its end.
-    fn truncation_by_electing(
-        &self,
-        id: PartitionId,
-        survivor: &Candidate,
-        replica: &Replica,
-    ) -> Option<Truncation> {
-        let election = &self.pending.elections[&id];
-        let known = election.reports.values().map(|(_, it)| it.committed);
-        let was_holder = replica.state.is_holder() || election.up_to_date.contains(&replica.id);
-        let is_up_to_date = was_holder
-            && survivor.position
-                >= known.fold(self.pending.partition(id).known_committed, LogPosition::max);
-        (!is_up_to_date).then_some(Truncation { at: survivor.position.end, epoch: election.epoch })
-    }
+/// The offsets that the leader has asked its followers for in vain, and that every running
+/// replica reports as missing too.
+pub fn gaps_that_no_replica_can_fill(
+    pending: &PendingImage,
+    progress: &ReplicaProgress,
+    id: PartitionId,
+) -> Vec<Range<Offset>> {
+    let partition = pending.partition(id);
+    let of_leader = partition.leader.and_then(|leader| progress.report(leader));
+    let Some(report) = of_leader.filter(|it| it.backfill.is_some_and(|it| it.lacks_source)) else {
+        return Vec::new();
+    };
+    let running = partition.replicas.iter().filter(|replica| pending.is_running(replica));
+    let gaps = running.map(|it| progress.report(it.id).map_or(&[][..], |it| &it.gaps));
+    let common = gaps.fold(report.gaps.clone(), |common, gaps| intersection(&common, gaps));
+    // Reports trail a write-off by a second or so.
+    let given_up = partition.written_off.as_ref().map_or(&[][..], |it| &it.gaps);
+    if intersection(&common, given_up) == common { Vec::new() } else { common }
+}
 
-    /// The offsets that the leader has asked its followers for in vain, and that every running
-    /// replica reports as missing too.
-    pub(super) fn gaps_that_no_replica_can_fill(&self, id: PartitionId) -> Vec<Range<Offset>> {
-        let partition = self.pending.partition(id);
-        let of_leader = partition.leader.and_then(|leader| self.progress.get(&leader));
-        let Some(report) = of_leader.filter(|it| it.backfill.is_some_and(|it| it.lacks_source))
-        else {
-            return Vec::new();
-        };
-        let running = partition.replicas.iter().filter(|replica| self.is_running(replica));
-        let gaps = running.map(|it| self.progress.get(&it.id).map_or(&[][..], |it| &it.gaps));
-        let common = gaps.fold(report.gaps.clone(), |common, gaps| intersection(&common, gaps));
-        // Reports trail a write-off by a second or so.
-        let given_up = partition.written_off.as_ref().map_or(&[][..], |it| &it.gaps);
-        if intersection(&common, given_up) == common { Vec::new() } else { common }
+/// Gives up the gaps that no replica can fill, in a partition that has a leader. The leader
+/// stays, and so do the running replicas, which have the same log and the same gaps.
+fn write_off_leaders_gaps(
+    pending: &mut PendingImage,
+    progress: &ReplicaProgress,
+    id: PartitionId,
+) -> Outcome<String> {
+    let gaps = gaps_that_no_replica_can_fill(pending, progress, id);
+    if gaps.is_empty() {
+        return reject_as_needless(pending, id);
     }
+    let loss = describe_gaps(&gaps);
+    let away = pending.partition(id).replicas.iter().filter(|it| !pending.is_running(it));
+    let fresh = (pending.cluster().next_replica().get()..).map(ReplicaId::new);
+    let replacements: Vec<_> = away.map(|replica| replica.id).zip(fresh).collect();
+    pending.revise(id, |partition, _| {
+        replacements.iter().for_each(|&(old, fresh)| replace(partition, old, fresh));
+        let written_off = partition.written_off.get_or_insert_default();
+        written_off.gaps = with_earlier_gaps(&gaps, Some(written_off), Offset::MAX);
+    });
+    Ok(format!("{} keeps its leader, and {loss}", pending.name(id)))
+}
 
-    pub(super) fn is_running(&self, replica: &Replica) -> bool {
-        self.pending.health(place(replica)) >= Health::Degraded
-    }
+fn reject_as_needless(pending: &PendingImage, id: PartitionId) -> Outcome<String> {
+    reject(ErrorCode::ElectionNotNeeded, format!("{} has a leader", pending.name(id)))
+}
 
-    /// Gives up the gaps that no replica can fill, in a partition that has a leader. The leader
-    /// stays, and so do the running replicas, which have the same log and the same gaps.
-    fn write_off_leaders_gaps(&mut self, id: PartitionId) -> Outcome<String> {
-        let gaps = self.gaps_that_no_replica_can_fill(id);
-        if gaps.is_empty() {
-            return self.reject_as_needless(id);
-        }
-        let loss = describe_gaps(&gaps);
-        let away = self.pending.partition(id).replicas.iter().filter(|it| !self.is_running(it));
-        let fresh = (self.pending.cluster().next_replica().get()..).map(ReplicaId::new);
-        let replacements: Vec<_> = away.map(|replica| replica.id).zip(fresh).collect();
-        self.pending.revise(id, |partition, _| {
-            replacements.iter().for_each(|&(old, fresh)| replace(partition, old, fresh));
-            let written_off = partition.written_off.get_or_insert_default();
-            written_off.gaps = with_earlier_gaps(&gaps, Some(written_off), Offset::MAX);
-        });
-        Ok(format!("{} keeps its leader, and {loss}", self.pending.name(id)))
-    }
+/// The command that accepts this partition's loss, as the status recommends it.
+pub fn unclean_election_command(pending: &PendingImage, id: PartitionId) -> String {
+    format!("`hawser elect-unclean {} {} --accept-loss`", pending.topic_name(id), id.index)
+}
 
-    fn reject_as_needless(&self, id: PartitionId) -> Outcome<String> {
-        reject(ErrorCode::ElectionNotNeeded, format!("{} has a leader", self.pending.name(id)))
-    }
-
-    /// The command that accepts this partition's loss, as the status recommends it.
-    pub(super) fn unclean_election_command(&self, id: PartitionId) -> String {
-        format!("`hawser elect-unclean {} {} --accept-loss`", self.pending.topic_name(id), id.index)
-    }
-
-    fn home_for_empty_replica(&mut self, id: PartitionId) -> Outcome<Place> {
-        let places = target_places(self.pending.partition(id));
-        let mover = Mover::new(&mut self.pending, &self.settings, Queue::Unlimited);
-        let home =
-            |&it: &Place| mover.find_target(id, &staying_brokers(&places, it), Some(it), |_| true);
-        let nowhere =
-            || reject(ErrorCode::EligibleLeadersNotAvailable, "no disk can take a replica");
-        places.iter().find_map(|place| home(place).ok()).map_or_else(nowhere, Ok)
-    }
+fn home_for_empty_replica(pending: &mut PendingImage, id: PartitionId) -> Outcome<Place> {
+    let places = target_places(pending.partition(id));
+    let mover = Mover::new(pending, Queue::Unlimited);
+    let home =
+        |&it: &Place| mover.find_target(id, &staying_brokers(&places, it), Some(it), |_| true);
+    let nowhere = || reject(ErrorCode::EligibleLeadersNotAvailable, "no disk can take a replica");
+    places.iter().find_map(|place| home(place).ok()).map_or_else(nowhere, Ok)
 }
 
 /// The complete replica that has come furthest, unless another has more records in spite of its

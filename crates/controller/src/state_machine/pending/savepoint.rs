@@ -32,7 +32,7 @@ impl PendingImage {
         Savepoint {
             outer: self.undo.replace(Vec::new()),
             notes: self.notes.clone(),
-            change_counts: self.change_counts.clone(),
+            change_counts: self.reporter.change_counts.clone(),
             pending_records: self.unproposed.records.len(),
             pending_notes: self.unproposed.notes.len(),
             brokers_changed_at: self.brokers_changed_at,
@@ -51,7 +51,7 @@ impl PendingImage {
             }
         }
         self.notes = savepoint.notes;
-        self.change_counts = savepoint.change_counts;
+        self.reporter.change_counts = savepoint.change_counts;
         self.unproposed.records.truncate(savepoint.pending_records);
         self.unproposed.notes.truncate(savepoint.pending_notes);
         self.brokers_changed_at = savepoint.brokers_changed_at;

@@ -1,0 +1,106 @@
+//! What brokers report of their replicas: their sizes, how far their backfills have come, and so
+//! whether a move is stalled.
+
+use std::collections::BTreeMap;
+
+use hawser_model::ReplicaId;
+use hawser_model::metadata::{BrokerState, DiskState, Partition, Replica, ReplicaState};
+use hawser_protocol::peer::control::ReplicaReport;
+
+use super::index::{Size, place};
+use super::pending::PendingImage;
+use crate::rules::{self, Health};
+
+#[derive(Default)]
+pub struct ReplicaProgress {
+    /// The latest reports of the replicas that are backfilling or in conflict.
+    reports: BTreeMap<ReplicaId, ReplicaReport>,
+}
+
+impl ReplicaProgress {
+    pub fn report(&self, replica: ReplicaId) -> Option<&ReplicaReport> {
+        self.reports.get(&replica)
+    }
+
+    pub fn reports(&self) -> impl Iterator<Item = &ReplicaReport> {
+        self.reports.values()
+    }
+
+    /// Every busy replica reports every second, so the usual case must cost next to nothing. The
+    /// known sizes are fetched in a loop of their own, so that the CPU cache misses overlap.
+    pub fn take_reports(&mut self, pending: &mut PendingImage, reports: &[ReplicaReport]) {
+        let known: Vec<_> = reports.iter().map(|it| pending.index().size(it.partition)).collect();
+        reports
+            .iter()
+            .zip(known)
+            .for_each(|(report, known)| self.take_report(pending, report, known));
+    }
+
+    fn take_report(&mut self, pending: &mut PendingImage, report: &ReplicaReport, known: Size) {
+        if report.backfill.is_some() || report.in_conflict {
+            self.reports.insert(report.replica_id, report.clone());
+        } else {
+            self.reports.remove(&report.replica_id);
+        }
+        let id = report.partition;
+        let size = Size { bytes: report.bytes, bytes_per_second: report.bytes_per_second };
+        let speaks_for = |partition: &Partition| match partition.leader {
+            Some(leader) if known != Size::default() => leader == report.replica_id,
+            _ => partition.replica(report.replica_id).is_some_and(|it| it.state.is_holder()),
+        };
+        if !known.is_near(size) && pending.cluster().partition(id).is_some_and(speaks_for) {
+            pending.resize(id, size);
+        }
+    }
+
+    /// A replica that is dropped while it backfills never reports that it has finished.
+    pub fn forget_dropped_replicas(&mut self, pending: &PendingImage) {
+        let cluster = pending.cluster();
+        self.reports.retain(|&replica_id, report| {
+            cluster.partition(report.partition).is_some_and(|it| it.replica(replica_id).is_some())
+        });
+    }
+
+    /// What keeps a replica from being in sync, in words for an operator.
+    pub fn fault(&self, pending: &PendingImage, replica: &Replica) -> Option<String> {
+        let node = replica.node;
+        let Some(broker) = pending.cluster().broker(node) else {
+            return Some(format!("broker {node} was removed"));
+        };
+        let path = broker.disks.get(&replica.disk).map_or("a disk", |disk| &disk.path);
+        let disk = |trouble| Some(format!("{path} on broker {node} {trouble}"));
+        match (broker.state, pending.disk_state(place(replica))) {
+            (_, None | Some(DiskState::Replaced)) => disk("was replaced"),
+            (_, Some(DiskState::Failed)) => disk("has failed"),
+            (BrokerState::Fenced, _) => Some(format!("broker {node} is down")),
+            (BrokerState::Stopping, _) => Some(format!("broker {node} is stopping")),
+            (_, Some(DiskState::Absent)) => disk("has not been opened"),
+            (_, Some(DiskState::Starved)) => disk("is waiting for file descriptors or memory"),
+            (_, Some(DiskState::Stalled)) => disk("is stalled"),
+            (_, Some(DiskState::Full)) => disk("is full"),
+            (_, Some(DiskState::Online)) => {
+                let is_stopped = self.reports.get(&replica.id).is_some_and(|it| it.in_conflict);
+                let alarm = "holds committed records that its leader lacks, and has stopped";
+                is_stopped.then(|| format!("the replica on broker {node} {alarm}"))
+            }
+        }
+    }
+
+    /// Why a move is making no progress. `None` while any new replica is being filled.
+    pub fn stall_reason(&self, pending: &PendingImage, partition: &Partition) -> Option<String> {
+        if partition.leader.is_none() {
+            return Some("the partition has no leader".to_owned());
+        }
+        let stall_reason = |replica: &Replica| {
+            let backfill = self.reports.get(&replica.id).and_then(|report| report.backfill);
+            let lacks_source = backfill.is_some_and(|backfill| backfill.lacks_source)
+                && pending.health(place(replica)) == Health::Healthy;
+            let starved =
+                || format!("no replica can supply what broker {} still lacks", replica.node);
+            lacks_source.then(starved).or_else(|| self.fault(pending, replica))
+        };
+        let target = rules::target(partition);
+        let awaited = target.iter().filter(|replica| replica.state != ReplicaState::InSync);
+        Some(awaited.map(stall_reason).collect::<Option<Vec<_>>>()?.join("; "))
+    }
+}
