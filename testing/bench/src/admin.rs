@@ -183,7 +183,7 @@ pub fn persist<T>(attempt: impl FnMut() -> Result<T>) -> Result<T> {
     retry_for(PATIENCE, attempt)
 }
 
-fn resolve(address: &str) -> Result<SocketAddr> {
+pub fn resolve(address: &str) -> Result<SocketAddr> {
     let found = address.to_socket_addrs().ok().and_then(|mut all| all.find(SocketAddr::is_ipv4));
     found.with_context(|| format!("{address} is not a host and port that can be found"))
 }

@@ -4,6 +4,9 @@
 //!
 //! A run returns figures only if every acknowledged event was read back once, intact, in order
 //! and at its acknowledged offset. Producers and their connections last from one run to the next.
+//!
+//! In a [`Team`], each generator has a share of the producers and reads a share of the partitions.
+//! The audit and the figures cover the whole team.
 
 mod event;
 mod lane;
@@ -29,7 +32,7 @@ use kafka_protocol::messages::TopicName;
 use parking_lot::Mutex;
 
 use self::lane::Batching;
-use self::ledger::{Acknowledged, Reading};
+use self::ledger::{Acknowledged, Digest, Reading};
 use self::producer::Identity;
 pub use self::reader::Overtaken;
 use self::reader::Reader;
@@ -40,6 +43,7 @@ pub use self::tally::{Second, Tally};
 use self::worker::Worker;
 use crate::admin::{Admin, persist};
 use crate::load::Load;
+use crate::team::Team;
 
 /// Microseconds, counted from the generator's start where they name a moment.
 pub type Micros = u64;
@@ -62,6 +66,7 @@ pub struct Shared {
     pub admin: Admin,
     pub topic: TopicName,
     pub load: Load,
+    pub team: Team,
     total_weight: f64,
     batching: Batching,
     request_timeout: Micros,
@@ -113,8 +118,11 @@ impl Generator {
         topic: TopicName,
         load: Load,
         request_timeout: Duration,
+        team: Team,
     ) -> Result<Self> {
         let layout = persist(|| admin.layout(&topic))?;
+        // So that all the clocks start together.
+        team.exchange(())?;
         let shared = Shared {
             total_weight: (0..load.producers).map(|seat| load.weight(seat)).sum(),
             batching: Batching {
@@ -130,11 +138,12 @@ impl Generator {
             admin,
             topic,
             load,
+            team,
         };
         let readers = shared.readers();
         let mut generator = Self { shared, workers: Vec::new(), readers, producers_so_far: 0 };
         let cores = thread::available_parallelism()?.get();
-        let producers = generator.shared.load.producers as usize;
+        let producers = generator.shared.team.share(generator.shared.load.producers).count();
         for seated in
             generator.enlist(producers, cores.div_ceil(CORES_PER_WORKER).min(producers))?
         {
@@ -160,13 +169,15 @@ impl Generator {
     ) -> Result<(Tally, T)> {
         let Load { producers, churn_per_second, .. } = self.shared.load;
         let seconds = plan.lead_in.as_secs_f64() + plan.seconds as f64;
-        let churn = f64::from(producers) * churn_per_second * seconds;
+        let churn =
+            f64::from(producers) * churn_per_second * seconds / f64::from(self.shared.team.size);
         let newcomers = self.enlist(churn as usize, self.workers.len())?;
         let Self { shared, workers, readers, .. } = self;
         let (shared, stop) = (&*shared, &AtomicBool::new(false));
-        let run = &Run::new(plan, shared.clock.now());
+        let start = shared.team.exchange(shared.clock.now())?.into_iter().fold(0, Micros::max);
+        let run = &Run::new(plan, start);
         let blank = || Tally::new(run.window.clone());
-        let (tally, result) = thread::scope(|scope| {
+        let (tally, promised, result) = thread::scope(|scope| {
             scope.spawn(|| shared.keep_routes_fresh(stop));
             let reading =
                 readers.iter_mut().map(|it| scope.spawn(|| it.run(shared, blank(), stop)));
@@ -177,25 +188,28 @@ impl Generator {
             thread::sleep(plan.lead_in);
             let result = meanwhile(shared);
             let written = gather(blank(), writing);
+            let promised = shared.acknowledged_by_team();
             let has_failed = || reading.iter().any(ScopedJoinHandle::is_finished);
             // If they never do catch up, the audit says where.
-            let _ = wait_until("readers to catch up", || shared.is_all_read() || has_failed());
+            let _ = wait_until("readers to catch up", || {
+                promised.iter().all(|it| shared.is_all_read(it)) || has_failed()
+            });
             stop.store(true, Relaxed);
-            (written.and_then(|tally| gather(tally, reading)), result)
+            (written.and_then(|tally| gather(tally, reading)), promised, result)
         });
         let (tally, result) = (tally?, result?);
         let retries = &tally.retries;
         ensure!(workers.iter().all(Worker::is_idle), "some batches never got through: {retries:?}");
-        shared.audit()?;
-        Ok((tally, result))
+        shared.audit(&promised?)?;
+        Ok((shared.team.exchange(tally)?.into_iter().fold(blank(), Tally::merge), result))
     }
 
     /// Gets ids for new producers, and deals them into hands.
     fn enlist(&mut self, count: usize, hands: usize) -> Result<Vec<Vec<Identity>>> {
         let mut dealt = vec![Vec::new(); hands];
         for (id, epoch) in self.shared.admin.producer_ids(count)? {
-            let number = self.producers_so_far;
-            dealt[number as usize % hands].push(Identity { number, id, epoch });
+            let number = self.producers_so_far * self.shared.team.size + self.shared.team.place;
+            dealt[self.producers_so_far as usize % hands].push(Identity { number, id, epoch });
             self.producers_so_far += 1;
         }
         Ok(dealt)
@@ -210,8 +224,8 @@ impl Shared {
     }
 
     fn readers(&self) -> Vec<Reader> {
-        let readers = self.load.readers_per_broker;
-        let share = |first| (first..self.load.partitions).step_by(readers as usize);
+        let readers = self.load.readers_per_broker.div_ceil(self.team.size) as usize;
+        let share = |first| self.team.share(self.load.partitions).skip(first).step_by(readers);
         let of = |broker| (0..readers).map(move |it| Reader::new(broker, share(it).collect()));
         self.routes.brokers.keys().copied().flat_map(of).collect()
     }
@@ -228,15 +242,22 @@ impl Shared {
         }
     }
 
-    fn is_all_read(&self) -> bool {
-        let mut partitions = self.acknowledged.iter().zip(&self.readings);
-        partitions.all(|(written, read)| written.lock().digest.events <= read.lock().digest.events)
+    /// By partition.
+    fn acknowledged_by_team(&self) -> Result<Vec<Digest>> {
+        let ours = Vec::from_iter(self.acknowledged.iter().map(|it| it.lock().digest));
+        let all = self.team.exchange(ours)?;
+        let union = |at: usize| all.iter().map(|it| it[at]).fold(Digest::default(), Digest::union);
+        Ok((0..self.acknowledged.len()).map(union).collect())
     }
 
-    fn audit(&self) -> Result<()> {
-        for (partition, (written, read)) in self.acknowledged.iter().zip(&self.readings).enumerate()
-        {
-            let (written, read) = (written.lock().digest, read.lock().digest);
+    fn is_all_read(&self, acknowledged: &[Digest]) -> bool {
+        let mut ours = self.team.share(self.load.partitions).map(|it| it as usize);
+        ours.all(|it| acknowledged[it].events <= self.readings[it].lock().digest.events)
+    }
+
+    fn audit(&self, acknowledged: &[Digest]) -> Result<()> {
+        for partition in self.team.share(self.load.partitions).map(|it| it as usize) {
+            let (written, read) = (acknowledged[partition], self.readings[partition].lock().digest);
             ensure!(
                 written == read,
                 "partition {partition}: the {} events read are not the {} acknowledged, at their offsets",

@@ -18,6 +18,8 @@ pub enum LoadName {
     BadDay,
     /// 1,000 short-lived producers, each writing small events to every partition.
     Depot,
+    /// 16 producers, each writing to all of 100 partitions, as in the OpenMessaging benchmark.
+    Standard,
     /// 16 producers writing full batches as fast as they are taken.
     Firehose,
     /// The fleet's big brother: 12 disks, 400 replicas and 400 producers for each broker.
@@ -43,8 +45,9 @@ pub struct Load {
     pub churn_per_second: f64,
     pub event_bytes: usize,
     pub linger: Duration,
-    /// Small enough for retention to keep a run within a laptop's disk.
-    pub segment_bytes: u64,
+    /// Small enough for retention to keep a run within a laptop's disk. `None` leaves it to the
+    /// broker.
+    pub segment_bytes: Option<u64>,
 }
 
 impl LoadName {
@@ -64,6 +67,14 @@ impl LoadName {
                 event_bytes: 250,
                 ..fleet
             },
+            Self::Standard => Load {
+                partitions: 100,
+                producers: 16,
+                partitions_per_producer: 100,
+                zipf_exponent: 0.0,
+                linger: Duration::from_millis(10),
+                ..fleet
+            },
             Self::Firehose => Load {
                 brokers: 3,
                 disks: 2,
@@ -72,7 +83,7 @@ impl LoadName {
                 partitions_per_producer: 3,
                 zipf_exponent: 0.0,
                 linger: Duration::from_millis(50),
-                segment_bytes: 64 * MIB,
+                segment_bytes: Some(64 * MIB),
                 ..fleet
             },
         }
@@ -95,7 +106,7 @@ impl Load {
             churn_per_second: 0.0,
             event_bytes: KIB,
             linger: Duration::from_millis(5),
-            segment_bytes: 8 * MIB,
+            segment_bytes: Some(8 * MIB),
         }
     }
 
@@ -115,7 +126,7 @@ impl Load {
 
     /// For a topic that is kept whole.
     pub fn with_stock_segments(self) -> Self {
-        Self { segment_bytes: 256 * MIB, ..self }
+        Self { segment_bytes: None, ..self }
     }
 
     /// How busy the producer in this seat is, relative to the one in seat 0.

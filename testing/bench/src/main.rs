@@ -3,9 +3,11 @@
 mod admin;
 mod bad_day;
 mod cold_reads;
+mod costs;
 mod crowd;
 mod generator;
 mod group;
+mod host;
 mod link;
 mod load;
 mod measurement;
@@ -22,6 +24,7 @@ mod speed;
 mod stalls;
 mod storm;
 mod table;
+mod team;
 mod traffic;
 mod unrest;
 mod usage;
@@ -66,6 +69,8 @@ enum Benchmark {
     Storm(storm::Storm),
     /// How much writers feel readers that replay cold history.
     Replay(cold_reads::Replay),
+    /// Runs beside a broker on another machine, and tells --hosts what Linux counts there.
+    Export(host::Export),
     /// Draws the curves of several speed runs together.
     Plot(plot::Plot),
     /// How soon a large consumer group settles.
@@ -100,6 +105,7 @@ fn main() -> Result<()> {
         Benchmark::Overload(overload) => overload.run(&out),
         Benchmark::Storm(storm) => storm.run(&out),
         Benchmark::Replay(replay) => replay.run(&out),
+        Benchmark::Export(export) => export.run(),
         Benchmark::Plot(plot) => plot.run(&out),
         Benchmark::Group(group) => group.run(&out),
     }

@@ -5,6 +5,7 @@ use std::fmt;
 
 use serde::Serialize;
 
+use crate::costs::{Costs, Samples};
 use crate::generator::{Second, Tally};
 use crate::unrest::Unrest;
 use crate::usage::Usage;
@@ -23,12 +24,17 @@ pub struct Measurement {
     pub ack_p99_ms: f64,
     pub ack_p999_ms: f64,
     pub read_p99_ms: f64,
+    /// The medians of the last tenth of the run, which a growing queue or reader lag would raise.
+    pub final_ack_p50_ms: f64,
+    pub final_read_p50_ms: f64,
     pub worst_stall_ms: f64,
     pub generator_lag_p99_ms: f64,
     #[serde(flatten)]
     pub usage: Usage,
     #[serde(flatten)]
     pub unrest: Unrest,
+    /// Known if each broker has a device of its own.
+    pub costs: Option<Costs>,
     pub retries: BTreeMap<String, u64>,
     pub ack_p99_ms_by_second: Vec<f64>,
 }
@@ -50,9 +56,21 @@ impl Measurement {
         "gen lag",
     ];
 
-    pub fn new(tally: &Tally, event_bytes: usize, usage: Usage, unrest: Unrest) -> Self {
+    pub fn new(
+        tally: &Tally,
+        event_bytes: usize,
+        mut usage: Usage,
+        unrest: Unrest,
+        samples: &Samples,
+    ) -> Self {
         let whole = Second::sum(&tally.seconds);
         let per_second = |count: u64| count as f64 / tally.seconds.len() as f64;
+        let end = Second::sum(&tally.seconds[tally.seconds.len() * 9 / 10..]);
+        let costs = Costs::new(samples, per_second(tally.acknowledged), event_bytes);
+        if let Some(costs) = &costs {
+            usage.cluster_cores = costs.brokers.iter().map(|it| it.cores).sum();
+            usage.node_memory_mb = costs.highest(|it| it.resident_mb);
+        }
         Self {
             offered_per_second: per_second(whole.offered),
             acknowledged_per_second: per_second(tally.acknowledged),
@@ -62,17 +80,22 @@ impl Measurement {
             ack_p99_ms: whole.ack_ms(0.99),
             ack_p999_ms: whole.ack_ms(0.999),
             read_p99_ms: whole.read_ms(0.99),
+            final_ack_p50_ms: end.ack_ms(0.5),
+            final_read_p50_ms: end.read_ms(0.5),
             worst_stall_ms: tally.worst_stall as f64 / 1e3,
             generator_lag_p99_ms: tally.lag.milliseconds(0.99, whole.offered),
             usage,
             unrest,
+            costs,
             retries: tally.retries.clone(),
             ack_p99_ms_by_second: tally.seconds.iter().map(|it| it.ack_ms(0.99)).collect(),
         }
     }
 
     pub fn meets_limits(&self) -> bool {
-        self.ack_p99_ms <= ACK_P99_LIMIT_MS && self.read_p99_ms <= READ_P99_LIMIT_MS
+        self.ack_p99_ms <= ACK_P99_LIMIT_MS
+            && self.read_p99_ms <= READ_P99_LIMIT_MS
+            && !self.costs.as_ref().is_some_and(Costs::is_backlog_growing)
     }
 
     /// In the order of [`Self::COLUMNS`].
@@ -103,6 +126,10 @@ impl fmt::Display for Measurement {
             out,
             "{acked} of {offered}/s, p50 {p50}, p99 {p99}, read {read} ms, {cores}+{own} cores"
         )?;
+        for (column, cell) in self.costs.iter().flat_map(|it| Costs::COLUMNS.iter().zip(it.cells()))
+        {
+            write!(out, ", {column} {cell}")?;
+        }
         if let Unrest { new_epochs, shrunk } = self.unrest
             && new_epochs + shrunk > 0
         {

@@ -13,8 +13,11 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde::Serialize;
 use tempfile::TempDir;
 
+use crate::admin::resolve;
+use crate::host::Host;
 use crate::load::Load;
 use crate::secure;
+use crate::team::{Team, TeamOptions};
 
 const CONTROLLERS: u16 = 3;
 
@@ -50,6 +53,11 @@ pub struct RigOptions {
     /// Measures a cluster that is already running. The topics that this makes are left behind.
     #[arg(long, value_name = "HOST:PORT,...")]
     bootstrap: Option<String>,
+    /// Where `hawser-bench export` runs beside each of that cluster's brokers.
+    #[arg(long, value_delimiter = ',', value_name = "HOST:PORT,...", requires = "bootstrap")]
+    hosts: Vec<String>,
+    #[command(flatten)]
+    team: TeamOptions,
     /// A folder on the disk to measure. It is cleared of our data afterwards.
     #[arg(long, default_value = "target")]
     data: PathBuf,
@@ -65,6 +73,9 @@ pub struct Rig {
     pub system: System,
     /// Hawser's journals grow to their working size, and a JVM compiles its hot paths.
     pub warm_up: Duration,
+    pub team: Team,
+    /// One for each broker, if each has a device of its own.
+    pub hosts: Vec<Host>,
     nodes: Nodes,
 }
 
@@ -85,6 +96,10 @@ impl RigOptions {
         })
     }
 
+    pub fn has_device_for_each_broker(&self) -> bool {
+        !self.hosts.is_empty()
+    }
+
     /// Must outlive the rig that is started in it.
     pub fn scratch(&self) -> Result<TempDir> {
         std::fs::create_dir_all(&self.data)?;
@@ -94,7 +109,9 @@ impl RigOptions {
 
 impl Rig {
     pub fn start(system: System, load: &Load, options: &RigOptions, dir: &Path) -> Result<Self> {
-        eprintln!("{system}: starting {} brokers with {} disks each", load.brokers, load.disks);
+        if system != System::Outside {
+            eprintln!("{system}: starting {} brokers with {} disks each", load.brokers, load.disks);
+        }
         let kafka = |extra: &[&str]| {
             let settings = KAFKA_SETTINGS.iter().chain(extra).map(|&it| it.to_owned());
             let settings = settings.chain(options.settings.clone()).collect();
@@ -114,7 +131,9 @@ impl Rig {
         };
         let warm_up =
             options.warm_up.unwrap_or(if matches!(nodes, Nodes::Hawser(_)) { 10 } else { 40 });
-        Ok(Self { system, warm_up: Duration::from_secs(warm_up), nodes })
+        let hosts = options.hosts.iter().map(|it| resolve(it).map(Host::Remote));
+        let (hosts, team) = (hosts.collect::<Result<_>>()?, options.team.gather()?);
+        Ok(Self { system, warm_up: Duration::from_secs(warm_up), team, hosts, nodes })
     }
 
     pub fn bootstrap(&self) -> String {

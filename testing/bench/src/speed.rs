@@ -9,6 +9,7 @@ use clap::Args;
 use serde::Serialize;
 
 use crate::bad_day::BadDay;
+use crate::costs::Costs;
 use crate::generator::{Generator, Overtaken, Pace};
 use crate::load::{Load, LoadName};
 use crate::measurement::Measurement;
@@ -22,7 +23,7 @@ use crate::{plot, traffic};
 pub struct Speed {
     load: LoadName,
     /// Events a second to offer, one rate after another. Without this it searches for the highest
-    /// at which ack p99 is within 100 ms and read p99 within 1 s.
+    /// at which ack p99 is within 100 ms and read p99 within 1 s, and no backlog is growing.
     #[arg(long = "rate", value_delimiter = ',')]
     rates: Vec<f64>,
     /// Where the search starts. It is also the rate of the warm-up.
@@ -34,9 +35,13 @@ pub struct Speed {
     /// How often to do it all, each time on a new cluster.
     #[arg(long, default_value_t = 1)]
     runs: u32,
-    /// How many seconds of events the topic keeps.
-    #[arg(long, default_value_t = traffic::SHORT_RETENTION.as_secs())]
-    retention: u64,
+    /// How many seconds of events the topic keeps [default: all if each broker has a device of its
+    /// own, else 15]
+    #[arg(long)]
+    retention: Option<u64>,
+    /// How long producers wait to fill a batch [default: the load's]
+    #[arg(long)]
+    linger_ms: Option<u64>,
     /// Readers keep no fetch session and do not pause between fetches, as with librdkafka.
     #[arg(long)]
     eager_readers: bool,
@@ -56,8 +61,7 @@ struct Series {
 
 impl Speed {
     pub fn run(&self, out: &Path) -> Result<()> {
-        let load = self.load.load(self.tidewater_brokers);
-        let load = if self.eager_readers { load.with_eager_readers() } else { load };
+        let load = self.load();
         let mut all = Vec::new();
         for &system in (0..self.runs).flat_map(|_| &self.rig.systems) {
             let dir = self.rig.scratch()?;
@@ -68,14 +72,28 @@ impl Speed {
         self.report(&load, &all, out)
     }
 
+    fn load(&self) -> Load {
+        let mut load = self.load.load(self.tidewater_brokers);
+        load.linger = self.linger_ms.map_or(load.linger, Duration::from_millis);
+        let load = if self.eager_readers { load.with_eager_readers() } else { load };
+        if self.retention() == traffic::LONG_RETENTION { load.with_stock_segments() } else { load }
+    }
+
+    fn retention(&self) -> Duration {
+        match self.retention {
+            Some(seconds) => Duration::from_secs(seconds),
+            None if self.rig.has_device_for_each_broker() => traffic::LONG_RETENTION,
+            None => traffic::SHORT_RETENTION,
+        }
+    }
+
     fn is_search(&self) -> bool {
         self.rates.is_empty() && self.load != LoadName::Firehose
     }
 
     fn measure(&self, rig: &Rig, load: &Load) -> Result<Vec<Measurement>> {
-        let retention = Duration::from_secs(self.retention);
         let mut generator =
-            traffic::generator(rig, load, retention, traffic::STOCK_REQUEST_TIMEOUT)?;
+            traffic::generator(rig, load, self.retention(), traffic::STOCK_REQUEST_TIMEOUT)?;
         let first = self.rates.first().copied().or(self.from).unwrap_or(modest_rate(rig.system));
         traffic::warm_up(rig, &mut generator, Pace::PerSecond(first))?;
         let is_bad = self.load == LoadName::BadDay;
@@ -119,7 +137,8 @@ impl Speed {
     }
 
     fn report(&self, load: &Load, all: &[Series], out: &Path) -> Result<()> {
-        let mut table = Table::new(["system"].into_iter().chain(Measurement::COLUMNS));
+        let costs = Costs::COLUMNS.into_iter().filter(|_| self.rig.has_device_for_each_broker());
+        let mut table = Table::new(["system"].into_iter().chain(Measurement::COLUMNS).chain(costs));
         let mut headlines = String::new();
         for series in all {
             let shown = match self.is_search() {
@@ -127,7 +146,9 @@ impl Speed {
                 false => Vec::from_iter(&series.measurements),
             };
             for measurement in &shown {
-                table.push([series.system.to_string()].into_iter().chain(measurement.cells()));
+                let costs = measurement.costs.iter().flat_map(Costs::cells);
+                let cells = measurement.cells().into_iter().chain(costs);
+                table.push([series.system.to_string()].into_iter().chain(cells));
             }
             let rate = shown.last().map_or(0.0, |it| it.acknowledged_per_second);
             headlines += &format!("{}: {rate:.0} events/s\n", series.system);

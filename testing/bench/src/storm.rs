@@ -17,6 +17,7 @@ use crate::generator::{Generator, Pace, Plan, Second, Shared};
 use crate::link::{self, Link};
 use crate::load::LoadName;
 use crate::table::{Table, number};
+use crate::team::Team;
 use crate::{rig, traffic};
 
 const BROKERS: u16 = 6;
@@ -94,7 +95,7 @@ impl Storm {
         let admin = Admin::new(cluster.bootstrap())?;
         let topic = traffic::topic(&admin, &load, RETENTION)?;
         let timeout = Duration::from_millis(self.request_timeout_ms);
-        let mut generator = Generator::new(admin, topic, load, timeout)?;
+        let mut generator = Generator::new(admin, topic, load, timeout, Team::alone())?;
         let pace = Pace::PerSecond(self.rate_per_broker * f64::from(BROKERS));
         let plan = traffic::plan(pace, self.outage_seconds + self.seconds);
         let plan = Plan { lead_in: 2 * plan.lead_in, ..plan };

@@ -11,8 +11,8 @@ use crate::generator::{Generator, Pace, Plan, Shared, Tally};
 use crate::load::Load;
 use crate::measurement::Measurement;
 use crate::rig::Rig;
-use crate::unrest;
-use crate::usage::Meter;
+use crate::usage::{Meter, Usage};
+use crate::{costs, unrest};
 
 /// What stock clients wait for an answer.
 pub const STOCK_REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
@@ -31,8 +31,8 @@ pub fn generator(
     timeout: Duration,
 ) -> Result<Generator> {
     let admin = Admin::new(&rig.bootstrap())?;
-    let topic = topic(&admin, load, retention)?;
-    Generator::new(admin, topic, load.clone(), timeout)
+    let name = rig.team.once(|| Ok(topic(&admin, load, retention)?.to_string()))?;
+    Generator::new(admin, TopicName(name.into()), load.clone(), timeout, rig.team.clone())
 }
 
 pub fn topic(admin: &Admin, load: &Load, retention: Duration) -> Result<TopicName> {
@@ -43,12 +43,9 @@ pub fn topic_name() -> String {
     format!("bench-{:08x}", rand::random::<u32>())
 }
 
-pub fn topic_settings(load: &Load, retention: Duration) -> [(&'static str, u64); 3] {
-    [
-        ("min.insync.replicas", 2),
-        ("retention.ms", retention.as_millis() as u64),
-        ("segment.bytes", load.segment_bytes),
-    ]
+pub fn topic_settings(load: &Load, retention: Duration) -> Vec<(&'static str, u64)> {
+    let always = [("min.insync.replicas", 2), ("retention.ms", retention.as_millis() as u64)];
+    always.into_iter().chain(load.segment_bytes.map(|it| ("segment.bytes", it))).collect()
 }
 
 pub fn plan(pace: Pace, seconds: u64) -> Plan {
@@ -59,8 +56,7 @@ pub fn plan(pace: Pace, seconds: u64) -> Plan {
 pub fn warm_up(rig: &Rig, generator: &mut Generator, pace: Pace) -> Result<()> {
     /// Short, so that a cold JVM does not pile up a backlog.
     const SPELL_SECONDS: u64 = 3;
-    let start = Instant::now();
-    while start.elapsed() < rig.warm_up {
+    for _ in 0..rig.warm_up.as_secs().div_ceil(SPELL_SECONDS + LEAD_IN.as_secs()) {
         generator.run(plan(pace, SPELL_SECONDS), |_| Ok(()))?;
     }
     Ok(())
@@ -88,16 +84,25 @@ pub fn measure(
     plan: Plan,
     meanwhile: impl FnOnce(&Shared) -> Result<()>,
 ) -> Result<(Measurement, Tally)> {
-    let (tally, (usage, unrest)) = generator.run(plan, |shared| {
+    let (tally, (usage, (unrest, samples))) = generator.run(plan, |shared| {
         let end = Instant::now() + Duration::from_secs(plan.seconds);
         let meter = Meter::start(rig.pids().into_iter().map(|(_, pid)| pid));
+        let hosts = &rig.hosts;
+        let watch = || {
+            thread::scope(|scope| {
+                let samples = scope.spawn(|| costs::watch(hosts, end));
+                Ok((unrest::watch(shared, end)?, samples.join().expect("the sampler panicked")?))
+            })
+        };
         thread::scope(|scope| {
-            let watcher = scope.spawn(|| unrest::watch(shared, end).map(|it| (meter.read(), it)));
+            let watcher = scope.spawn(|| shared.team.once(watch).map(|it| (meter.read(), it)));
             meanwhile(shared)?;
             watcher.join().expect("the watcher panicked")
         })
     })?;
-    let measurement = Measurement::new(&tally, generator.shared().load.event_bytes, usage, unrest);
+    let generator_cores = rig.team.exchange(usage.generator_cores)?.into_iter().sum();
+    let (usage, bytes) = (Usage { generator_cores, ..usage }, generator.shared().load.event_bytes);
+    let measurement = Measurement::new(&tally, bytes, usage, unrest, &samples);
     eprintln!("{}: {measurement}", rig.system);
     Ok((measurement, tally))
 }

@@ -8,7 +8,7 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use crate::admin::persist;
 use crate::generator::Shared;
@@ -16,7 +16,7 @@ use crate::generator::Shared;
 const LOOK_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Counts of partitions.
-#[derive(Clone, Copy, Debug, Default, Serialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Unrest {
     pub new_epochs: usize,
     pub shrunk: usize,

@@ -4,9 +4,9 @@ use std::fs;
 use std::ops::Add;
 use std::time::Instant;
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Copy, Debug, Default, Serialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Usage {
     /// All nodes together.
     pub cluster_cores: f64,
@@ -44,7 +44,7 @@ impl Meter {
     }
 }
 
-fn cpu_seconds(pid: u32) -> Option<f64> {
+pub fn cpu_seconds(pid: u32) -> Option<f64> {
     /// Among the fields after the program's name. System time comes next.
     const USER_TIME_FIELD: usize = 11;
     let text = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
@@ -63,7 +63,12 @@ pub fn proportional_mb(pid: u32) -> Option<f64> {
 }
 
 fn memory_mb(pid: u32, file: &str, field: &str) -> Option<f64> {
-    let text = fs::read_to_string(format!("/proc/{pid}/{file}")).ok()?;
-    let kibibytes: f64 = text.split_once(field)?.1.split_whitespace().next()?.parse().ok()?;
-    Some(kibibytes * 1024.0 / 1e6)
+    Some(kibibyte_field(&format!("/proc/{pid}/{file}"), field)? as f64 / 1e6)
+}
+
+/// In bytes, from a file like `/proc/meminfo`.
+pub fn kibibyte_field(path: &str, field: &str) -> Option<u64> {
+    let text = fs::read_to_string(path).ok()?;
+    let kibibytes: u64 = text.split_once(field)?.1.split_whitespace().next()?.parse().ok()?;
+    Some(kibibytes * 1024)
 }

@@ -7,12 +7,13 @@
 
 use anyhow::{Result, ensure};
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 
 use super::event::Event;
 use super::{Micros, records};
 
 /// A set of events at their offsets, in a form that does not grow.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Digest {
     pub events: u64,
     fingerprint: u64,
@@ -33,6 +34,11 @@ pub struct Reading {
 }
 
 impl Digest {
+    pub fn union(self, other: Self) -> Self {
+        let fingerprint = self.fingerprint.wrapping_add(other.fingerprint);
+        Self { events: self.events + other.events, fingerprint }
+    }
+
     fn add(&mut self, event: &Event, offset: i64) {
         self.events += 1;
         self.fingerprint = self.fingerprint.wrapping_add(event.fingerprint(offset));

@@ -16,7 +16,7 @@ use super::{Micros, SECOND};
 
 const SIGNIFICANT_DIGITS: u8 = 2;
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Tally {
     window: Range<Micros>,
     /// Each second of the window.
@@ -89,7 +89,8 @@ impl Tally {
 
     pub fn note_read(&mut self, due: Micros, now: Micros) {
         if let Some(second) = self.second(due) {
-            second.read.record(now - due);
+            // The event may be another generator's, whose clock is a little ahead.
+            second.read.record(now.saturating_sub(due));
         }
     }
 

@@ -19,6 +19,7 @@ use super::seen::Seen;
 use crate::admin::{Admin, REPLICAS, persist};
 use crate::generator::{Generator, Pace, Plan};
 use crate::load::{Load, LoadName};
+use crate::team::Team;
 use crate::traffic;
 
 /// Short enough for a producer to get over a silent broker soon.
@@ -54,7 +55,7 @@ impl Part {
         let load = LoadName::Tidewater.load(self.brokers).among(parts);
         let topic = self.create_topic(&admin, &load, &brokers)?;
         say(&());
-        let mut generator = Generator::new(admin, topic, load, REQUEST_TIMEOUT)?;
+        let mut generator = Generator::new(admin, topic, load, REQUEST_TIMEOUT, Team::alone())?;
         for line in std::io::stdin().lines() {
             say(&self.carry_out(&mut generator, &serde_json::from_str(&line?)?)?);
         }

@@ -1,0 +1,132 @@
+//! What Linux has counted for one broker: its process, its machine, and the device under its data.
+
+use std::fs;
+use std::io::Write;
+use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use clap::Args;
+use hawser_harness::Metrics;
+use rustix::fs::{major, minor};
+use serde::{Deserialize, Serialize};
+
+use crate::usage::{cpu_seconds, kibibyte_field, resident_mb};
+
+const SECTOR_BYTES: u64 = 512;
+const TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Answers every connection with one [`Sample`], and reads nothing from it.
+#[derive(Debug, Args)]
+pub struct Export {
+    /// The broker's data folder.
+    folder: PathBuf,
+    /// A file that holds the broker's pid. It is read for each sample, since brokers restart.
+    pid_file: PathBuf,
+    /// Hawser's HTTP address, to ask how many bytes it has yet to rewrite.
+    #[arg(long, value_name = "HOST:PORT")]
+    metrics: Option<String>,
+    #[arg(long, default_value = "0.0.0.0:9100")]
+    listen: SocketAddr,
+}
+
+#[derive(Clone, Debug)]
+pub enum Host {
+    /// Where [`Export`] listens.
+    Remote(SocketAddr),
+}
+
+/// Times and the device's figures are counters, which mean something only as differences.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Sample {
+    pub uptime_seconds: f64,
+    pub broker_cpu_seconds: f64,
+    /// Includes the kernel's threads and any other process.
+    pub machine_cpu_seconds: f64,
+    pub resident_mb: f64,
+    pub read_bytes: u64,
+    pub written_bytes: u64,
+    /// Reads, writes and discards. Linux counts a flush among the writes.
+    pub operations: u64,
+    /// The machine's dirty pages, and what the broker says that it has yet to rewrite.
+    pub backlog_bytes: u64,
+    /// The blocks allocated to the files in the data folder.
+    pub stored_bytes: u64,
+}
+
+impl Export {
+    pub fn run(&self) -> Result<()> {
+        for client in TcpListener::bind(self.listen)?.incoming() {
+            if let Err(error) = client.map_err(Into::into).and_then(|it| self.answer(it)) {
+                eprintln!("{error:#}");
+            }
+        }
+        Ok(())
+    }
+
+    fn answer(&self, mut client: TcpStream) -> Result<()> {
+        let pid = fs::read_to_string(&self.pid_file)?.trim().parse()?;
+        let mut sample = Sample::take(&self.folder, pid)?;
+        let metrics = self.metrics.as_ref().and_then(|http| Metrics::read(http).ok());
+        let deferred = metrics.and_then(|it| it.sum("hawser_disk_deferred_bytes"));
+        sample.backlog_bytes += deferred.unwrap_or_default() as u64;
+        Ok(client.write_all(&serde_json::to_vec(&sample)?)?)
+    }
+}
+
+impl Host {
+    pub fn sample(&self) -> Result<Sample> {
+        match self {
+            Self::Remote(address) => {
+                let stream = TcpStream::connect_timeout(address, TIMEOUT)
+                    .with_context(|| format!("start `hawser-bench export` at {address}"))?;
+                stream.set_read_timeout(Some(TIMEOUT))?;
+                Ok(serde_json::from_reader(std::io::BufReader::new(stream))?)
+            }
+        }
+    }
+}
+
+impl Sample {
+    fn take(folder: &Path, pid: u32) -> Result<Self> {
+        let number = fs::metadata(folder)?.dev();
+        // The same fields as in /proc/diskstats, which the kernel's iostats.rst describes.
+        let device = numbers(&format!("/sys/dev/block/{}:{}/stat", major(number), minor(number)))
+            .with_context(|| format!("{} is not on a block device", folder.display()))?;
+        let [reads, read_sectors, writes, written_sectors, discards] =
+            [0, 2, 4, 6, 11].map(|field| device[field] as u64);
+        // User, nice, system, hard interrupts and soft interrupts.
+        let machine = numbers("/proc/stat")?;
+        let busy_ticks: f64 = [0, 1, 2, 5, 6].map(|field| machine[field]).iter().sum();
+        let dirty = ["Dirty:", "Writeback:"].map(|it| kibibyte_field("/proc/meminfo", it));
+        Ok(Self {
+            uptime_seconds: numbers("/proc/uptime")?[0],
+            broker_cpu_seconds: cpu_seconds(pid).unwrap_or_default(),
+            machine_cpu_seconds: busy_ticks / rustix::param::clock_ticks_per_second() as f64,
+            resident_mb: resident_mb(pid).unwrap_or_default(),
+            read_bytes: read_sectors * SECTOR_BYTES,
+            written_bytes: written_sectors * SECTOR_BYTES,
+            operations: reads + writes + discards,
+            backlog_bytes: dirty.into_iter().flatten().sum(),
+            stored_bytes: allocated_bytes(folder),
+        })
+    }
+}
+
+/// Those in a file's first line.
+fn numbers(path: &str) -> Result<Vec<f64>> {
+    let text = fs::read_to_string(path)?;
+    let words = text.lines().take(1).flat_map(str::split_whitespace);
+    Ok(words.filter_map(|word| word.parse().ok()).collect())
+}
+
+/// Files that vanish meanwhile count for nothing.
+fn allocated_bytes(folder: &Path) -> u64 {
+    let size = |entry: fs::DirEntry| match entry.metadata() {
+        Ok(it) if it.is_dir() => allocated_bytes(&entry.path()),
+        other => other.map_or(0, |it| it.blocks() * SECTOR_BYTES),
+    };
+    fs::read_dir(folder).into_iter().flatten().flatten().map(size).sum()
+}
