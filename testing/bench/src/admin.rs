@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::net::{SocketAddr, ToSocketAddrs};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -15,7 +16,7 @@ use kafka_protocol::messages::create_topics_request::{
 };
 use kafka_protocol::messages::metadata_request::MetadataRequestTopic;
 use kafka_protocol::messages::metadata_response::MetadataResponsePartition;
-use kafka_protocol::messages::{self as m, BrokerId, ProducerId, TopicName};
+use kafka_protocol::messages::{self as m, BrokerId, GroupId, ProducerId, TopicName};
 use kafka_protocol::protocol::StrBytes;
 
 use crate::wire::{Connection, Spoken, ensure_success};
@@ -25,9 +26,10 @@ pub const REPLICAS: i16 = 3;
 const QUESTION_TIMEOUT: Duration = Duration::from_secs(1);
 const ORDER_TIMEOUT: Duration = Duration::from_secs(30);
 
+#[derive(Clone)]
 pub struct Admin {
     bootstrap: Vec<SocketAddr>,
-    turn: AtomicUsize,
+    turn: Arc<AtomicUsize>,
 }
 
 /// Where a topic is, by one broker's account.
@@ -41,7 +43,7 @@ impl Admin {
     /// Takes addresses separated by commas.
     pub fn new(bootstrap: &str) -> Result<Self> {
         let bootstrap = bootstrap.split(',').map(resolve).collect::<Result<_>>()?;
-        Ok(Self { bootstrap, turn: AtomicUsize::new(0) })
+        Ok(Self { bootstrap, turn: Arc::default() })
     }
 
     /// Returns once every partition has all its replicas in sync.
@@ -126,6 +128,13 @@ impl Admin {
             Ok((broker.node_id, resolve(&format!("{}:{}", broker.host, broker.port))?))
         });
         Ok(Layout { brokers: brokers.collect::<Result<_>>()?, partitions: topic.partitions })
+    }
+
+    pub fn coordinator(&self, group: &GroupId) -> Result<SocketAddr> {
+        let request = m::FindCoordinatorRequest::default().with_key(group.0.clone());
+        let answer = self.connect(QUESTION_TIMEOUT)?.call(&request)?;
+        ensure_success(answer.error_code)?;
+        resolve(&format!("{}:{}", answer.host, answer.port))
     }
 
     pub fn producer_ids(&self, count: usize) -> Result<Vec<(ProducerId, i16)>> {

@@ -5,9 +5,10 @@
 //! A run returns figures only if every acknowledged event was read back once, intact, in order
 //! and at its acknowledged offset. Producers and their connections last from one run to the next.
 //!
-//! In a [`Team`], each generator has a share of the producers and reads a share of the partitions.
-//! The audit and the figures cover the whole team.
+//! In a [`Team`], each generator has a share of the producers, and a consumer group of its own that
+//! reads a share of the partitions. The audit and the figures cover the whole team.
 
+mod consumer_group;
 mod event;
 mod lane;
 mod ledger;
@@ -28,9 +29,10 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use hawser_harness::wait_until;
-use kafka_protocol::messages::TopicName;
+use kafka_protocol::messages::{GroupId, TopicName};
 use parking_lot::Mutex;
 
+use self::consumer_group::ConsumerGroup;
 use self::lane::Batching;
 use self::ledger::{Acknowledged, Digest, Reading};
 use self::producer::Identity;
@@ -72,6 +74,7 @@ pub struct Shared {
     request_timeout: Micros,
     clock: Clock,
     routes: Routes,
+    group: ConsumerGroup,
     acknowledged: Vec<Mutex<Acknowledged>>,
     readings: Vec<Mutex<Reading>>,
     /// By partition. Empty unless the two kinds are to be told apart.
@@ -121,6 +124,15 @@ impl Generator {
         team: Team,
     ) -> Result<Self> {
         let layout = persist(|| admin.layout(&topic))?;
+        let members = load.consumers.div_ceil(team.size).min(load.partitions) as usize;
+        let (id, ours) = (format!("{}-{}", topic.0, team.place), team.share(load.partitions));
+        let group =
+            ConsumerGroup::form(admin.clone(), GroupId(id.into()), topic.clone(), ours, members)?;
+        let readers = layout
+            .brokers
+            .keys()
+            .flat_map(|&broker| (0..members).map(move |member| Reader::new(broker, member)));
+        let readers = readers.collect();
         // So that all the clocks start together.
         team.exchange(())?;
         let shared = Shared {
@@ -135,12 +147,12 @@ impl Generator {
             acknowledged: (0..load.partitions).map(|_| Mutex::default()).collect(),
             readings: (0..load.partitions).map(|_| Mutex::default()).collect(),
             touched: Vec::new(),
+            group,
             admin,
             topic,
             load,
             team,
         };
-        let readers = shared.readers();
         let mut generator = Self { shared, workers: Vec::new(), readers, producers_so_far: 0 };
         let cores = thread::available_parallelism()?.get();
         let producers = generator.shared.team.share(generator.shared.load.producers).count();
@@ -223,13 +235,6 @@ impl Shared {
         events as f64 * self.load.event_bytes as f64 / 1e9
     }
 
-    fn readers(&self) -> Vec<Reader> {
-        let readers = self.load.readers_per_broker.div_ceil(self.team.size) as usize;
-        let share = |first| self.team.share(self.load.partitions).skip(first).step_by(readers);
-        let of = |broker| (0..readers).map(move |it| Reader::new(broker, share(it).collect()));
-        self.routes.brokers.keys().copied().flat_map(of).collect()
-    }
-
     fn keep_routes_fresh(&self, stop: &AtomicBool) {
         while !stop.load(Relaxed) {
             if self.routes.take_doubt() {
@@ -265,7 +270,7 @@ impl Shared {
                 written.events
             );
         }
-        Ok(())
+        self.group.audit()
     }
 }
 

@@ -32,7 +32,8 @@ pub struct Load {
     pub disks: u16,
     pub partitions: u32,
     pub producers: u32,
-    pub readers_per_broker: u32,
+    /// The members of the group that reads it. Each fetches from every broker at once.
+    pub consumers: u32,
     /// Stands for an application that does something between polls.
     pub poll_interval: Duration,
     /// Without one, each fetch names all of a reader's partitions.
@@ -56,9 +57,7 @@ impl LoadName {
         let fleet = Load::fleet(6);
         match self {
             Self::Fleet | Self::BadDay => fleet,
-            Self::Tidewater => {
-                Load { disks: 12, readers_per_broker: 1, ..Load::fleet(tidewater_brokers) }
-            }
+            Self::Tidewater => Load { disks: 12, consumers: 1, ..Load::fleet(tidewater_brokers) },
             Self::Depot => Load {
                 producers: 1000,
                 partitions_per_producer: fleet.partitions,
@@ -98,7 +97,7 @@ impl Load {
             disks: 4,
             partitions: producers / 3,
             producers,
-            readers_per_broker: 4,
+            consumers: 4,
             poll_interval: Duration::from_millis(10),
             fetch_sessions: true,
             partitions_per_producer: 1,
@@ -114,8 +113,7 @@ impl Load {
     /// broker no more often than the fleet does, however large the cluster is.
     pub fn among(self, loads: u32) -> Self {
         let fleet = Self::fleet(self.brokers);
-        let shared =
-            fleet.poll_interval * loads * self.readers_per_broker / fleet.readers_per_broker;
+        let shared = fleet.poll_interval * loads * self.consumers / fleet.consumers;
         Self { poll_interval: shared.max(self.poll_interval), ..self }
     }
 

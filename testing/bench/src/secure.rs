@@ -62,7 +62,11 @@ fn assume(name: &str, issuer: &Authority, trusted: &Authority) -> Result<()> {
 }
 
 fn grant_to_fleet(cluster: &Cluster) -> Result<()> {
-    let acls = [(ResourceKind::Topic, Acl::WILDCARD), (ResourceKind::Cluster, Acl::CLUSTER)];
+    let acls = [
+        (ResourceKind::Topic, Acl::WILDCARD),
+        (ResourceKind::Group, Acl::WILDCARD),
+        (ResourceKind::Cluster, Acl::CLUSTER),
+    ];
     let acls = acls.map(|(kind, name)| {
         AclCreation::default()
             .with_principal("User:CN=fleet,O=Depot".into())

@@ -28,7 +28,9 @@ macro_rules! spoken {
 spoken!(
     ProduceRequest 10, FetchRequest 12, ListOffsetsRequest 7, MetadataRequest 12,
     CreateTopicsRequest 7, CreateAclsRequest 3, InitProducerIdRequest 4,
-    AlterPartitionReassignmentsRequest 0, ListPartitionReassignmentsRequest 0
+    AlterPartitionReassignmentsRequest 0, ListPartitionReassignmentsRequest 0,
+    FindCoordinatorRequest 3, JoinGroupRequest 7, SyncGroupRequest 4, HeartbeatRequest 4,
+    OffsetCommitRequest 8, OffsetFetchRequest 7
 );
 
 /// Appends a whole frame. Answers come in order, so correlation ids are not used.

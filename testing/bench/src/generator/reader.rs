@@ -1,6 +1,7 @@
-//! Reads a share of the partitions from whichever of them one broker leads, and checks each event.
+//! Fetches from one broker for one member of the consumer group, and checks each event.
 //!
-//! It fetches as a stock consumer does, with a session and long polls, but joins no group.
+//! It fetches as a stock consumer does, with a session and long polls. After a rebalance it
+//! goes on from the partition's last event that was checked, so it reads nothing twice.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -20,7 +21,7 @@ use crate::admin::persist;
 use crate::wire::{Connection, ensure_success};
 
 const RETRY_BACKOFF: Duration = Duration::from_millis(100);
-/// How often a reader whose broker leads none of its share looks again.
+/// How often a reader whose broker leads none of its partitions looks again.
 const IDLE_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_WAIT: Duration = Duration::from_millis(500);
 const NO_SESSION: i32 = -1;
@@ -29,7 +30,7 @@ const PARTITION_MAX_BYTES: i32 = 4 << 20;
 
 pub struct Reader {
     broker: BrokerId,
-    share: Vec<u32>,
+    member: usize,
     connection: Option<Connection>,
     session: Session,
 }
@@ -49,8 +50,8 @@ struct Session {
 }
 
 impl Reader {
-    pub fn new(broker: BrokerId, share: Vec<u32>) -> Self {
-        Self { broker, share, connection: None, session: Session::default() }
+    pub fn new(broker: BrokerId, member: usize) -> Self {
+        Self { broker, member, connection: None, session: Session::default() }
     }
 
     /// Fails only if what was read is wrong.
@@ -72,7 +73,8 @@ impl Reader {
     }
 
     fn fetch(&mut self, shared: &Shared) -> Result<Vec<PartitionData>> {
-        let led = self.share.iter().filter(|&&it| shared.routes.leader(it) == self.broker);
+        let assigned = shared.group.assignment(self.member);
+        let led = assigned.iter().filter(|&&it| shared.routes.leader(it) == self.broker);
         let offsets = led.map(|&it| (it, shared.readings[it as usize].lock().offset));
         let offsets = BTreeMap::from_iter(offsets);
         if offsets.is_empty() {
@@ -139,5 +141,7 @@ fn check(shared: &Shared, answer: &PartitionData, tally: &mut Tally) -> Result<(
     let hint = &answer.current_leader;
     shared.routes.learn(partition, hint.leader_id, hint.leader_epoch);
     let (batches, now) = (answer.records.as_deref().unwrap_or_default(), shared.clock.now());
-    reading.advance(batches, |event| tally.note_read(event.due, now))
+    reading.advance(batches, |event| tally.note_read(event.due, now))?;
+    shared.group.note_position(partition, reading.offset);
+    Ok(())
 }
