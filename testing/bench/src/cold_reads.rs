@@ -13,7 +13,7 @@ use crate::load::Load;
 use crate::measurement::Measurement;
 use crate::page_cache;
 use crate::rig::{Rig, RigOptions, System};
-use crate::table::{Table, number};
+use crate::table::{Table, number, publish};
 use crate::traffic::{self, LONG_RETENTION, SHORT_RETENTION, STOCK_REQUEST_TIMEOUT};
 
 /// The fleet is measured this long before the readers begin.
@@ -58,7 +58,7 @@ impl Replay {
             let figures = [it.megabytes_per_second, it.p99_ms_before, it.p99_ms_during, memory];
             table.push([it.system.to_string()].into_iter().chain(figures.map(number)));
         }
-        crate::publish(out, "replay", &table, &outcomes)
+        publish(out, "replay", &table, &outcomes)
     }
 
     fn trial(&self, system: System) -> Result<Replayed> {

@@ -16,7 +16,7 @@ use serde::Serialize;
 use crate::admin::Admin;
 use crate::load::Load;
 use crate::rig::{Rig, RigOptions, System};
-use crate::table::{Table, number};
+use crate::table::{Table, number, publish};
 use crate::usage::resident_mb;
 use writers::Writers;
 
@@ -71,7 +71,7 @@ impl Crowd {
             let names = [it.system.to_string(), it.name.into()];
             table.push(names.into_iter().chain(figures).chain(restart));
         }
-        crate::publish(out, "crowd", &table, &phases)
+        publish(out, "crowd", &table, &phases)
     }
 
     fn trial(&self, system: System) -> Result<Vec<Phase>> {

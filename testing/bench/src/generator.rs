@@ -9,7 +9,9 @@
 //! reads a share of the partitions. The audit and the figures cover the whole team.
 
 mod consumer_group;
+mod context;
 mod event;
+mod fetch;
 mod lane;
 mod ledger;
 mod producer;
@@ -38,7 +40,7 @@ use self::ledger::{Acknowledged, Digest, Reading};
 use self::producer::Identity;
 pub use self::reader::Overtaken;
 use self::reader::Reader;
-pub use self::replay::replay;
+pub use self::replay::{ensure_expired, read_back, replay};
 use self::routes::Routes;
 pub use self::straggler::Straggler;
 pub use self::tally::{Second, Tally};
@@ -235,15 +237,24 @@ impl Shared {
         events as f64 * self.load.event_bytes as f64 / 1e9
     }
 
+    /// Of a partition that this generator reads, over all runs so far.
+    pub fn bytes_read(&self, partition: u32) -> u64 {
+        self.readings[partition as usize].lock().digest.events * self.load.event_bytes as u64
+    }
+
     fn keep_routes_fresh(&self, stop: &AtomicBool) {
         while !stop.load(Relaxed) {
             if self.routes.take_doubt() {
-                match self.admin.layout(&self.topic) {
-                    Ok(layout) => self.routes.update(&layout),
-                    Err(_) => self.routes.doubt(),
-                }
+                self.refresh_routes();
             }
             thread::sleep(METADATA_INTERVAL);
+        }
+    }
+
+    fn refresh_routes(&self) {
+        match self.admin.layout(&self.topic) {
+            Ok(layout) => self.routes.update(&layout),
+            Err(_) => self.routes.doubt(),
         }
     }
 

@@ -9,7 +9,7 @@ use serde::Serialize;
 
 use crate::load::Load;
 use crate::rig::{Rig, RigOptions, System};
-use crate::table::{Table, number};
+use crate::table::{Table, number, publish};
 
 const BROKERS: u16 = 6;
 
@@ -52,7 +52,7 @@ impl Group {
             let times = [it.all_start, it.one_joins, it.one_leaves].map(number);
             table.push([it.system.to_string(), it.protocol.clone()].into_iter().chain(times));
         }
-        crate::publish(out, "group", &table, &figures)
+        publish(out, "group", &table, &figures)
     }
 
     fn time_group(&self, rig: &Rig) -> Result<String> {

@@ -10,9 +10,9 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use clap::Args;
 use hawser_harness::Metrics;
-use rustix::fs::{major, minor};
 use serde::{Deserialize, Serialize};
 
+use crate::device::number_under;
 use crate::usage::{cpu_seconds, kibibyte_field, resident_mb};
 
 const SECTOR_BYTES: u64 = 512;
@@ -34,6 +34,11 @@ pub struct Export {
 
 #[derive(Clone, Debug)]
 pub enum Host {
+    Local {
+        folder: PathBuf,
+        pid: u32,
+        metrics: Option<String>,
+    },
     /// Where [`Export`] listens.
     Remote(SocketAddr),
 }
@@ -48,6 +53,7 @@ pub struct Sample {
     pub resident_mb: f64,
     pub read_bytes: u64,
     pub written_bytes: u64,
+    pub reads: u64,
     /// Reads, writes and discards. Linux counts a flush among the writes.
     pub operations: u64,
     /// The machine's dirty pages, and what the broker says that it has yet to rewrite.
@@ -68,10 +74,7 @@ impl Export {
 
     fn answer(&self, mut client: TcpStream) -> Result<()> {
         let pid = fs::read_to_string(&self.pid_file)?.trim().parse()?;
-        let mut sample = Sample::take(&self.folder, pid)?;
-        let metrics = self.metrics.as_ref().and_then(|http| Metrics::read(http).ok());
-        let deferred = metrics.and_then(|it| it.sum("hawser_disk_deferred_bytes"));
-        sample.backlog_bytes += deferred.unwrap_or_default() as u64;
+        let sample = Sample::take(&self.folder, pid, self.metrics.as_deref())?;
         Ok(client.write_all(&serde_json::to_vec(&sample)?)?)
     }
 }
@@ -79,6 +82,7 @@ impl Export {
 impl Host {
     pub fn sample(&self) -> Result<Sample> {
         match self {
+            Self::Local { folder, pid, metrics } => Sample::take(folder, *pid, metrics.as_deref()),
             Self::Remote(address) => {
                 let stream = TcpStream::connect_timeout(address, TIMEOUT)
                     .with_context(|| format!("start `hawser-bench export` at {address}"))?;
@@ -90,10 +94,9 @@ impl Host {
 }
 
 impl Sample {
-    fn take(folder: &Path, pid: u32) -> Result<Self> {
-        let number = fs::metadata(folder)?.dev();
+    fn take(folder: &Path, pid: u32, metrics: Option<&str>) -> Result<Self> {
         // The same fields as in /proc/diskstats, which the kernel's iostats.rst describes.
-        let device = numbers(&format!("/sys/dev/block/{}:{}/stat", major(number), minor(number)))
+        let device = numbers(&format!("/sys/dev/block/{}/stat", number_under(folder)?))
             .with_context(|| format!("{} is not on a block device", folder.display()))?;
         let [reads, read_sectors, writes, written_sectors, discards] =
             [0, 2, 4, 6, 11].map(|field| device[field] as u64);
@@ -101,6 +104,9 @@ impl Sample {
         let machine = numbers("/proc/stat")?;
         let busy_ticks: f64 = [0, 1, 2, 5, 6].map(|field| machine[field]).iter().sum();
         let dirty = ["Dirty:", "Writeback:"].map(|it| kibibyte_field("/proc/meminfo", it));
+        let metrics = metrics.and_then(|http| Metrics::read(http).ok());
+        let deferred =
+            metrics.and_then(|it| it.sum("hawser_disk_deferred_bytes")).map(|it| it as u64);
         Ok(Self {
             uptime_seconds: numbers("/proc/uptime")?[0],
             broker_cpu_seconds: cpu_seconds(pid).unwrap_or_default(),
@@ -108,8 +114,9 @@ impl Sample {
             resident_mb: resident_mb(pid).unwrap_or_default(),
             read_bytes: read_sectors * SECTOR_BYTES,
             written_bytes: written_sectors * SECTOR_BYTES,
+            reads,
             operations: reads + writes + discards,
-            backlog_bytes: dirty.into_iter().flatten().sum(),
+            backlog_bytes: dirty.into_iter().chain([deferred]).flatten().sum(),
             stored_bytes: allocated_bytes(folder),
         })
     }

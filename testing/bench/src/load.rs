@@ -7,6 +7,8 @@ use serde::Serialize;
 
 const KIB: usize = 1024;
 const MIB: u64 = 1 << 20;
+/// The events a second that give each disk of [`LoadName::TidewaterDisk`] 2.5 MB a second.
+pub const TIDEWATER_DISK_RATE: f64 = 4883.0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize)]
 #[serde(rename_all = "kebab-case")]
@@ -24,6 +26,8 @@ pub enum LoadName {
     Firehose,
     /// The fleet's big brother: 12 disks, 400 replicas and 400 producers for each broker.
     Tidewater,
+    /// Gives each broker the work of one of Tidewater's disks: 35 replicas, at --rate 4883.
+    TidewaterDisk,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -58,6 +62,9 @@ impl LoadName {
         match self {
             Self::Fleet | Self::BadDay => fleet,
             Self::Tidewater => Load { disks: 12, consumers: 1, ..Load::fleet(tidewater_brokers) },
+            Self::TidewaterDisk => {
+                Load { disks: 1, partitions: 70, producers: 210, zipf_exponent: 0.0, ..fleet }
+            }
             Self::Depot => Load {
                 producers: 1000,
                 partitions_per_producer: fleet.partitions,

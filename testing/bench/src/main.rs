@@ -5,8 +5,10 @@ mod bad_day;
 mod cold_reads;
 mod costs;
 mod crowd;
+mod device;
 mod generator;
 mod group;
+mod history;
 mod host;
 mod link;
 mod load;
@@ -20,25 +22,24 @@ mod rig;
 mod scale;
 mod search;
 mod secure;
+mod space;
 mod speed;
 mod stalls;
 mod storm;
 mod table;
 mod team;
+mod tls;
 mod traffic;
 mod unrest;
 mod usage;
 mod wire;
 
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::Result;
-use clap::{Parser, Subcommand, ValueEnum};
+use clap::{Parser, Subcommand};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use serde::Serialize;
-
-use crate::table::Table;
 
 /// Measures Hawser and Apache Kafka side by side, checking every event.
 ///
@@ -69,6 +70,10 @@ enum Benchmark {
     Storm(storm::Storm),
     /// How much writers feel readers that replay cold history.
     Replay(cold_reads::Replay),
+    /// How much of a device's bandwidth one partition's cold history is read with.
+    History(history::History),
+    /// How much space stays in use after topics expire and replicas move.
+    Space(space::Space),
     /// Runs beside a broker on another machine, and tells --hosts what Linux counts there.
     Export(host::Export),
     /// Draws the curves of several speed runs together.
@@ -105,26 +110,10 @@ fn main() -> Result<()> {
         Benchmark::Overload(overload) => overload.run(&out),
         Benchmark::Storm(storm) => storm.run(&out),
         Benchmark::Replay(replay) => replay.run(&out),
+        Benchmark::History(history) => history.run(&out),
+        Benchmark::Space(space) => space.run(&out),
         Benchmark::Export(export) => export.run(),
         Benchmark::Plot(plot) => plot.run(&out),
         Benchmark::Group(group) => group.run(&out),
     }
-}
-
-/// Prints a table, and saves it beside the figures that it was drawn from.
-fn publish(out: &Path, name: &str, table: &Table, figures: &impl Serialize) -> Result<()> {
-    fs::write(out.join(format!("{name}.json")), serde_json::to_vec_pretty(figures)?)?;
-    fs::write(out.join(format!("{name}.md")), table.to_string())?;
-    println!("\n{table}");
-    Ok(())
-}
-
-/// Keeps any sandbox that a trial enters from outlasting it.
-fn in_own_thread<T: Send>(trial: impl FnOnce() -> T + Send) -> T {
-    std::thread::scope(|scope| scope.spawn(trial).join()).expect("the trial panicked")
-}
-
-/// What the command line calls it.
-fn name_of(value: impl ValueEnum) -> String {
-    value.to_possible_value().expect("no value is hidden").get_name().into()
 }

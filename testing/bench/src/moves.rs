@@ -13,12 +13,12 @@ use kafka_protocol::messages::BrokerId;
 use serde::Serialize;
 
 use self::device::Device;
-use crate::generator::{Generator, Pace, Second, Shared};
+use crate::generator::{Generator, Pace, Second, Shared, read_back};
 use crate::link::Link;
-use crate::load::Load;
-use crate::rig::{Rig, RigOptions, System};
-use crate::table::{Table, number};
-use crate::{page_cache, traffic};
+use crate::load::{Load, LoadName};
+use crate::rig::{Rig, RigOptions, System, in_own_thread};
+use crate::table::{Table, number, publish};
+use crate::traffic;
 
 /// The fleet is measured this long before the move begins.
 const CALM_SECONDS: u64 = 10;
@@ -34,7 +34,10 @@ pub struct Move {
     /// What is written to the replica meanwhile.
     #[arg(long, default_value_t = 50.0)]
     megabytes_per_second: f64,
-    /// Events a second of the fleet load.
+    /// What the other partitions are doing.
+    #[arg(long, default_value = "fleet")]
+    load: LoadName,
+    /// Events a second of that load.
     #[arg(long, default_value_t = 60_000.0)]
     rate: f64,
     /// How long the move is given.
@@ -99,7 +102,7 @@ impl Move {
             .rig
             .systems
             .iter()
-            .map(|&it| crate::in_own_thread(|| self.trial(it)))
+            .map(|&it| in_own_thread(|| self.trial(it)))
             .collect::<Result<_>>()?;
         let mut table = Table::new([
             "system",
@@ -127,22 +130,25 @@ impl Move {
             ];
             table.push([it.system.to_string()].into_iter().chain(figures.map(number)));
         }
-        crate::publish(out, "move", &table, &outcomes)
+        publish(out, "move", &table, &outcomes)
     }
 
     fn trial(&self, system: System) -> Result<Outcome> {
-        let (load, dir) = (Load::fleet(6), self.rig.scratch()?);
+        let (load, dir) = (self.load.load(6), self.rig.scratch()?);
         let sandbox = self.link_spare.map(|_| Sandbox::enter()).transpose()?;
         let rig = Rig::start(system, &load, &self.rig, dir.path())?;
-        let start = |load, retention| {
+        let start = |load: &Load, retention| {
             traffic::generator(&rig, load, retention, traffic::STOCK_REQUEST_TIMEOUT)
         };
         let busy_load = Load { partitions: 1, producers: 1, ..load.clone().with_stock_segments() };
-        let mut fleet = start(&load, traffic::SHORT_RETENTION)?;
+        let mut fleet = match self.rig.has_device_for_each_broker() {
+            true => start(&load.clone().with_stock_segments(), traffic::LONG_RETENTION)?,
+            false => start(&load, traffic::SHORT_RETENTION)?,
+        };
         let mut busy = start(&busy_load, traffic::LONG_RETENTION)?;
         traffic::fill(&mut busy, self.gigabytes)?;
         if self.cold {
-            page_cache::evict(dir.path())?;
+            rig.evict_page_cache(dir.path())?;
         }
         traffic::warm_up(&rig, &mut fleet, Pace::PerSecond(self.rate))?;
         let (holders, leaver) = with_a_follower_replaced(busy.shared())?;
@@ -155,6 +161,7 @@ impl Move {
             (None, None) => None,
         };
         let outcome = self.measure(&rig, &mut fleet, &mut busy, &holders, bottleneck.as_deref())?;
+        read_back(busy.shared(), 0)?;
         rig.finish().map(|()| outcome)
     }
 

@@ -12,7 +12,7 @@ use crate::generator::{Pace, Second};
 use crate::load::Load;
 use crate::measurement::{ACK_P99_LIMIT_MS, Measurement};
 use crate::rig::{Rig, RigOptions, System};
-use crate::table::{Table, number};
+use crate::table::{Table, number, publish};
 use crate::traffic::{self, LONG_RETENTION, SHORT_RETENTION, STOCK_REQUEST_TIMEOUT};
 
 /// The bystander is measured this long before the flood begins.
@@ -83,7 +83,7 @@ impl Overload {
             ];
             table.push([it.system.to_string()].into_iter().chain(figures.map(number)));
         }
-        crate::publish(out, "overload", &table, &outcomes)
+        publish(out, "overload", &table, &outcomes)
     }
 
     fn trial(&self, system: System) -> Result<Overloaded> {

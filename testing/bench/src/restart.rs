@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use clap::Args;
 use hawser_harness::wait_until;
 use rustix::process::Signal;
@@ -12,7 +12,8 @@ use serde::Serialize;
 use crate::generator::{Pace, Plan, Shared};
 use crate::load::Load;
 use crate::rig::{Rig, RigOptions, System};
-use crate::table::Table;
+use crate::table::{Table, number, publish};
+use crate::usage::resident_mb;
 use crate::{page_cache, traffic};
 
 const VICTIM: u32 = 1;
@@ -40,6 +41,8 @@ struct Outcome {
     gigabytes: f64,
     ready: Duration,
     all_in_sync: Duration,
+    /// Resident, just before it was killed and once it is in sync again.
+    megabytes: [f64; 2],
 }
 
 impl Restart {
@@ -48,14 +51,15 @@ impl Restart {
         for &system in &self.rig.systems {
             outcomes.extend(self.trial(system)?);
         }
-        let mut table = Table::new(["system", "GB", "ready, s", "all in sync, s"]);
+        let mut table =
+            Table::new(["system", "GB", "ready, s", "all in sync, s", "MB before", "MB after"]);
         for it in &outcomes {
             let figures = [it.gigabytes, it.ready.as_secs_f64(), it.all_in_sync.as_secs_f64()];
-            table.push(
-                [it.system.to_string()].into_iter().chain(figures.map(|it| format!("{it:.2}"))),
-            );
+            let cells =
+                figures.map(|it| format!("{it:.2}")).into_iter().chain(it.megabytes.map(number));
+            table.push([it.system.to_string()].into_iter().chain(cells));
         }
-        crate::publish(out, "restart", &table, &outcomes)
+        publish(out, "restart", &table, &outcomes)
     }
 
     fn trial(&self, system: System) -> Result<Vec<Outcome>> {
@@ -82,6 +86,8 @@ impl Restart {
     }
 
     fn bounce(&self, rig: &mut Rig, dir: &Path, shared: &Shared) -> Result<Outcome> {
+        let resident = |rig: &Rig| resident_mb(rig.pid(VICTIM)?).context("the broker has ended");
+        let before = resident(rig)?;
         rig.signal(VICTIM, Signal::KILL)?;
         let gigabytes = shared.gigabytes_acknowledged();
         // Or else its old place in the ISRs would be taken for its return.
@@ -96,6 +102,7 @@ impl Restart {
         rig.restart(VICTIM, |_| {})?;
         let ready = start.elapsed();
         shared.admin.wait_until_in_sync(&shared.topic)?;
-        Ok(Outcome { system: rig.system, gigabytes, ready, all_in_sync: start.elapsed() })
+        let (all_in_sync, megabytes) = (start.elapsed(), [before, resident(rig)?]);
+        Ok(Outcome { system: rig.system, gigabytes, ready, all_in_sync, megabytes })
     }
 }

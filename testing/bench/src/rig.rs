@@ -9,17 +9,22 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use clap::{Args, ValueEnum};
 use hawser_harness::{Builder, Cluster, Kafka, KafkaShape, Sandbox};
+use kafka_protocol::messages::BrokerId;
 use rustix::process::{Pid, Signal, kill_process};
 use serde::Serialize;
 use tempfile::TempDir;
 
 use crate::admin::resolve;
+use crate::device::{CappedVolumes, Device};
 use crate::host::Host;
 use crate::load::Load;
-use crate::secure;
+use crate::table::name_of;
 use crate::team::{Team, TeamOptions};
+use crate::{page_cache, secure};
 
 const CONTROLLERS: u16 = 3;
+/// We cannot drop another machine's page cache, so its owner must, at least this often.
+const REMOTE_EVICTION_INTERVAL: Duration = Duration::from_secs(6);
 
 /// Room for thousands of producers to connect at once, and retention that acts within a short run.
 const KAFKA_SETTINGS: &[&str] = &[
@@ -53,9 +58,13 @@ pub struct RigOptions {
     /// Measures a cluster that is already running. The topics that this makes are left behind.
     #[arg(long, value_name = "HOST:PORT,...")]
     bootstrap: Option<String>,
-    /// Where `hawser-bench export` runs beside each of that cluster's brokers.
+    /// Where `hawser-bench export` runs beside each of that cluster's brokers, whose ids count from 1.
     #[arg(long, value_delimiter = ',', value_name = "HOST:PORT,...", requires = "bootstrap")]
     hosts: Vec<String>,
+    /// Gives each broker one loop device with these caps, which needs root. With --bootstrap it only
+    /// says what the brokers' devices are.
+    #[arg(long)]
+    pub device: Option<Device>,
     #[command(flatten)]
     team: TeamOptions,
     /// A folder on the disk to measure. It is cleared of our data afterwards.
@@ -74,9 +83,11 @@ pub struct Rig {
     /// Hawser's journals grow to their working size, and a JVM compiles its hot paths.
     pub warm_up: Duration,
     pub team: Team,
-    /// One for each broker, if each has a device of its own.
+    /// One for each broker in the order of their ids, if each has a device of its own.
     pub hosts: Vec<Host>,
+    // Dropped in this order.
     nodes: Nodes,
+    _volumes: Option<CappedVolumes>,
 }
 
 enum Nodes {
@@ -97,7 +108,17 @@ impl RigOptions {
     }
 
     pub fn has_device_for_each_broker(&self) -> bool {
-        !self.hosts.is_empty()
+        !self.hosts.is_empty() || self.device.is_some() && self.bootstrap.is_none()
+    }
+
+    fn mount(&self, device: Device, brokers: u16, dir: &Path) -> Result<CappedVolumes> {
+        self.prepare_for_sandbox()?;
+        eprintln!(
+            "each broker has a loop device capped by the kernel; they share this machine's cores, \
+             its dirty pages, and whatever holds {}",
+            self.data.display()
+        );
+        device.mount(&Vec::from_iter((1..=brokers.into()).map(|broker| only_disk(broker, dir))))
     }
 
     /// Must outlive the rig that is started in it.
@@ -109,6 +130,9 @@ impl RigOptions {
 
 impl Rig {
     pub fn start(system: System, load: &Load, options: &RigOptions, dir: &Path) -> Result<Self> {
+        let device = options.device.filter(|_| system != System::Outside);
+        let load = &Load { disks: device.map_or(load.disks, |_| 1), ..load.clone() };
+        let volumes = device.map(|it| options.mount(it, load.brokers, dir)).transpose()?;
         if system != System::Outside {
             eprintln!("{system}: starting {} brokers with {} disks each", load.brokers, load.disks);
         }
@@ -133,7 +157,34 @@ impl Rig {
             options.warm_up.unwrap_or(if matches!(nodes, Nodes::Hawser(_)) { 10 } else { 40 });
         let hosts = options.hosts.iter().map(|it| resolve(it).map(Host::Remote));
         let (hosts, team) = (hosts.collect::<Result<_>>()?, options.team.gather()?);
-        Ok(Self { system, warm_up: Duration::from_secs(warm_up), team, hosts, nodes })
+        let warm_up = Duration::from_secs(warm_up);
+        let mut rig = Self { system, warm_up, team, hosts, nodes, _volumes: volumes };
+        if device.is_some() {
+            let hosts = (1..=load.brokers.into()).map(|broker| rig.local_host(broker, dir));
+            rig.hosts = hosts.collect::<Result<_>>()?;
+        }
+        Ok(rig)
+    }
+
+    fn local_host(&self, broker: u32, dir: &Path) -> Result<Host> {
+        let metrics = match &self.nodes {
+            Nodes::Hawser(cluster) => Some(cluster.node(broker).http.clone()),
+            Nodes::Kafka(_) | Nodes::Outside(_) => None,
+        };
+        Ok(Host::Local { folder: only_disk(broker, dir), pid: self.pid(broker)?, metrics })
+    }
+
+    pub fn host(&self, broker: BrokerId) -> Result<&Host> {
+        let host = self.hosts.get((broker.0 as usize).wrapping_sub(1));
+        host.with_context(|| format!("--hosts does not name broker {}", broker.0))
+    }
+
+    pub fn evict_page_cache(&self, dir: &Path) -> Result<()> {
+        if let Nodes::Outside(_) = self.nodes {
+            eprintln!("waiting {REMOTE_EVICTION_INTERVAL:?} for you to drop the brokers' caches");
+            std::thread::sleep(REMOTE_EVICTION_INTERVAL);
+        }
+        Ok(page_cache::evict(dir).map(drop)?)
     }
 
     pub fn bootstrap(&self) -> String {
@@ -195,6 +246,15 @@ impl Rig {
     }
 }
 
+/// Keeps any sandbox that a trial enters from outlasting it.
+pub fn in_own_thread<T: Send>(trial: impl FnOnce() -> T + Send) -> T {
+    std::thread::scope(|scope| scope.spawn(trial).join()).expect("the trial panicked")
+}
+
+fn only_disk(broker: u32, dir: &Path) -> PathBuf {
+    dir.join(format!("node-{broker}/disk-0"))
+}
+
 fn hawser_shape(load: &Load, settings: &[String], dir: &Path) -> Result<Builder> {
     let builder = Cluster::builder()
         .brokers(load.brokers)
@@ -214,6 +274,6 @@ pub fn with_settings(mut builder: Builder, settings: &[String]) -> Result<Builde
 
 impl fmt::Display for System {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
-        out.write_str(&crate::name_of(*self))
+        out.write_str(&name_of(*self))
     }
 }

@@ -22,7 +22,7 @@ use serde::Serialize;
 use tempfile::TempDir;
 
 use crate::load::Load;
-use crate::table::{Table, number};
+use crate::table::{Table, name_of, number, publish};
 use crate::usage::{Meter, proportional_mb};
 pub use growth::Growth;
 use order::Order;
@@ -123,7 +123,7 @@ impl Scale {
         let outcome = Outcome { brokers, start_s, create_s, idle_cores, idle_gigabytes, phases };
         drop(parts);
         cluster.finish()?;
-        crate::publish(out, &format!("scale-{brokers}"), &outcome.table(), &outcome)
+        publish(out, &format!("scale-{brokers}"), &outcome.table(), &outcome)
     }
 
     fn start(&self, brokers: u16, dir: &Path) -> Result<Cluster> {
@@ -149,7 +149,7 @@ impl Scale {
     ) -> Result<Phase> {
         trouble::slow_disks(cluster, self.disk_delay_ms)?;
         let order = Order {
-            name: crate::name_of(trouble),
+            name: name_of(trouble),
             at: None,
             seconds: self.seconds,
             rate_per_broker: self.rate_per_broker,
@@ -218,6 +218,6 @@ impl Phase {
         let figures = [seen.acknowledged_per_second].into_iter().chain(waits);
         let figures =
             figures.chain([seen.moves.into(), cluster_cores, controller_cores, healing_s]);
-        [crate::name_of(self.trouble)].into_iter().chain(figures.map(number)).collect()
+        [name_of(self.trouble)].into_iter().chain(figures.map(number)).collect()
     }
 }

@@ -1,26 +1,19 @@
 //! A cluster with mutual TLS on every connection, and a generator that ACLs bind.
 
 use std::fs;
-use std::io::{self, ErrorKind, Read, Write};
-use std::net::SocketAddr;
 use std::path::Path;
-use std::sync::Arc;
 
 use anyhow::Result;
-use bytes::BytesMut;
 use hawser_harness::{Authority, Builder, Cluster, PATIENCE};
 use hawser_model::metadata::{Acl, Matching, Operation, Permission, ResourceKind};
 use kafka_protocol::messages::CreateAclsRequest;
 use kafka_protocol::messages::create_acls_request::AclCreation;
-use parking_lot::RwLock;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use rustls::{ClientConfig, ClientConnection, RootCertStore};
+use rustls::{ClientConfig, RootCertStore};
 
+use crate::tls::IDENTITY;
 use crate::wire::{self, Connection};
-
-/// Who this process is to the cluster that is being measured. There is one at a time.
-static IDENTITY: RwLock<Option<Arc<ClientConfig>>> = RwLock::new(None);
 
 /// From here on every new connection uses TLS, until [`forget`].
 pub fn start(shape: Builder, dir: &Path) -> Result<Cluster> {
@@ -83,48 +76,4 @@ fn grant_to_fleet(cluster: &Cluster) -> Result<()> {
         let results = Connection::open(address.parse()?, PATIENCE)?.call(&request)?.results;
         results.iter().try_for_each(|result| wire::ensure_success(result.error_code))
     })
-}
-
-/// One connection's TLS. It touches no socket itself, so it suits those that never block.
-pub struct Session(Box<ClientConnection>);
-
-impl Session {
-    /// `None` if the cluster has no TLS.
-    pub fn with(broker: SocketAddr) -> io::Result<Option<Self>> {
-        let Some(config) = IDENTITY.read().clone() else { return Ok(None) };
-        let mut tls =
-            ClientConnection::new(config, broker.ip().into()).map_err(io::Error::other)?;
-        tls.set_buffer_limit(None);
-        Ok(Some(Self(tls.into())))
-    }
-
-    pub fn over<S: Read + Write>(self, socket: S) -> impl Read + Write + use<S> {
-        rustls::StreamOwned::new(*self.0, socket)
-    }
-
-    pub fn encrypt(&mut self, plain: &[u8]) -> io::Result<()> {
-        self.0.writer().write_all(plain)
-    }
-
-    /// Writes as much as the socket takes.
-    pub fn flush(&mut self, mut socket: impl Write) -> io::Result<()> {
-        while self.0.wants_write() {
-            match self.0.write_tls(&mut socket) {
-                Err(error) if error.kind() == ErrorKind::WouldBlock => break,
-                other => other?,
-            };
-        }
-        Ok(())
-    }
-
-    pub fn decrypt(&mut self, mut received: &[u8], plain: &mut BytesMut) -> io::Result<()> {
-        while !received.is_empty() {
-            self.0.read_tls(&mut received)?;
-            let state = self.0.process_new_packets().map_err(io::Error::other)?;
-            let start = plain.len();
-            plain.resize(start + state.plaintext_bytes_to_read(), 0);
-            self.0.reader().read_exact(&mut plain[start..])?;
-        }
-        Ok(())
-    }
 }

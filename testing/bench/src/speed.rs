@@ -16,7 +16,7 @@ use crate::measurement::Measurement;
 use crate::plot::Curves;
 use crate::rig::{Rig, RigOptions, System};
 use crate::search::Search;
-use crate::table::Table;
+use crate::table::{Table, name_of, publish};
 use crate::{plot, traffic};
 
 #[derive(Debug, Args)]
@@ -153,11 +153,11 @@ impl Speed {
             let rate = shown.last().map_or(0.0, |it| it.acknowledged_per_second);
             headlines += &format!("{}: {rate:.0} events/s\n", series.system);
         }
-        let name = crate::name_of(self.load);
+        let name = name_of(self.load);
         let curves = Vec::from_iter(all.iter().map(Series::curves));
         std::fs::write(out.join(format!("{name}-curves.json")), serde_json::to_vec(&curves)?)?;
         plot::draw_all(&curves, out, &name)?;
-        crate::publish(out, &name, &table, &serde_json::json!({ "load": load, "series": all }))?;
+        publish(out, &name, &table, &serde_json::json!({ "load": load, "series": all }))?;
         print!("{headlines}");
         Ok(())
     }

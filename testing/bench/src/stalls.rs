@@ -18,9 +18,9 @@ use self::fault::{Fault, Trap, VICTIM};
 use self::probe::Probe;
 use crate::generator::{Pace, Plan, Shared};
 use crate::load::Load;
-use crate::rig::{Rig, RigOptions, System};
-use crate::table::Table;
-use crate::{name_of, traffic};
+use crate::rig::{Rig, RigOptions, System, in_own_thread};
+use crate::table::{Table, name_of, publish};
+use crate::traffic;
 
 const SHORT_TIMEOUT: Duration = Duration::from_secs(1);
 const SHORT_TIMEOUTS: &[&str] = &[
@@ -78,10 +78,10 @@ impl Stalls {
         let mut outcomes = Vec::new();
         for &fault in faults {
             for &system in &self.rig.systems {
-                outcomes.push(crate::in_own_thread(|| self.trial(system, fault, out))?);
+                outcomes.push(in_own_thread(|| self.trial(system, fault, out))?);
             }
         }
-        crate::publish(out, "stalls", &table(&outcomes), &outcomes)
+        publish(out, "stalls", &table(&outcomes), &outcomes)
     }
 
     fn trial(&self, system: System, fault: Fault, out: &Path) -> Result<Outcome> {

@@ -16,7 +16,8 @@ use crate::admin::Admin;
 use crate::generator::{Generator, Pace, Plan, Second, Shared};
 use crate::link::{self, Link};
 use crate::load::LoadName;
-use crate::table::{Table, number};
+use crate::rig::in_own_thread;
+use crate::table::{Table, number, publish};
 use crate::team::Team;
 use crate::{rig, traffic};
 
@@ -75,12 +76,12 @@ impl Storm {
     pub fn run(&self, out: &Path) -> Result<()> {
         hawser_stock::require("ip", "iproute2")?;
         hawser_harness::binary()?;
-        let it = crate::in_own_thread(|| self.trial())?;
+        let it = in_own_thread(|| self.trial())?;
         let mut table = Table::new(["calm after, s", "longest wait, s", "link MB", "acked MB"]);
         let figures =
             [it.calm_after_s, it.longest_wait_s, it.link_megabytes, it.acknowledged_megabytes];
         table.push(figures.map(number));
-        crate::publish(out, "storm", &table, &it)
+        publish(out, "storm", &table, &it)
     }
 
     fn trial(&self) -> Result<Outcome> {

@@ -1,6 +1,11 @@
 //! Markdown tables that also read well in a terminal.
 
-use std::fmt;
+use std::path::Path;
+use std::{fmt, fs};
+
+use anyhow::Result;
+use clap::ValueEnum;
+use serde::Serialize;
 
 pub struct Table {
     /// The headings come first.
@@ -40,4 +45,17 @@ pub fn number(value: f64) -> String {
         ..100.0 => format!("{value:.1}"),
         _ => format!("{value:.0}"),
     }
+}
+
+/// Prints a table, and saves it beside the figures that it was drawn from.
+pub fn publish(out: &Path, name: &str, table: &Table, figures: &impl Serialize) -> Result<()> {
+    fs::write(out.join(format!("{name}.json")), serde_json::to_vec_pretty(figures)?)?;
+    fs::write(out.join(format!("{name}.md")), table.to_string())?;
+    println!("\n{table}");
+    Ok(())
+}
+
+/// What the command line calls it.
+pub fn name_of(value: impl ValueEnum) -> String {
+    value.to_possible_value().expect("no value is hidden").get_name().into()
 }

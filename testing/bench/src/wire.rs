@@ -10,7 +10,7 @@ use kafka_protocol::error::ParseResponseErrorCode;
 use kafka_protocol::messages::{self as m, RequestHeader, ResponseHeader};
 use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion, Request, StrBytes};
 
-use crate::secure::Session;
+use crate::tls::Session;
 
 pub const LENGTH_BYTES: usize = 4;
 

@@ -1,9 +1,11 @@
 //! Keeps the benchmark working. It checks every event, and asserts nothing about speed.
 
 use std::process::Command;
+use std::{fs, thread};
 
 use anyhow::Result;
-use hawser_harness::{Cluster, run};
+use hawser_harness::{Cluster, Ports, run};
+use serde_json::Value;
 
 #[test]
 fn a_gentle_load_is_measured_checked_and_plotted() -> Result<()> {
@@ -17,5 +19,34 @@ fn a_gentle_load_is_measured_checked_and_plotted() -> Result<()> {
     for file in ["firehose.md", "firehose.json", "firehose-by-rate.svg", "firehose-by-second.svg"] {
         assert!(out.path().join(file).exists(), "{file}");
     }
+    cluster.finish()
+}
+
+#[test]
+fn two_generators_share_a_topic_and_their_groups_commit_all_of_it() -> Result<()> {
+    let (cluster, ports) = (Cluster::builder().start()?, Ports::reserve(1)?);
+    let (bootstrap, meet) = (cluster.bootstrap(), &format!("--meet=127.0.0.1:{}", ports.base()));
+    let generate = |place: &str| -> Result<Value> {
+        let out = tempfile::tempdir()?;
+        let mut bench = Command::new(env!("CARGO_BIN_EXE_hawser-bench"));
+        bench.current_dir(out.path()).args(["--out", "."]);
+        bench.args(["speed", "standard", "--rate=500", "--seconds=2", "--warm-up=0"]);
+        run(bench.args(["--bootstrap", bootstrap, "--generators=2", meet, "--place", place]))?;
+        let report: Value = serde_json::from_slice(&fs::read(out.path().join("standard.json"))?)?;
+        Ok(report["series"][0]["measurements"][0].clone())
+    };
+    let (first, second) = thread::scope(|scope| {
+        let second = scope.spawn(|| generate("1"));
+        (generate("0"), second.join().unwrap())
+    });
+
+    let (first, second) = (first?, second?);
+    assert_eq!(first, second);
+    let offered = first["offered_per_second"].as_f64().unwrap();
+    assert!((400.0..600.0).contains(&offered), "together they offered {offered} a second");
+    let groups = cluster.hawser(&["group", "list", "--json", "--bootstrap", bootstrap])?;
+    let groups: Vec<Value> = serde_json::from_str(&groups)?;
+    let is_done = |group: &&Value| group["members"] == 2 && group["lag"] == 0;
+    assert_eq!(groups.iter().filter(is_done).count(), 2, "{groups:?}");
     cluster.finish()
 }

@@ -32,7 +32,6 @@ const EXEMPT: &[&str] = &[
     "crates/protocol",
     "crates/replication",
     "crates/storage",
-    "testing/bench",
     "testing/harness",
     "testing/model-check",
     "testing/sim",

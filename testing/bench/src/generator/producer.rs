@@ -16,11 +16,11 @@ use kafka_protocol::messages::{BrokerId, ProduceRequest, ProducerId};
 use rustc_hash::FxHashMap;
 
 use super::Micros;
+use super::context::{Context, LinkId};
 use super::lane::Lane;
 use super::records::{self, Sender};
 use super::socket::Socket;
 use super::straggler::{Setback, Straggler};
-use super::worker::{Context, LinkId};
 use crate::wire;
 
 pub const MAX_IN_FLIGHT: usize = 5;

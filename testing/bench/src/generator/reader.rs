@@ -10,12 +10,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use kafka_protocol::error::{ParseResponseErrorCode, ResponseError};
-use kafka_protocol::messages::fetch_request::{FetchPartition, FetchTopic};
+use kafka_protocol::messages::fetch_request::FetchTopic;
 use kafka_protocol::messages::fetch_response::PartitionData;
 use kafka_protocol::messages::{BrokerId, FetchRequest};
 
 use super::Shared;
-use super::replay::earliest;
+use super::fetch::{earliest, fetch_from};
 use super::tally::Tally;
 use crate::admin::persist;
 use crate::wire::{Connection, ensure_success};
@@ -26,7 +26,6 @@ const IDLE_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_WAIT: Duration = Duration::from_millis(500);
 const NO_SESSION: i32 = -1;
 const MAX_BYTES: i32 = 50 << 20;
-const PARTITION_MAX_BYTES: i32 = 4 << 20;
 
 pub struct Reader {
     broker: BrokerId,
@@ -121,20 +120,14 @@ impl Session {
     }
 }
 
-pub fn fetch_from(partition: u32, offset: i64) -> FetchPartition {
-    FetchPartition::default()
-        .with_partition(partition as i32)
-        .with_fetch_offset(offset)
-        .with_partition_max_bytes(PARTITION_MAX_BYTES)
-}
-
 fn check(shared: &Shared, answer: &PartitionData, tally: &mut Tally) -> Result<()> {
     let partition = answer.partition_index as u32;
     let mut reading = shared.readings[partition as usize].lock();
     if answer.error_code.err() == Some(ResponseError::OffsetOutOfRange) {
         let leader = || shared.routes.brokers[&shared.routes.leader(partition)];
-        let start =
-            persist(|| earliest(shared, partition, &mut Connection::open(leader(), MAX_WAIT)?))?;
+        let start = persist(|| {
+            earliest(&mut Connection::open(leader(), MAX_WAIT)?, &shared.topic, partition)
+        })?;
         ensure!(start > reading.offset, "the log has fallen back below offset {}", reading.offset);
         return Err(Overtaken.into());
     }

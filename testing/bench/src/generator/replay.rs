@@ -1,21 +1,18 @@
-//! A reader that goes through the history of one partition after another, as fast as it is served.
+//! Goes back through what a generator has already read once.
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
-use kafka_protocol::messages::fetch_request::FetchTopic;
-use kafka_protocol::messages::list_offsets_request::{ListOffsetsPartition, ListOffsetsTopic};
-use kafka_protocol::messages::{BrokerId, FetchRequest, ListOffsetsRequest};
+use anyhow::{Context, Result, ensure};
 
-use super::reader::fetch_from;
-use super::{Shared, records};
-use crate::wire::{Connection, ensure_success};
+use super::ledger::Reading;
+use super::{Shared, fetch, records};
+use crate::admin::persist;
+use crate::wire::Connection;
 
-const EARLIEST: i64 = -2;
-const TIMEOUT: Duration = Duration::from_secs(5);
+const TIMEOUT: Duration = Duration::from_secs(30);
 const RETRY_BACKOFF: Duration = Duration::from_millis(10);
 
-/// Returns the bytes that it read.
+/// Reads one partition after another, as fast as it is served. Returns the bytes that it read.
 pub fn replay(shared: &Shared, duration: Duration) -> u64 {
     let (deadline, mut bytes) = (Instant::now() + duration, 0);
     for partition in (0..shared.load.partitions).cycle().take_while(|_| Instant::now() < deadline) {
@@ -33,19 +30,12 @@ fn replay_partition(
     deadline: Instant,
     bytes: &mut u64,
 ) -> Result<()> {
-    let leader = shared.routes.brokers[&shared.routes.leader(partition)];
-    let mut connection = Connection::open(leader, TIMEOUT)?;
-    let mut next = earliest(shared, partition, &mut connection)?;
+    let mut leader = connect(shared, partition)?;
+    let mut next = fetch::earliest(&mut leader, &shared.topic, partition)?;
     let end = shared.readings[partition as usize].lock().offset;
     while next < end && Instant::now() < deadline {
-        let topic = FetchTopic::default()
-            .with_topic(shared.topic.clone())
-            .with_partitions(vec![fetch_from(partition, next)]);
-        let answer = connection.call(&FetchRequest::default().with_topics(vec![topic]))?;
-        let answer = answer.responses.iter().flat_map(|it| &it.partitions).next();
-        let answer = answer.context("an empty answer")?;
-        ensure_success(answer.error_code)?;
-        records::decode(answer.records.as_deref().unwrap_or_default(), |offset, value| {
+        let batches = fetch::batches(&mut leader, &shared.topic, partition, next)?;
+        records::decode(&batches, |offset, value| {
             next = offset + 1;
             *bytes += value.len() as u64;
         })?;
@@ -53,16 +43,39 @@ fn replay_partition(
     Ok(())
 }
 
-pub fn earliest(shared: &Shared, partition: u32, connection: &mut Connection) -> Result<i64> {
-    let query = ListOffsetsPartition::default()
-        .with_partition_index(partition as i32)
-        .with_timestamp(EARLIEST);
-    let topic =
-        ListOffsetsTopic::default().with_name(shared.topic.clone()).with_partitions(vec![query]);
-    let request =
-        ListOffsetsRequest::default().with_replica_id(BrokerId(-1)).with_topics(vec![topic]);
-    let answer = connection.call(&request)?;
-    let answer = answer.topics.iter().flat_map(|it| &it.partitions).next();
-    let answer = answer.context("an empty answer")?;
-    ensure_success(answer.error_code).map(|()| answer.offset)
+/// Reads a partition from offset 0, and fails unless it still holds every event that it held
+/// before, at the same offset. Returns their bytes. The generator must not be running.
+pub fn read_back(shared: &Shared, partition: u32) -> Result<u64> {
+    let (first, mut again) = (shared.readings[partition as usize].lock(), Reading::default());
+    let mut connection = None;
+    while again.offset < first.offset {
+        let batches = persist(|| {
+            let mut leader = connection.take().map_or_else(|| connect(shared, partition), Ok)?;
+            let batches = fetch::batches(&mut leader, &shared.topic, partition, again.offset);
+            let batches = batches.inspect_err(|_| shared.refresh_routes())?;
+            ensure!(!batches.is_empty(), "the log ends at offset {}", again.offset);
+            connection = Some(leader);
+            Ok(batches)
+        });
+        batches
+            .and_then(|it| again.advance(&it, drop))
+            .with_context(|| format!("partition {partition}"))?;
+    }
+    ensure!(again.digest == first.digest, "partition {partition} holds other events than before");
+    Ok(again.digest.events * shared.load.event_bytes as u64)
+}
+
+/// Fails while any partition still serves an event.
+pub fn ensure_expired(shared: &Shared) -> Result<()> {
+    shared.refresh_routes();
+    (0..shared.load.partitions).try_for_each(|partition| {
+        let start = fetch::earliest(&mut connect(shared, partition)?, &shared.topic, partition)?;
+        let end = shared.readings[partition as usize].lock().offset;
+        ensure!(start == end, "partition {partition} still holds offsets {start} to {end}");
+        Ok(())
+    })
+}
+
+fn connect(shared: &Shared, partition: u32) -> Result<Connection> {
+    Connection::open(shared.routes.brokers[&shared.routes.leader(partition)], TIMEOUT)
 }

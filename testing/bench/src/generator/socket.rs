@@ -7,7 +7,7 @@ use bytes::{Buf, Bytes, BytesMut};
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
 
-use crate::secure::Session;
+use crate::tls::Session;
 use crate::wire::LENGTH_BYTES;
 
 pub struct Socket {

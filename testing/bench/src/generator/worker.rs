@@ -5,23 +5,18 @@
 //! Events fall due by a Poisson process that no answer, and no delay of our own, can slow down.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
 use std::io::{self, ErrorKind};
 use std::time::Duration;
 
 use anyhow::Result;
-use bytes::BytesMut;
-use kafka_protocol::messages::{BrokerId, TopicName};
-use kafka_protocol::protocol::StrBytes;
-use mio::{Events, Poll, Registry, Token};
+use mio::{Events, Poll};
 use rand::distr::{Distribution, weighted::WeightedIndex};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use slab::Slab;
 
-use super::event::Event;
+use super::context::{Alarms, Context, LinkId};
 use super::producer::{Identity, MAX_IN_FLIGHT, Producer};
-use super::socket::Socket;
 use super::tally::Tally;
 use super::{Micros, Pace, Run, SECOND, Shared, micros};
 
@@ -29,7 +24,6 @@ const TICK: Duration = Duration::from_millis(1);
 const CHORE_INTERVAL: Micros = SECOND / 10;
 /// How long batches that were sent may take to be answered once a run has given up on the rest.
 const DRAIN_LIMIT: Micros = 60 * SECOND;
-const SCRATCH_BYTES: usize = 16 * 1024;
 const EVENTS_PER_POLL: usize = 256;
 
 pub struct Worker {
@@ -47,28 +41,6 @@ pub struct Worker {
 struct Seat {
     number: u32,
     slot: usize,
-}
-
-type Alarms = BinaryHeap<Reverse<(Micros, LinkId)>>;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct LinkId {
-    pub slot: usize,
-    pub broker: BrokerId,
-}
-
-/// What a producer borrows from its worker.
-pub struct Context<'a> {
-    pub shared: &'a Shared,
-    pub now: Micros,
-    pub tally: Tally,
-    /// This thread's own copy, so that threads do not contend for its reference count.
-    pub topic: TopicName,
-    pub batches: BytesMut,
-    pub frame: BytesMut,
-    pub scratch: Vec<u8>,
-    registry: Registry,
-    alarms: Alarms,
 }
 
 impl Worker {
@@ -98,7 +70,9 @@ impl Worker {
         run: &Run,
         mut newcomers: &[Identity],
     ) -> io::Result<Tally> {
-        let mut context = Context::new(shared, run, self)?;
+        let (registry, alarms) =
+            (self.poll.registry().try_clone()?, std::mem::take(&mut self.alarms));
+        let mut context = Context::new(shared, run, registry, alarms);
         let mut events = Events::with_capacity(EVENTS_PER_POLL);
         let seating_interval = (run.end() - run.start) / (newcomers.len() as Micros + 1);
         let (mut next_due, mut next_seating) = (run.start as f64, run.start + seating_interval);
@@ -217,58 +191,5 @@ impl Worker {
         for slot in Vec::from_iter(self.leaving.extract_if(.., is_done)) {
             self.producers.remove(slot);
         }
-    }
-}
-
-impl<'a> Context<'a> {
-    fn new(shared: &'a Shared, run: &Run, worker: &mut Worker) -> io::Result<Self> {
-        Ok(Self {
-            shared,
-            now: run.start,
-            tally: Tally::new(run.window.clone()),
-            topic: TopicName(StrBytes::from_string(shared.topic.to_string())),
-            batches: BytesMut::new(),
-            frame: BytesMut::new(),
-            scratch: vec![0; SCRATCH_BYTES],
-            registry: worker.poll.registry().try_clone()?,
-            alarms: std::mem::take(&mut worker.alarms),
-        })
-    }
-
-    pub fn set_alarm(&mut self, at: Micros, link: LinkId) {
-        self.alarms.push(Reverse((at, link)));
-    }
-
-    pub fn connect(&self, link: LinkId) -> io::Result<Socket> {
-        Socket::connect(self.shared.routes.brokers[&link.broker], &self.registry, link.into())
-    }
-
-    pub fn acknowledge(&mut self, partition: u32, base: i64, events: impl Iterator<Item = Event>) {
-        let is_untouched = self.shared.touched.get(partition as usize) == Some(&false);
-        let events = events.inspect(|event| {
-            self.tally.note_ack(event.due, self.now);
-            if is_untouched {
-                self.tally.note_untouched_ack(event.due, self.now);
-            }
-        });
-        let stall =
-            self.shared.acknowledged[partition as usize].lock().note(events, base, self.now);
-        self.tally.note_stall(stall, self.now);
-    }
-
-    fn read_clock(&mut self) {
-        self.now = self.shared.clock.now();
-    }
-}
-
-impl From<LinkId> for Token {
-    fn from(link: LinkId) -> Self {
-        Self(link.slot << 32 | link.broker.0 as usize)
-    }
-}
-
-impl From<Token> for LinkId {
-    fn from(token: Token) -> Self {
-        Self { slot: token.0 >> 32, broker: BrokerId(token.0 as i32) }
     }
 }

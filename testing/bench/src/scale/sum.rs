@@ -9,7 +9,7 @@ use clap::Args;
 use super::seen::{Figures, Seen};
 use crate::generator::Second;
 use crate::plot::{self, Curves};
-use crate::table::{Table, number};
+use crate::table::{Table, number, publish};
 
 #[derive(Debug, Args)]
 pub struct Sum {
@@ -35,7 +35,7 @@ impl Sum {
         }
         let figures = Vec::from_iter(orders.iter().map(Seen::figures));
         figures.iter().for_each(|it| eprintln!("{}: {}", it.name, it.slowest));
-        crate::publish(out, &self.name, &self.table(&figures), &figures)
+        publish(out, &self.name, &self.table(&figures), &figures)
     }
 
     fn table(&self, orders: &[Figures]) -> Table {
