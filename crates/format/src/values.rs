@@ -1,0 +1,187 @@
+//! The formats of the standard library's types.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+use std::num::NonZero;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use minicbor::data::Type;
+
+use crate::{Format, Reader, Shape, Unreadable, Writer, schema};
+
+/// A list is given room for no more than this before its items have been read.
+const TRUSTED_BYTES: usize = 64 << 10;
+
+/// Implements [`Format`] from a shape, an expression that writes and an expression that reads.
+macro_rules! format_of {
+    ($([$($generics:tt)*] $type:ty: $shape:expr, |$it:pat_param, $to:ident| $write:expr,
+        |$from:ident| $read:expr;)*) => {$(
+        impl<$($generics)*> Format for $type {
+            const SHAPE: Shape = $shape;
+
+            #[inline]
+            fn write(&self, $to: &mut Writer) {
+                let $it = self;
+                let _ = $write;
+            }
+
+            #[inline]
+            fn read($from: &mut Reader) -> Result<Self, Unreadable> {
+                Ok($read)
+            }
+        }
+    )*};
+}
+
+macro_rules! integers {
+    ($($type:ident),*) => {$(format_of! {
+        [] $type: Shape::Integer {
+            name: stringify!($type), min: $type::MIN as i64, max: $type::MAX as u64,
+        }, |it, to| to.cbor.$type(*it), |from| from.cbor.$type()?;
+    })*};
+}
+
+integers!(u8, u16, u32, u64, i16, i32, i64);
+
+format_of! {
+    [] usize: u64::SHAPE, |it, to| to.cbor.u64(*it as u64), |from| narrow(from.cbor.u64()?)?;
+    [] NonZero<u32>: Shape::Integer { name: "nonzero u32", min: 1, max: u32::MAX as u64 },
+        |it, to| it.get().write(to), |from| narrow(from.cbor.u32()?)?;
+    [] NonZero<u64>: Shape::Integer { name: "nonzero u64", min: 1, max: u64::MAX },
+        |it, to| it.get().write(to), |from| narrow(from.cbor.u64()?)?;
+    [] bool: Shape::Bool, |it, to| to.cbor.bool(*it), |from| from.cbor.bool()?;
+    [] (): Shape::Tuple(&[]), |_, to| to.begin_array(0), |from| from.begin_array(0)?;
+
+    [] String: Shape::Text, |it, to| to.cbor.str(it), |from| from.cbor.str()?.into();
+    [] Arc<str>: Shape::Text, |it, to| to.cbor.str(it), |from| from.cbor.str()?.into();
+    [] Bytes: Shape::Bytes(None), |it, to| to.cbor.bytes(it),
+        |from| Bytes::copy_from_slice(from.cbor.bytes()?);
+    [const N: usize] [u8; N]: Shape::Bytes(Some(N)), |it, to| to.cbor.bytes(it),
+        |from| narrow(from.cbor.bytes()?)?;
+    [] Ipv4Addr: <[u8; 4]>::SHAPE, |it, to| it.octets().write(to),
+        |from| <[u8; 4]>::read(from)?.into();
+    [] Ipv6Addr: <[u8; 16]>::SHAPE, |it, to| it.octets().write(to),
+        |from| <[u8; 16]>::read(from)?.into();
+
+    [T: Format] Box<T>: T::SHAPE, |it, to| T::write(it, to), |from| T::read(from)?.into();
+    [T: Format] Arc<T>: T::SHAPE, |it, to| T::write(it, to), |from| T::read(from)?.into();
+    [T: Format] VecDeque<T>: Vec::<T>::SHAPE, |it, to| to.list(it.iter()),
+        |from| Vec::read(from)?.into();
+    [T: Format + Ord] BTreeSet<T>: Vec::<T>::SHAPE, |it, to| to.list(it.iter()),
+        |from| Vec::read(from)?.into_iter().collect();
+    [K: Format + Ord, V: Format] BTreeMap<K, V>: Vec::<(K, V)>::SHAPE,
+        |it, to| {
+            to.begin_array(it.len());
+            it.iter().for_each(|(key, value)| write_pair(key, value, to))
+        },
+        |from| Vec::<(K, V)>::read(from)?.into_iter().collect();
+
+    [A: Format, B: Format] (A, B): Shape::Tuple(&[A::SHAPE, B::SHAPE]),
+        |(first, second), to| write_pair(first, second, to),
+        |from| from.begin_array(2).and_then(|()| Ok((A::read(from)?, B::read(from)?)))?;
+    [T: Format] Range<T>: <(T, T)>::SHAPE, |it, to| write_pair(&it.start, &it.end, to),
+        |from| Format::read(from).map(|(start, end)| start..end)?;
+}
+
+schema! {
+    enum IpAddr { 0 V4(address: Ipv4Addr), 1 V6(address: Ipv6Addr) }
+}
+
+fn narrow<Wide, Narrow: TryFrom<Wide>>(value: Wide) -> Result<Narrow, Unreadable> {
+    value.try_into().map_err(|_| Unreadable::Malformed)
+}
+
+fn write_pair(first: &impl Format, second: &impl Format, to: &mut Writer) {
+    to.begin_array(2);
+    first.write(to);
+    second.write(to);
+}
+
+impl<T: Format> Format for Vec<T> {
+    const SHAPE: Shape = Shape::List(&T::SHAPE);
+
+    fn write(&self, to: &mut Writer) {
+        to.list(self.iter());
+    }
+
+    fn read(from: &mut Reader) -> Result<Self, Unreadable> {
+        let length: usize = narrow(from.begin_list()?)?;
+        let mut items = Vec::with_capacity(length.min(TRUSTED_BYTES / size_of::<T>().max(1)));
+        for _ in 0..length {
+            items.push(T::read(from)?);
+        }
+        Ok(items)
+    }
+}
+
+impl<T: Format> Format for Option<T> {
+    const SHAPE: Shape = {
+        assert!(!matches!(T::SHAPE, Shape::Option(_)), "Some(None) would be read as None");
+        Shape::Option(&T::SHAPE)
+    };
+
+    #[inline]
+    fn write(&self, to: &mut Writer) {
+        match self {
+            Some(value) => value.write(to),
+            None => drop(to.cbor.null()),
+        }
+    }
+
+    #[inline]
+    fn read(from: &mut Reader) -> Result<Self, Unreadable> {
+        match from.cbor.datatype()? {
+            Type::Null => Ok(from.cbor.null().map(|()| None)?),
+            _ => T::read(from).map(Some),
+        }
+    }
+}
+
+impl<T: Format, E: Format> Format for Result<T, E> {
+    const SHAPE: Shape = Shape::Enum(
+        "Result",
+        &[
+            crate::Variant { number: 0, name: "Ok", since: 0, values: &[T::SHAPE] },
+            crate::Variant { number: 1, name: "Err", since: 0, values: &[E::SHAPE] },
+        ],
+    );
+
+    fn write(&self, to: &mut Writer) {
+        match self {
+            Ok(value) => write_pair(&0_u8, value, to),
+            Err(error) => write_pair(&1_u8, error, to),
+        }
+    }
+
+    fn read(from: &mut Reader) -> Result<Self, Unreadable> {
+        match from.begin_variant()? {
+            (0, 1) => T::read(from).map(Ok),
+            (1, 1) => E::read(from).map(Err),
+            (number, _) => Err(Unreadable::UnknownVariant { of: "Result", number }),
+        }
+    }
+}
+
+impl Format for Duration {
+    const SHAPE: Shape = Shape::Fixed(
+        "Duration",
+        &[
+            ("seconds", u64::SHAPE),
+            ("nanoseconds", Shape::Integer { name: "u32", min: 0, max: 999_999_999 }),
+        ],
+    );
+
+    fn write(&self, to: &mut Writer) {
+        write_pair(&self.as_secs(), &self.subsec_nanos(), to);
+    }
+
+    fn read(from: &mut Reader) -> Result<Self, Unreadable> {
+        match Format::read(from)? {
+            (seconds, nanos @ ..1_000_000_000) => Ok(Self::new(seconds, nanos)),
+            _ => Err(Unreadable::Malformed),
+        }
+    }
+}

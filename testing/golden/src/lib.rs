@@ -1,0 +1,64 @@
+//! Golden files: records of what each format looks like, so that a test fails when one changes.
+//!
+//! `HAWSER_UPDATE_GOLDEN=1` rewrites the files in place of checking them. Review the difference:
+//! the file of a feature level that has been released must never change.
+
+mod listing;
+mod samples;
+
+use std::path::Path;
+use std::{env, fs};
+
+use hawser_format::{FeatureLevel, Format};
+
+pub use samples::samples;
+
+/// Checks the format of `T` at each supported level against `tests/golden/NAME.LEVEL.txt`.
+///
+/// The file lists the schemas, and the bytes of samples that cover every field and variant. The
+/// samples are made from the schemas without the encoder, so a new variant cannot lack one.
+pub fn check<T: Format>(name: &str) {
+    for level in (FeatureLevel::OLDEST.get()..=FeatureLevel::NEWEST.get()).map(FeatureLevel::new) {
+        let mut text = listing::listing(T::SHAPE, level);
+        for sample in samples(T::SHAPE, level) {
+            let stamped = [minicbor::to_vec(level.get()).unwrap(), sample].concat();
+            let line = hexadecimal(&stamped);
+            let value: T =
+                hawser_format::decode(&stamped).unwrap_or_else(|error| panic!("{line}: {error}"));
+            assert_eq!(hexadecimal(&hawser_format::encode(&value, level)), line);
+            text += &format!("{line}\n");
+        }
+        compare(&format!("{name}.{level}"), &text);
+    }
+}
+
+/// Checks the bytes of a layout that has no schema against `tests/golden/NAME.txt`.
+pub fn check_bytes(name: &str, bytes: &[u8]) {
+    let rows = bytes.chunks(32).enumerate().filter(|(_, row)| row.iter().any(|&byte| byte != 0));
+    let rows = rows.map(|(place, row)| format!("{:06x} {}\n", 32 * place, hexadecimal(row)));
+    let heading = format!("{} bytes. Rows of zeros are left out.\n", bytes.len());
+    compare(name, &(heading + &String::from_iter(rows)));
+}
+
+fn hexadecimal(bytes: &[u8]) -> String {
+    bytes.iter().map(|byte| format!("{byte:02x}")).collect()
+}
+
+/// Cargo runs a test in its package's folder.
+fn compare(name: &str, actual: &str) {
+    let folder = Path::new("tests/golden");
+    let path = folder.join(format!("{name}.txt"));
+    if env::var_os("HAWSER_UPDATE_GOLDEN").is_some() {
+        return fs::create_dir_all(folder).and_then(|()| fs::write(path, actual)).unwrap();
+    }
+    let expected = fs::read_to_string(&path).unwrap_or_default();
+    let same = expected.lines().zip(actual.lines()).take_while(|(old, new)| old == new).count();
+    let [old, new] = [&expected[..], actual].map(|text| text.lines().nth(same).unwrap_or(""));
+    assert!(
+        expected == actual,
+        "a format has changed, at {}:{}\n  was: {old}\n  now: {new}\n\
+         If that is intended, read docs/formats.md, and run this test with HAWSER_UPDATE_GOLDEN=1.",
+        path.display(),
+        same + 1
+    );
+}
