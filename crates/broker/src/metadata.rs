@@ -80,7 +80,10 @@ impl Broker {
     fn note_affected(&self, record: &Record, affected: &mut Affected) {
         affected.metadata_answers |= !matches!(record, Record::LogStart(..));
         match record {
-            Record::Genesis(_) | Record::Access(_) | Record::Throttle(_) => {}
+            Record::Genesis(_)
+            | Record::FeatureLevel(_)
+            | Record::Access(_)
+            | Record::Throttle(_) => {}
             Record::Controllers(_) => affected.controllers = true,
             Record::Quota(_) => affected.quotas = true,
             Record::Broker(broker) => affected.brokers.push(broker.id),

@@ -242,7 +242,7 @@ impl Active {
         }
         let decisions = self.state_machine.finish_step(now);
         if !decisions.is_empty() {
-            quorum.propose(&decisions);
+            quorum.propose(&decisions, self.state_machine.pending().cluster().feature_level());
         }
         if !self.decided.is_empty() {
             let (index, confirmation) = (quorum.last().index, quorum.confirm());

@@ -10,11 +10,10 @@
 use std::collections::VecDeque;
 
 use hawser_protocol::peer::status_query::{ClusterEvent, Severity};
-use serde::{Deserialize, Serialize};
 
 const MOST_ENTRIES: usize = 200;
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default)]
 pub struct EventLog(VecDeque<ClusterEvent>);
 
 impl EventLog {
@@ -31,6 +30,10 @@ impl EventLog {
     pub fn entries(&self) -> Vec<ClusterEvent> {
         self.0.iter().cloned().collect()
     }
+}
+
+hawser_format::schema! {
+    newtype EventLog(VecDeque<ClusterEvent>)
 }
 
 #[cfg(test)]

@@ -11,27 +11,27 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use hawser_format::{FeatureLevel, Unreadable};
 use hawser_model::metadata::{Change, Cluster, Position, Record, Witness};
 use hawser_protocol::peer::status_query::ClusterEvent;
-use serde::{Deserialize, Serialize};
 
 use self::salvage::Salvage;
 use crate::event_log::EventLog;
+use crate::item::Item;
 use crate::notes::{Note, Notes};
-use crate::store::Item;
 
 /// A broker that has missed more records than this is sent a snapshot instead.
 const RECENT_RECORDS: usize = 50_000;
 
 /// One batch of decisions, which take effect together.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default)]
 pub struct Decisions {
     pub records: Vec<Record>,
     pub notes: Vec<Note>,
     pub event_log: Vec<ClusterEvent>,
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default)]
 pub struct MetadataImage {
     /// The metadata that brokers see. Its position is that of the last entry that concerned
     /// brokers.
@@ -43,8 +43,17 @@ pub struct MetadataImage {
     terms: Vec<Position>,
     /// The latest salvage, if committed decisions were ever lost.
     salvage: Option<Salvage>,
-    #[serde(skip)]
     recent: Recent,
+}
+
+/// A [`MetadataImage`] as it is stored, and sent to other controllers.
+pub struct ImageSnapshot {
+    cluster: Arc<Cluster>,
+    notes: Notes,
+    event_log: EventLog,
+    applied: Position,
+    terms: Vec<Position>,
+    salvage: Option<Salvage>,
 }
 
 /// Every change that follows index `after`.
@@ -60,12 +69,12 @@ impl Decisions {
         self.records.is_empty() && self.notes.is_empty() && self.event_log.is_empty()
     }
 
-    pub fn decode(data: &[u8]) -> Option<Self> {
-        postcard::from_bytes(data).ok()
+    pub fn decode(data: &[u8]) -> Result<Self, Unreadable> {
+        hawser_format::decode(data)
     }
 
-    pub fn encode(&self) -> Vec<u8> {
-        postcard::to_stdvec(self).expect("decisions encode")
+    pub fn encode(&self, level: FeatureLevel) -> Bytes {
+        hawser_format::encode(self, level)
     }
 }
 
@@ -73,26 +82,36 @@ impl MetadataImage {
     pub fn restore(snapshot: &Item) -> Self {
         match snapshot.position.index {
             0 => Self::default(),
-            _ => Self::decode(snapshot).expect("a snapshot decodes"),
+            _ => Self::decode(snapshot).expect("a snapshot is checked when it is read or received"),
         }
     }
 
-    pub fn decode(snapshot: &Item) -> Option<Self> {
-        let mut image: Self = postcard::from_bytes(&snapshot.data).ok()?;
-        image.recent.after = image.cluster.position.index;
-        (image.applied == snapshot.position).then_some(image)
+    pub fn decode(snapshot: &Item) -> Result<Self, Unreadable> {
+        let ImageSnapshot { cluster, notes, event_log, applied, terms, salvage } =
+            hawser_format::decode(&snapshot.data)?;
+        let recent = Recent { after: cluster.position.index, ..Recent::default() };
+        let image = Self { cluster, notes, event_log, applied, terms, salvage, recent };
+        (applied == snapshot.position).then_some(image).ok_or(Unreadable::Malformed)
     }
 
     pub fn snapshot(&self) -> Item {
-        let data = postcard::to_stdvec(self).expect("a metadata image encodes");
-        Item { position: self.applied, data: Bytes::from(data), members: None }
+        let snapshot = ImageSnapshot {
+            cluster: self.cluster.clone(),
+            notes: self.notes.clone(),
+            event_log: self.event_log.clone(),
+            applied: self.applied,
+            terms: self.terms.clone(),
+            salvage: self.salvage,
+        };
+        let data = hawser_format::encode(&snapshot, self.cluster.feature_level());
+        Item { position: self.applied, data, members: None }
     }
 
     /// Applies a committed entry. An entry without data opens a term.
     pub fn apply(&mut self, position: Position, data: &[u8]) {
         let Decisions { records, notes, event_log } = match data {
             [] => Decisions::default(),
-            _ => Decisions::decode(data).expect("a committed entry decodes"),
+            _ => Decisions::decode(data).expect("an entry is checked when it is read or received"),
         };
         let opens_term = position.term > self.applied.term;
         if opens_term {
@@ -150,4 +169,12 @@ impl Recent {
         self.records += change.records.len() + 1;
         self.changes.push_back(Arc::new(change));
     }
+}
+
+hawser_format::schema! {
+    struct ImageSnapshot {
+        0 cluster: Arc<Cluster>, 1 notes: Notes, 2 event_log: EventLog, 3 applied: Position,
+        4 terms: Vec<Position>, 5 salvage: Option<Salvage>,
+    }
+    struct Decisions { 0 records: Vec<Record>, 1 notes: Vec<Note>, 2 event_log: Vec<ClusterEvent> }
 }

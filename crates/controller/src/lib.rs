@@ -16,6 +16,7 @@ mod creation_queue;
 mod event;
 mod event_log;
 mod image;
+mod item;
 mod log_start_batch;
 mod membership;
 mod notes;

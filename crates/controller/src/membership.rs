@@ -8,9 +8,8 @@
 use std::collections::BTreeSet;
 
 use hawser_model::NodeId;
-use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Membership {
     pub voters: BTreeSet<NodeId>,
     pub new_voters: BTreeSet<NodeId>,
@@ -65,4 +64,10 @@ impl Membership {
 
 fn is_majority(voters: &BTreeSet<NodeId>, test: impl Fn(NodeId) -> bool) -> bool {
     2 * voters.iter().filter(|&&id| test(id)).count() > voters.len()
+}
+
+hawser_format::schema! {
+    struct Membership {
+        0 voters: BTreeSet<NodeId>, 1 new_voters: BTreeSet<NodeId>, 2 learners: BTreeSet<NodeId>,
+    }
 }

@@ -7,17 +7,17 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use bytes::Bytes;
 use hawser_model::metadata::Record;
 use hawser_model::{DiskId, NodeId, PartitionId, TopicId};
 use hawser_protocol::peer::admin::Place;
 use hawser_protocol::peer::control::AskId;
-use serde::{Deserialize, Serialize};
 
 use crate::timekeeper::SteadyTime;
 
 const REMEMBERED_ANSWERS: usize = 256;
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Notes {
     /// Each disk's last known write counter. A disk that opens with a lower one was restored from
     /// an older image.
@@ -33,10 +33,10 @@ pub struct Notes {
     /// The replies to recent requests, so that a request repeated to the next controller is not
     /// carried out twice. They are kept encoded, so that the format of the log does not depend on
     /// that of the replies.
-    answers: VecDeque<(AskId, Vec<u8>)>,
+    answers: VecDeque<(AskId, Bytes)>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Note {
     Position(Place, u64),
     ForgetDisk(Place),
@@ -45,7 +45,7 @@ pub enum Note {
     Growing(TopicId, bool),
     Rebalancing(bool),
     Time(SteadyTime),
-    Answered(AskId, Vec<u8>),
+    Answered(AskId, Bytes),
 }
 
 impl Notes {
@@ -134,5 +134,23 @@ impl Notes {
 
     pub fn answer(&self, id: AskId) -> Option<&[u8]> {
         self.answers.iter().find(|(known, _)| *known == id).map(|(_, reply)| &reply[..])
+    }
+}
+
+hawser_format::schema! {
+    struct Notes {
+        0 positions: BTreeMap<Place, u64>, 1 draining: BTreeSet<(NodeId, Option<DiskId>)>,
+        2 pinned: BTreeMap<PartitionId, usize>, 3 growing: BTreeSet<TopicId>, 4 rebalancing: bool,
+        5 steady_time: SteadyTime, 6 answers: VecDeque<(AskId, Bytes)>,
+    }
+    enum Note {
+        0 Position(place: Place, value: u64),
+        1 ForgetDisk(place: Place),
+        2 Draining { 0 broker: NodeId, 1 disk: Option<DiskId>, 2 draining: bool },
+        3 Pinned { 0 partition: PartitionId, 1 in_one_rack: usize },
+        4 Growing(id: TopicId, value: bool),
+        5 Rebalancing(value: bool),
+        6 Time(time: SteadyTime),
+        7 Answered(id: AskId, value: Bytes),
     }
 }

@@ -297,8 +297,8 @@ impl Quorum {
 
     fn seal(&self, to: NodeId, body: Body) -> Effect {
         let unused = Link::new(self.boot);
-        let bytes =
-            self.links.get(&to).unwrap_or(&unused).seal(self.image.cluster.metadata_log_id(), body);
+        let (link, cluster) = (self.links.get(&to).unwrap_or(&unused), &self.image.cluster);
+        let bytes = link.seal(cluster.metadata_log_id(), body, cluster.feature_level());
         Effect::Send { to, message: Message::Quorum(bytes) }
     }
 }

@@ -204,14 +204,14 @@ impl StateMachine {
     pub fn ask(&mut self, now: Instant, id: AskId, request: Request, missing: &[NodeId]) -> Reply {
         self.pending.advance(now);
         let remembered = self.pending.notes().answer(id);
-        if let Some(reply) = remembered.and_then(|bytes| postcard::from_bytes(bytes).ok()) {
+        if let Some(reply) = remembered.and_then(|bytes| hawser_format::decode(bytes).ok()) {
             return reply;
         }
         let records_before = self.pending.unproposed().len();
         let reply = self.serve(request, missing);
         // A request that has only one possible reply is safe to serve again.
         if self.pending.unproposed().len() > records_before && reply != Reply::Done {
-            let bytes = postcard::to_stdvec(&reply).expect("a reply encodes");
+            let bytes = hawser_format::encode(&reply, self.pending.cluster().feature_level());
             if bytes.len() <= LONGEST_REMEMBERED_ANSWER_BYTES {
                 self.pending.note(Note::Answered(id, bytes));
             }

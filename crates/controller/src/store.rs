@@ -6,6 +6,9 @@
 //! After a torn write that is every write that was acknowledged. After corruption it is fewer,
 //! which makes the disk an old one, and every restart is treated as if it might be that.
 //!
+//! A frame that is intact but that this build cannot read is not corruption. The disk is then refused
+//! before anything is written to it.
+//!
 //! The file begins with its owner's label and a snapshot. Each write is padded to a whole block,
 //! so a torn one cannot damage those before it. A new snapshot replaces the file by a rename.
 //! Zeros follow the last write: see [`files`].
@@ -15,20 +18,17 @@ mod files;
 use std::io;
 use std::sync::Arc;
 
-use bytes::Bytes;
+use hawser_format::{FeatureLevel, Format, Unreadable};
 use hawser_model::NodeId;
-use hawser_model::metadata::Position;
 use hawser_storage::fs::{Access, BLOCK_BYTES, Claim, File, FileSystem, is_full};
 use hawser_storage::{OpenError, Owner};
-use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
 
 use self::files::Files;
-use crate::membership::Membership;
+use crate::image::{Decisions, MetadataImage};
+use crate::item::Item;
 
 /// The last file that was found rotted, kept for whoever wants to salvage it.
 const CORRUPTED_LOG: &str = "metadata.corrupted";
-const FORMAT: u32 = 1;
 /// A checksum, then a length.
 const FRAME_HEADER_BYTES: usize = 8;
 
@@ -43,7 +43,7 @@ pub struct Store {
 }
 
 /// Something for the store to make durable.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Write {
     /// Replaces everything before it.
     pub(crate) snapshot: Option<Item>,
@@ -60,16 +60,7 @@ pub struct Stored {
     pub(crate) entries: Vec<Item>,
 }
 
-/// An entry of the log, or a snapshot of all entries up to a position.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Item {
-    pub position: Position,
-    pub data: Bytes,
-    /// In a snapshot, and in an entry that changes them. Such an entry has no data.
-    pub members: Option<Membership>,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct HardState {
     pub term: u64,
     pub vote: Option<NodeId>,
@@ -77,10 +68,8 @@ pub(crate) struct HardState {
     pub commit: u64,
 }
 
-/// Every format begins with these fields.
-#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, PartialEq, Eq)]
 struct Label {
-    format: u32,
     cluster: String,
     node: NodeId,
 }
@@ -102,7 +91,7 @@ impl Store {
             io::ErrorKind::WouldBlock => OpenError::Refused("another process is using it".into()),
             _ => failed(error),
         })?;
-        let label = Label { format: FORMAT, cluster: owner.cluster.clone(), node: owner.node };
+        let label = Label { cluster: owner.cluster.clone(), node: owner.node };
         let stored = recover(&*fs, &label)?;
         // A killed process may have left bytes that can be read but were never synced.
         let (files, everything) = (Files { fs, snapshot_bytes }, stored.clone().into());
@@ -148,6 +137,14 @@ impl Write {
 }
 
 impl Stored {
+    fn check_readable(&self) -> Result<(), Unreadable> {
+        if self.snapshot.position.index > 0 {
+            MetadataImage::decode(&self.snapshot)?;
+        }
+        let mut with_data = self.entries.iter().filter(|entry| !entry.data.is_empty());
+        with_data.try_for_each(|entry| Decisions::decode(&entry.data).map(drop))
+    }
+
     pub(crate) fn apply(&mut self, write: Write) {
         if let Some(snapshot) = write.snapshot {
             *self = Self { snapshot, ..Self::default() };
@@ -171,6 +168,13 @@ fn failed(error: io::Error) -> OpenError {
     OpenError::Failed(error.to_string())
 }
 
+fn unreadable(why: Unreadable) -> OpenError {
+    OpenError::Refused(format!(
+        "this build cannot read the metadata log: {why}. The log is intact and has not been \
+         changed; start the release that wrote it"
+    ))
+}
+
 fn recover(fs: &dyn FileSystem, expected: &Label) -> Result<Stored, OpenError> {
     let names = fs.list().map_err(failed)?;
     if let Some(name) = names.iter().find(|name| name.ends_with(".checkpoint")) {
@@ -183,13 +187,14 @@ fn recover(fs: &dyn FileSystem, expected: &Label) -> Result<Stored, OpenError> {
     let bytes = fs.read(log).map_err(failed)?;
     let mut rest = &bytes[..];
     let mut writes = 0;
-    if let Some(label) = take_frame::<Label>(&mut rest) {
+    if let Some(label) = take_frame::<Label>(&mut rest).map_err(unreadable)? {
         check_label(&label, expected)?;
-        while let Some(write) = take_frame(&mut rest) {
+        while let Some(write) = take_frame(&mut rest).map_err(unreadable)? {
             stored.apply(write);
             writes += 1;
         }
     }
+    stored.check_readable().map_err(unreadable)?;
     // The first write was synced before the file got its name, and each later one before the
     // next began. Only the very last can be torn.
     let is_followed = |start| intact_body(&rest[start..]).is_some();
@@ -205,12 +210,10 @@ fn check_label(found: &Label, expected: &Label) -> Result<(), OpenError> {
     if found == expected {
         return Ok(());
     }
-    let Label { format, cluster, node } = found;
-    Err(OpenError::Refused(if *format == FORMAT {
-        format!("it belongs to node {node} of cluster '{cluster}'; use that node, or empty it")
-    } else {
-        format!("it is in format {format}, and this version of Hawser reads only {FORMAT}")
-    }))
+    let Label { cluster, node } = found;
+    Err(OpenError::Refused(format!(
+        "it belongs to node {node} of cluster '{cluster}'; use that node, or empty it"
+    )))
 }
 
 /// Tries `write` until it fits, if there is a way to `pause`. Each try must write all of its bytes
@@ -248,8 +251,10 @@ fn write_file(fs: &dyn FileSystem, name: &str, bytes: &[u8]) -> io::Result<()> {
     file.sync()
 }
 
-fn frame(value: &impl Serialize) -> Vec<u8> {
-    let mut frame = postcard::to_extend(value, vec![0; FRAME_HEADER_BYTES]).expect("it encodes");
+/// The frames themselves are the same at every feature level. Each item's data states its own.
+fn frame(value: &impl Format) -> Vec<u8> {
+    let body = hawser_format::encode(value, FeatureLevel::OLDEST);
+    let mut frame = [&[0; FRAME_HEADER_BYTES][..], &body].concat();
     let length = u32::try_from(frame.len() - FRAME_HEADER_BYTES).expect("metadata is under 4 GiB");
     frame[4..FRAME_HEADER_BYTES].copy_from_slice(&length.to_le_bytes());
     let checksum = crc_fast::crc32_iscsi(&frame[4..]);
@@ -265,28 +270,43 @@ fn intact_body(bytes: &[u8]) -> Option<&[u8]> {
     (crc_fast::crc32_iscsi(covered) == u32::from_le_bytes(*checksum)).then(|| &covered[4..])
 }
 
-fn take_frame<T: DeserializeOwned>(bytes: &mut &[u8]) -> Option<T> {
-    let body = intact_body(bytes)?;
-    let value = postcard::from_bytes(body).ok()?;
+/// `None` if no intact frame comes next.
+fn take_frame<T: Format>(bytes: &mut &[u8]) -> Result<Option<T>, Unreadable> {
+    let Some(body) = intact_body(bytes) else { return Ok(None) };
     let padded = (FRAME_HEADER_BYTES + body.len()).next_multiple_of(BLOCK_BYTES);
     *bytes = bytes.get(padded..).unwrap_or_default();
-    Some(value)
+    hawser_format::decode(body).map(Some)
+}
+
+hawser_format::schema! {
+    struct Write { 0 snapshot: Option<Item>, 1 hard_state: HardState, 2 entries: Vec<Item> }
+    struct HardState { 0 term: u64, 1 vote: Option<NodeId>, 2 commit: u64 }
+    struct Label { 0 cluster: String, 1 node: NodeId }
 }
 
 #[cfg(test)]
 mod tests {
+    use bytes::Bytes;
+    use hawser_model::metadata::Position;
+    use hawser_protocol::peer::status_query::ClusterEvent;
     use hawser_storage::fs::MemoryFileSystem;
 
     use super::files::LOG;
     use super::*;
+    use crate::image::ImageSnapshot;
 
     fn open(fs: &MemoryFileSystem, node: u32) -> Result<(Store, Stored), OpenError> {
         Store::open(Arc::new(fs.clone()), &Owner { cluster: "c".into(), node: NodeId::new(node) })
     }
 
+    /// Decisions that fill more than one block.
+    fn decisions() -> Bytes {
+        let event = ClusterEvent { title: "7".repeat(5000), ..ClusterEvent::default() };
+        Decisions { event_log: vec![event], ..Decisions::default() }.encode(FeatureLevel::OLDEST)
+    }
+
     fn append(term: u64, index: u64) -> Write {
-        let entry =
-            Item { position: Position { term, index }, data: vec![7; 5000].into(), members: None };
+        let entry = Item { position: Position { term, index }, data: decisions(), members: None };
         Write {
             snapshot: None,
             hard_state: HardState { term, vote: None, commit: 0 },
@@ -295,12 +315,9 @@ mod tests {
     }
 
     fn snapshot(index: u64) -> Write {
-        let snapshot = Item {
-            position: Position { term: 1, index },
-            data: vec![9; 5000].into(),
-            members: None,
-        };
-        Write { snapshot: Some(snapshot), ..Write::default() }
+        let mut image = MetadataImage::default();
+        image.apply(Position { term: 1, index }, &decisions());
+        Write { snapshot: Some(image.snapshot()), ..Write::default() }
     }
 
     fn disk_with(writes: impl IntoIterator<Item = Write>) -> MemoryFileSystem {
@@ -417,6 +434,65 @@ mod tests {
         let before = fs.read(LOG).unwrap();
         assert!(matches!(open(&fs, 2), Err(OpenError::Refused(why)) if why.contains("node 1")));
         assert_eq!(fs.read(LOG).unwrap(), before);
+    }
+
+    fn assert_refused_untouched(fs: &MemoryFileSystem, expected: &str) {
+        let contents = || Vec::from_iter(fs.list().unwrap().iter().map(|it| fs.read(it).unwrap()));
+        let before = contents();
+        let Err(OpenError::Refused(why)) = open(fs, 1) else { panic!("it was not refused") };
+        assert!(why.contains(expected) && why.contains("intact"), "{why}");
+        assert!(contents() == before);
+    }
+
+    #[test]
+    fn an_entry_or_snapshot_of_a_later_feature_level_is_refused_untouched() {
+        let later = FeatureLevel::new(FeatureLevel::NEWEST.get() + 1);
+        let (mut entry, mut snapshot) = (append(1, 2), snapshot(2));
+        entry.entries[0].data = Decisions::default().encode(later);
+        snapshot.snapshot.as_mut().unwrap().data = Decisions::default().encode(later);
+        for write in [entry, snapshot] {
+            let fs = disk_with([append(1, 1), write]);
+            assert_refused_untouched(&fs, &format!("feature level {later}"));
+        }
+    }
+
+    #[test]
+    fn a_field_that_this_build_does_not_know_is_refused_and_not_dropped() {
+        struct Later {
+            records: Vec<u8>,
+            notes: Vec<u8>,
+            event_log: Vec<u8>,
+            tides: u8,
+        }
+        hawser_format::schema! {
+            struct Later { 0 records: Vec<u8>, 1 notes: Vec<u8>, 2 event_log: Vec<u8>, 99 tides: u8 }
+        }
+        let later = Later { records: vec![], notes: vec![], event_log: vec![], tides: 1 };
+        let mut write = append(1, 1);
+        write.entries[0].data = hawser_format::encode(&later, FeatureLevel::NEWEST);
+        assert_refused_untouched(&disk_with([write]), "Decisions with field 99");
+    }
+
+    #[test]
+    fn a_log_from_before_there_were_feature_levels_is_refused_untouched() {
+        // Its label: the checksum, the length, format 1, the cluster "c" and node 1.
+        let label = [4, 0, 0, 0, 1, 1, b'c', 1];
+        let frame = [&crc_fast::crc32_iscsi(&label).to_le_bytes()[..], &label].concat();
+        let fs = MemoryFileSystem::new();
+        write_file(&fs, LOG, &frame).unwrap();
+        assert_refused_untouched(&fs, "feature level 1");
+    }
+
+    #[test]
+    fn the_stored_formats_have_not_changed() {
+        hawser_golden::check::<(Label, Write)>("log-frames");
+        hawser_golden::check::<Decisions>("log-entry");
+        hawser_golden::check::<ImageSnapshot>("snapshot");
+
+        let mut write = append(1, 1);
+        write.entries[0].data = Bytes::new();
+        let file = disk_with([write]).read(LOG).unwrap();
+        hawser_golden::check_bytes("log-file", &file[..4 * BLOCK_BYTES]);
     }
 
     #[test]

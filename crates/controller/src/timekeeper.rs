@@ -21,7 +21,6 @@ use std::time::Duration;
 use hawser_model::{Instant, NodeId, Now, Timestamp};
 use hawser_protocol::peer::admin::{ClockStatus, WrongClock};
 use hawser_protocol::peer::control::{ClockReading, TimeReply};
-use serde::{Deserialize, Serialize};
 
 /// Clocks that are this close to each other agree.
 const AGREEMENT: Duration = Duration::from_secs(10);
@@ -45,7 +44,7 @@ const CORRECTION_DOUBLES_AFTER: Duration = Duration::from_secs(3600);
 const REPORTED_GAP: Duration = Duration::from_secs(60);
 
 /// The steady time, as a controller leaves it in the metadata log for its successor.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct SteadyTime {
     time: Timestamp,
     /// The most clocks that have agreed with it at once, up to [`ENOUGH_AGREEING_CLOCKS`]. A
@@ -269,6 +268,10 @@ impl Review {
             wrong_clocks,
         }
     }
+}
+
+hawser_format::schema! {
+    struct SteadyTime { 0 time: Timestamp, 1 agreeing_clocks: usize }
 }
 
 #[cfg(test)]

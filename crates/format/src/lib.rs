@@ -24,6 +24,7 @@ use bytes::{Bytes, BytesMut};
 pub use level::{FeatureLevel, FeatureLevels};
 pub use reader::{Fields, Reader, Unreadable};
 pub use schema::{Field, Shape, Variant, is_default};
+pub use values::Octets;
 pub use writer::{TooNew, Writer};
 
 /// A type that can be stored or sent. Implement it with [`schema!`].

@@ -4,7 +4,11 @@
 #[derive(Clone, Copy, Debug)]
 pub enum Shape {
     /// An integer from `min` to `max`.
-    Integer { name: &'static str, min: i64, max: u64 },
+    Integer {
+        name: &'static str,
+        min: i64,
+        max: u64,
+    },
     Bool,
     Text,
     /// A string of bytes, of this length if the length is fixed.

@@ -15,6 +15,9 @@ use crate::{Format, Reader, Shape, Unreadable, Writer, schema};
 /// A list is given room for no more than this before its items have been read.
 const TRUSTED_BYTES: usize = 64 << 10;
 
+/// Bytes that are written as one string, where `[u8; N]` is written as `N` numbers.
+pub struct Octets<const N: usize>(pub [u8; N]);
+
 /// Implements [`Format`] from a shape, an expression that writes and an expression that reads.
 macro_rules! format_of {
     ($([$($generics:tt)*] $type:ty: $shape:expr, |$it:pat_param, $to:ident| $write:expr,
@@ -59,12 +62,12 @@ format_of! {
     [] Arc<str>: Shape::Text, |it, to| to.cbor.str(it), |from| from.cbor.str()?.into();
     [] Bytes: Shape::Bytes(None), |it, to| to.cbor.bytes(it),
         |from| Bytes::copy_from_slice(from.cbor.bytes()?);
-    [const N: usize] [u8; N]: Shape::Bytes(Some(N)), |it, to| to.cbor.bytes(it),
-        |from| narrow(from.cbor.bytes()?)?;
-    [] Ipv4Addr: <[u8; 4]>::SHAPE, |it, to| it.octets().write(to),
-        |from| <[u8; 4]>::read(from)?.into();
-    [] Ipv6Addr: <[u8; 16]>::SHAPE, |it, to| it.octets().write(to),
-        |from| <[u8; 16]>::read(from)?.into();
+    [const N: usize] Octets<N>: Shape::Bytes(Some(N)), |it, to| to.cbor.bytes(&it.0),
+        |from| Octets(narrow(from.cbor.bytes()?)?);
+    [] Ipv4Addr: Octets::<4>::SHAPE, |it, to| Octets(it.octets()).write(to),
+        |from| Octets::<4>::read(from)?.0.into();
+    [] Ipv6Addr: Octets::<16>::SHAPE, |it, to| Octets(it.octets()).write(to),
+        |from| Octets::<16>::read(from)?.0.into();
 
     [T: Format] Box<T>: T::SHAPE, |it, to| T::write(it, to), |from| T::read(from)?.into();
     [T: Format] Arc<T>: T::SHAPE, |it, to| T::write(it, to), |from| T::read(from)?.into();
@@ -112,6 +115,23 @@ impl<T: Format> Format for Vec<T> {
         let mut items = Vec::with_capacity(length.min(TRUSTED_BYTES / size_of::<T>().max(1)));
         for _ in 0..length {
             items.push(T::read(from)?);
+        }
+        Ok(items)
+    }
+}
+
+impl<T: Format + Copy + Default, const N: usize> Format for [T; N] {
+    const SHAPE: Shape = Shape::Array(&T::SHAPE, N);
+
+    fn write(&self, to: &mut Writer) {
+        to.list(self.iter());
+    }
+
+    fn read(from: &mut Reader) -> Result<Self, Unreadable> {
+        from.begin_array(N)?;
+        let mut items = [T::default(); N];
+        for item in &mut items {
+            *item = T::read(from)?;
         }
         Ok(items)
     }

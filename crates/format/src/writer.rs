@@ -65,7 +65,8 @@ impl<'a> Writer<'a> {
     /// Like [`Self::has_level`], but if the answer is no, [`Self::finish`] fails.
     pub fn require_level(&mut self, since: u16, what: &'static str) -> bool {
         if !self.has_level(since) {
-            self.too_new = Some(TooNew { what, since: FeatureLevel::new(since), level: self.level });
+            self.too_new =
+                Some(TooNew { what, since: FeatureLevel::new(since), level: self.level });
         }
         self.has_level(since)
     }

@@ -61,7 +61,9 @@ fn a_new_field_or_variant_cannot_be_written_at_an_old_level() {
     let piloted = Berth { pilot: "Ann".into(), ..Berth::default() };
     let ore = Berth { cargo: Some(Cargo::Ore { tons: 7 }), ..Berth::default() };
     for berth in [piloted, ore] {
-        assert!(pass::<Berth>(&berth, 2).unwrap_err().to_string().contains("needs feature level 3"));
+        assert!(
+            pass::<Berth>(&berth, 2).unwrap_err().to_string().contains("needs feature level 3")
+        );
         assert_eq!(pass(&berth, 3), Ok(Ok(berth)));
     }
 }

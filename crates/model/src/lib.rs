@@ -6,12 +6,14 @@ mod id;
 pub mod metadata;
 mod offset;
 mod producer;
+mod schema;
 pub mod text;
 mod time;
 mod topic_settings;
 
 pub use compaction::CompactionMarks;
 pub use epoch::{BrokerEpoch, LeaderEpoch, LogPosition, PartitionEpoch};
+pub use hawser_format::{FeatureLevel, FeatureLevels};
 pub use id::{DiskId, MetadataLogId, NodeId, Nonce, PartitionId, ReplicaId, TopicId};
 pub use offset::Offset;
 pub use producer::{
@@ -37,6 +39,8 @@ macro_rules! number {
             serde::Serialize, serde::Deserialize,
         )]
         pub struct $name($(#[$field])* $inner);
+
+        hawser_format::schema! { newtype $name($inner) }
 
         impl $name {
             pub const fn new(value: $inner) -> Self {

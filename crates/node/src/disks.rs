@@ -135,7 +135,7 @@ impl Disks {
         let (disk, recovered) =
             Disk::open(folder, &self.owner, fresh_id, self.options.clone(), now)?;
 
-        let found = Box::new(RecoveredDisk::new(recovered, &self.settings));
+        let found = Box::new(RecoveredDisk::new(recovered, &self.settings)?);
         let disk = Arc::new(disk);
         let session =
             DiskSession { path: path.into(), phase: DiskPhase::Open, disk: Arc::downgrade(&disk) };

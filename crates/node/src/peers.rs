@@ -6,6 +6,7 @@
 //! and drops what it cannot deliver. Each channel has its own thread, so that control messages
 //! wait behind no data, either in a socket or for a processor.
 
+mod greeting;
 mod identity;
 mod inbound;
 mod outbound;

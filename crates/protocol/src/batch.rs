@@ -89,6 +89,20 @@ pub enum Outcome {
     Abort,
 }
 
+hawser_format::schema! {
+    fixed Batch { header: BatchHeader, body: Bytes }
+    fixed BatchHeader {
+        base: Offset, epoch: LeaderEpoch, appended_at: Timestamp, contents: Contents,
+        fingerprint: Fingerprint,
+    }
+    fixed Contents { span: u32, max_timestamp: Timestamp, producer: Option<Stamp>, kind: Kind }
+    fixed Stamp { id: ProducerId, epoch: ProducerEpoch, sequence: Option<Sequence> }
+    enum Kind {
+        0 Plain, 1 Transactional, 2 Marker { 0 outcome: Outcome, 1 serial: TransactionSerial },
+    }
+    enum Outcome { 0 Commit, 1 Abort }
+}
+
 /// A batch that has passed every check but has not been given offsets yet.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Submitted {

@@ -15,12 +15,11 @@ pub mod pull;
 pub mod status_query;
 pub mod transaction;
 
-pub use frame::{BadFrame, Hello, TooLarge, VERSION};
+pub use frame::{BadFrame, Greeting, Hello, Unsendable};
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub enum Message {
     ToController(control::FromBroker),
     ToBroker(control::FromController),
@@ -37,7 +36,7 @@ pub enum Message {
 }
 
 /// A class of traffic. Each has its own connection, so that none queues behind another.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Channel {
     Control,
     Live,
@@ -61,4 +60,20 @@ impl Message {
     pub fn is_for_controller(&self) -> bool {
         matches!(self, Self::ToController(_) | Self::Quorum(_))
     }
+}
+
+hawser_format::schema! {
+    enum Message {
+        0 ToController(message: control::FromBroker),
+        1 ToBroker(message: control::FromController),
+        2 Quorum(encoded: Bytes),
+        3 Pull(pull: pull::Pull),
+        4 Feed(feed: pull::Feed),
+        5 BacklogReport(report: pull::BacklogReport),
+        6 RangeRequest(request: backfill::RangeRequest),
+        7 RangeReply(reply: backfill::RangeReply),
+        8 Transaction(message: transaction::Message),
+        9 StatusQuery(message: status_query::Message),
+    }
+    enum Channel { 0 Control, 1 Live, 2 Bulk }
 }

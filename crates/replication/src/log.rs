@@ -18,6 +18,7 @@ mod start;
 use std::ops::Range;
 use std::time::Duration;
 
+use hawser_format::Unreadable;
 use hawser_model::{LeaderEpoch, LogPosition, Offset, PartitionId, ReplicaId};
 use hawser_protocol::batch::Batch;
 use hawser_protocol::kafka::fetch::Bounds;
@@ -85,13 +86,14 @@ impl Log {
         let empty = RecoveredReplica::empty(replica_id, partition);
         Self {
             changes: vec![Change::Create { replica_id, partition }],
-            ..Self::recover(empty, limits)
+            ..Self::recover(empty, limits).expect("nothing is saved yet")
         }
     }
 
-    pub fn recover(found: RecoveredReplica, limits: Limits) -> Self {
+    pub fn recover(found: RecoveredReplica, limits: Limits) -> Result<Self, Unreadable> {
         let RecoveredReplica { replica_id, start, committed, adopted, .. } = found;
-        let restored = found.state.as_ref().and_then(|state| ProducerState::restore(&state.saved));
+        let restored =
+            found.state.as_ref().map_or(Ok(None), |it| ProducerState::restore(&it.saved))?;
         let rebuild = restored.is_none().then(|| Rebuild::new(committed, found.marks).into());
         let mut producer_state =
             restored.unwrap_or_else(|| ProducerState::with_unknown_history(committed));
@@ -127,7 +129,7 @@ impl Log {
             changes: Vec::new(),
         };
         log.refold_uncommitted();
-        log
+        Ok(log)
     }
 
     fn refold_uncommitted(&mut self) {

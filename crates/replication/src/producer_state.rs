@@ -22,10 +22,10 @@ mod transfer;
 use std::time::Duration;
 
 use bytes::Bytes;
+use hawser_format::{FeatureLevel, Format, Unreadable};
 use hawser_model::{ClusterNow, Offset, ProducerId, Timestamp};
 use hawser_protocol::batch::BatchHeader;
 use hawser_storage::SavedState;
-use serde::{Deserialize, Serialize};
 
 pub use epochs::Epochs;
 use expired::Expired;
@@ -36,8 +36,6 @@ pub use rebuild::Rebuild;
 use transactions::{Aborted, Transactions};
 pub use transfer::{Incoming, Transfer};
 
-const FORMAT_VERSION: u8 = 1;
-
 /// A new full state is saved once the deltas exceed this multiple of the last one's size.
 const DELTAS_PER_FULL: usize = 2;
 
@@ -45,7 +43,7 @@ const DELTAS_PER_FULL: usize = 2;
 const SWEEPS_PER_EXPIRY: u32 = 8;
 
 /// The usual size of one encoded producer.
-const USUAL_PRODUCER_BYTES: usize = 64;
+const USUAL_PRODUCER_BYTES: usize = 80;
 /// The size of an encoded producer that has written a single batch.
 const LEAST_PRODUCER_BYTES: usize = 32;
 /// Looking at a producer takes about as long as encoding this many bytes of one.
@@ -69,13 +67,12 @@ pub struct ProducerState {
     saved_bytes: Option<(usize, usize)>,
 }
 
-/// A full state, or a delta: in a delta, `producers`, `aborted` and `overtaken` add to what came
-/// before.
-#[derive(Serialize, Deserialize)]
-struct Saved<P> {
-    version: u8,
+/// One saved part: a full state, or a delta. In a delta, the producers, `aborted` and `overtaken`
+/// add to what came before.
+type SavedPart = (Saved, Vec<Producer>);
+
+struct Saved {
     epochs: Epochs,
-    producers: Vec<P>,
     open: Vec<(ProducerId, Offset)>,
     aborted: Vec<Aborted>,
     /// Present only in a full state, or its last piece, since every expiry is followed by a full
@@ -83,6 +80,13 @@ struct Saved<P> {
     expired: Option<Expired>,
     overtaken: Vec<OvertakenBatch>,
     remembers_from: Offset,
+}
+
+hawser_format::schema! {
+    struct Saved {
+        0 epochs: Epochs, 1 open: Vec<(ProducerId, Offset)>, 2 aborted: Vec<Aborted>,
+        3 expired: Option<Expired>, 4 overtaken: Vec<OvertakenBatch>, 5 remembers_from: Offset,
+    }
 }
 
 impl ProducerState {
@@ -180,21 +184,24 @@ impl ProducerState {
     ) -> Bytes {
         let size = producers.len() * USUAL_PRODUCER_BYTES;
         let saved = Saved {
-            version: FORMAT_VERSION,
             epochs: self.epochs.clone(),
-            producers,
             open: self.transactions.open().collect(),
             aborted: aborted.to_vec(),
             expired: expired.cloned(),
             overtaken,
             remembers_from: self.remembers_from,
         };
-        postcard::to_extend(&saved, Vec::with_capacity(size)).expect("plain data encodes").into()
+        // No field here is newer than the oldest level, so the cluster's level makes no difference.
+        hawser_format::encode_with(FeatureLevel::OLDEST, size, |part| {
+            part.begin_array(2);
+            saved.write(part);
+            part.list(producers.into_iter());
+        })
     }
 
-    /// Decodes a full state and the deltas after it. Returns `None` if a part has an unknown
-    /// format, or if the parts are the pieces of a jump that was never finished.
-    pub fn restore(parts: &[Bytes]) -> Option<Self> {
+    /// Decodes a full state and the deltas after it. Returns `None` if the parts are the pieces of
+    /// a jump that was never finished.
+    pub fn restore(parts: &[Bytes]) -> Result<Option<Self>, Unreadable> {
         let mut producer_state = Self::default();
         let mut is_whole = parts.is_empty();
         for part in parts {
@@ -202,16 +209,18 @@ impl ProducerState {
         }
         let total = parts.iter().map(Bytes::len).sum();
         producer_state.saved_bytes = parts.first().map(|full| (full.len(), total));
-        is_whole.then_some(producer_state)
+        Ok(is_whole.then_some(producer_state))
     }
 
-    /// Applies one saved part. Returns whether it completes a full state, or `None` if its format
-    /// is unknown.
-    fn absorb(&mut self, part: &[u8], put: fn(&mut ProducerTable, Producer)) -> Option<bool> {
-        let saved = postcard::from_bytes::<Saved<Producer>>(part).ok();
-        let saved = saved.filter(|saved| saved.version == FORMAT_VERSION)?;
+    /// Applies one saved part. Returns whether it completes a full state.
+    fn absorb(
+        &mut self,
+        part: &[u8],
+        put: fn(&mut ProducerTable, Producer),
+    ) -> Result<bool, Unreadable> {
+        let (saved, producers): SavedPart = hawser_format::decode(part)?;
         self.epochs = saved.epochs;
-        saved.producers.into_iter().for_each(|producer| put(&mut self.producers, producer));
+        producers.into_iter().for_each(|producer| put(&mut self.producers, producer));
         self.transactions.restore(saved.open, saved.aborted);
         let is_whole = saved.expired.is_some();
         if let Some(expired) = saved.expired {
@@ -221,6 +230,23 @@ impl ProducerState {
             self.overtaken.add(batch, self.producers.count());
         }
         self.remembers_from = self.remembers_from.max(saved.remembers_from);
-        Some(is_whole)
+        Ok(is_whole)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_saved_format_has_not_changed() {
+        hawser_golden::check::<SavedPart>("producer-state");
+    }
+
+    #[test]
+    fn a_state_of_a_later_feature_level_is_refused_and_not_taken_for_lost() {
+        let later = FeatureLevel::new(FeatureLevel::NEWEST.get() + 1);
+        let part = hawser_format::encode(&(), later);
+        assert_eq!(ProducerState::restore(&[part]).err(), Some(Unreadable::Level(later)));
     }
 }

@@ -13,6 +13,9 @@ use hawser_format::{FeatureLevel, Format};
 
 pub use samples::samples;
 
+/// Only a sample with a large bitmap in it is longer.
+const LONGEST_LINE: usize = 2000;
+
 /// Checks the format of `T` at each supported level against `tests/golden/NAME.LEVEL.txt`.
 ///
 /// The file lists the schemas, and the bytes of samples that cover every field and variant. The
@@ -26,7 +29,10 @@ pub fn check<T: Format>(name: &str) {
             let value: T =
                 hawser_format::decode(&stamped).unwrap_or_else(|error| panic!("{line}: {error}"));
             assert_eq!(hexadecimal(&hawser_format::encode(&value, level)), line);
-            text += &format!("{line}\n");
+            text += &match line.get(..LONGEST_LINE) {
+                Some(start) => format!("{start}... ({} bytes)\n", stamped.len()),
+                None => format!("{line}\n"),
+            };
         }
         compare(&format!("{name}.{level}"), &text);
     }

@@ -57,7 +57,8 @@ impl Listing {
     fn fields(&mut self, fields: &[Field]) -> String {
         assert!(fields.is_sorted_by(|a, b| a.number < b.number), "must ascend: {fields:?}");
         let level = self.level;
-        let line = |it: &Field| format!("    {} {}: {}\n", it.number, it.name, self.name_of(it.shape));
+        let line =
+            |it: &Field| format!("    {} {}: {}\n", it.number, it.name, self.name_of(it.shape));
         fields.iter().filter(|field| field.since <= level).map(line).collect()
     }
 }

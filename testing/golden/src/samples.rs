@@ -12,15 +12,20 @@ pub fn samples(shape: Shape, level: FeatureLevel) -> Vec<Vec<u8>> {
 /// `place` differs between neighbouring values, so that swapping two of them changes the bytes.
 fn samples_at(shape: Shape, level: u16, place: u8) -> Vec<Vec<u8>> {
     let of = |shape: &Shape, place: usize| samples_at(*shape, level, place as u8);
-    let each = |shapes: &[Shape]| Vec::from_iter(shapes.iter().zip(1..).map(|(it, nth)| of(it, nth)));
+    let each =
+        |shapes: &[Shape]| Vec::from_iter(shapes.iter().zip(1..).map(|(it, nth)| of(it, nth)));
     let array = |length: usize| cbor(|to| to.array(length as u64).is_ok());
     match shape {
         Shape::Integer { .. } => vec![cbor(|to| to.u8(place).is_ok())],
         Shape::Bool => vec![cbor(|to| to.bool(true).is_ok())],
         Shape::Text => vec![cbor(|to| to.str(&place.to_string()).is_ok())],
-        Shape::Bytes(length) => vec![cbor(|to| to.bytes(&vec![place; length.unwrap_or(1)]).is_ok())],
+        Shape::Bytes(length) => {
+            vec![cbor(|to| to.bytes(&vec![place; length.unwrap_or(1)]).is_ok())]
+        }
         Shape::Newtype(_, inner) => of(inner, place.into()),
-        Shape::Option(inner) => [of(inner, place.into()), vec![cbor(|to| to.null().is_ok())]].concat(),
+        Shape::Option(inner) => {
+            [of(inner, place.into()), vec![cbor(|to| to.null().is_ok())]].concat()
+        }
         Shape::List(item) => joined(array(1), &[of(item, place.into())]),
         Shape::Array(item, length) => joined(array(length), &each(&vec![*item; length])),
         Shape::Tuple(values) => joined(array(values.len()), &each(values)),

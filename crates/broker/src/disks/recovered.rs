@@ -4,7 +4,7 @@ use hawser_model::metadata::{Cluster, Witness};
 use hawser_model::{BrokerEpoch, DiskId, Nonce, ReplicaId};
 use hawser_protocol::peer::control::OpenedDisk;
 use hawser_replication::{LocalReplica, Log};
-use hawser_storage::Recovered;
+use hawser_storage::{OpenError, Recovered};
 
 use crate::Settings;
 
@@ -24,19 +24,24 @@ pub struct RecoveredDisk {
 impl RecoveredDisk {
     /// Rebuilds each replica's log and producer state. With millions of producers this takes
     /// seconds, so call it on the disk's own thread.
-    pub fn new(recovered: Recovered, settings: &Settings) -> Self {
+    pub fn new(recovered: Recovered, settings: &Settings) -> Result<Self, OpenError> {
         let Recovered { disk, position, closed_by, witness, lossy, replicas: all_found } =
             recovered;
         let (mut corrupt, mut without_state, mut replicas) = (Vec::new(), Vec::new(), Vec::new());
         for found in all_found {
             let (replica_id, partition) = (found.replica_id, found.partition);
             let (bytes, lost_tail) = (found.bytes, found.lost_tail);
-            let log = Log::recover(found, settings.log_limits());
+            let log = Log::recover(found, settings.log_limits()).map_err(|why| {
+                OpenError::Refused(format!(
+                    "this build cannot read the producer state of replica {replica_id}: {why}. \
+                     It is intact and has not been changed; start the release that wrote it"
+                ))
+            })?;
             corrupt.extend(lost_tail.then_some(replica_id));
             without_state.extend(log.producer_state_is_lost().then_some(replica_id));
             replicas.push((LocalReplica::new(replica_id, partition, log), bytes));
         }
-        Self { disk, position, closed_by, witness, lossy, corrupt, without_state, replicas }
+        Ok(Self { disk, position, closed_by, witness, lossy, corrupt, without_state, replicas })
     }
 
     pub(super) fn arrival(&self, path: String, disk_session: Nonce) -> OpenedDisk {

@@ -62,7 +62,8 @@ fn costs(brokers: u32) {
         rig.restart();
         rig.run_for(2 * SECOND);
     });
-    println!("a snapshot is {} KB", postcard::to_stdvec(rig.cluster()).unwrap().len() / 1000);
+    let snapshot = hawser_format::encode(rig.cluster(), rig.cluster().feature_level());
+    println!("a snapshot is {} KB", snapshot.len() / 1000);
 }
 
 fn measure(rig: &mut Rig, what: &str, work: impl FnOnce(&mut Rig)) {

@@ -175,7 +175,8 @@ impl Rig {
         match message {
             FromController::Answer { reply, .. } => self.reply = Some(reply),
             FromController::Changes { changes, .. } => {
-                self.cost.bytes_to_each_broker += postcard::to_stdvec(&changes).unwrap().len();
+                self.cost.bytes_to_each_broker +=
+                    hawser_format::encode(&changes, hawser_model::FeatureLevel::NEWEST).len();
                 for record in changes.iter().flat_map(|change| &change.records) {
                     if let Record::Partition(id, _) = record {
                         self.changed.insert(*id);

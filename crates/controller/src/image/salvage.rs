@@ -11,7 +11,6 @@ use std::sync::Arc;
 
 use hawser_model::metadata::{Cluster, Partition, Position, Record, ReplicaState, Witness};
 use hawser_model::{LeaderEpoch, PartitionEpoch};
-use serde::{Deserialize, Serialize};
 
 use super::MetadataImage;
 use crate::notes::Note;
@@ -21,7 +20,7 @@ use crate::notes::Note;
 const LEAST_LEAP: u64 = 1 << 20;
 
 /// Where the log was broken off, and what brokers may have seen of the part that was lost.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy)]
 pub struct Salvage {
     pub resumed: Position,
     /// The last structural change (see [`Witness`]) that was either kept or knowingly given up.
@@ -79,4 +78,8 @@ fn doubted(old: &Partition, leap: u32) -> Partition {
     let holders = new.replicas.iter_mut().filter(|replica| replica.state.is_holder());
     holders.for_each(|replica| replica.state = ReplicaState::Doubtful);
     new
+}
+
+hawser_format::schema! {
+    struct Salvage { 0 resumed: Position, 1 last_structural: Position }
 }

@@ -19,7 +19,6 @@ use std::time::Duration;
 use hawser_model::metadata::{Controller, Position, Witness};
 use hawser_model::{Instant, MetadataLogId, NodeId};
 use rand::Rng;
-use serde::{Deserialize, Serialize};
 
 use crate::membership::Membership;
 
@@ -37,7 +36,7 @@ const WAIT_FOR_MOST_WITNESSES: Duration = Duration::from_secs(30);
 pub const TERMS_SKIPPED: Range<u64> = 8..1 << 20;
 
 /// What a voter knows of the log.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default)]
 pub struct Report {
     pub term: u64,
     pub last: Position,
@@ -204,6 +203,13 @@ impl Guard {
 impl Stage {
     fn fresh() -> Self {
         Self::Surveying { reports: BTreeMap::new(), majority_since: None }
+    }
+}
+
+hawser_format::schema! {
+    struct Report {
+        0 term: u64, 1 last: Position, 2 committed: Option<Witness>, 3 witnesses: Vec<NodeId>,
+        4 is_salvaged: bool, 5 members: Membership, 6 controllers: Vec<Controller>,
     }
 }
 

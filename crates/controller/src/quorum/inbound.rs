@@ -19,7 +19,7 @@ impl Quorum {
         bytes: &Bytes,
         out: &mut Vec<Effect>,
     ) -> Option<Complaint> {
-        let envelope: Envelope = postcard::from_bytes(bytes).ok()?;
+        let envelope: Envelope = hawser_format::decode(bytes).ok()?;
         let lineages = self.image.cluster.metadata_log_id().zip(envelope.metadata_log_id);
         if lineages.is_some_and(|(ours, theirs)| ours != theirs) {
             tracing::debug!(%from, "ignoring a controller whose log began separately");

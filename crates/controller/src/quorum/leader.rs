@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use hawser_model::{Instant, NodeId};
+use hawser_model::{FeatureLevel, Instant, NodeId};
 
 use super::Quorum;
 use super::leadership::Leadership;
@@ -30,8 +30,9 @@ impl Quorum {
         self.leadership.as_ref()?.transfer.is_none().then(|| self.raft.term())
     }
 
-    pub fn propose(&mut self, decisions: &Decisions) {
-        self.raft.propose(decisions.encode().into());
+    /// `level` is the cluster's feature level once these decisions have taken effect.
+    pub fn propose(&mut self, decisions: &Decisions, level: FeatureLevel) {
+        self.raft.propose(decisions.encode(level));
     }
 
     /// Asks a majority whether we still lead. Returns the number for [`Self::is_confirmed`].

@@ -8,13 +8,11 @@
 //! than the run that reads it.
 
 use bytes::Bytes;
-use hawser_model::{Instant, MetadataLogId, Nonce};
+use hawser_model::{FeatureLevel, Instant, MetadataLogId, Nonce};
 use rand::Rng;
-use serde::{Deserialize, Serialize};
 
 use super::message::Body;
 
-#[derive(Serialize, Deserialize)]
 pub struct Envelope {
     boot: Nonce,
     token: Nonce,
@@ -52,10 +50,15 @@ impl Link {
         }
     }
 
-    pub fn seal(&self, metadata_log_id: Option<MetadataLogId>, body: Body) -> Bytes {
+    pub fn seal(
+        &self,
+        metadata_log_id: Option<MetadataLogId>,
+        body: Body,
+        level: FeatureLevel,
+    ) -> Bytes {
         let (boot, token, echo) = (self.our_boot, self.our_token, self.their_token);
         let envelope = Envelope { boot, token, echo, metadata_log_id, body };
-        postcard::to_stdvec(&envelope).expect("an envelope encodes").into()
+        hawser_format::encode(&envelope, level)
     }
 
     /// The other has died. What it sent before that must not make it look alive.
@@ -75,5 +78,12 @@ impl Link {
         }
         self.last_heard = Some(now);
         Admission::Accepted
+    }
+}
+
+hawser_format::schema! {
+    struct Envelope {
+        0 boot: Nonce, 1 token: Nonce, 2 echo: Option<Nonce>,
+        3 metadata_log_id: Option<MetadataLogId>, 4 body: Body,
     }
 }

@@ -4,7 +4,8 @@ use bytes::Bytes;
 
 use super::*;
 use crate::image::Decisions;
-use crate::store::{HardState, Item};
+use crate::item::Item;
+use crate::store::HardState;
 
 const A: NodeId = NodeId::new(1);
 const B: NodeId = NodeId::new(2);
@@ -18,7 +19,8 @@ fn log(terms: &[(u64, usize)]) -> Stored {
         stored.hard_state = HardState { term, ..HardState::default() };
         for nth in 0..count {
             let position = Position { term, index: stored.entries.len() as u64 + 1 };
-            let data = if nth == 0 { Bytes::new() } else { Decisions::default().encode().into() };
+            let decisions = Decisions::default().encode(hawser_model::FeatureLevel::NEWEST);
+            let data = if nth == 0 { Bytes::new() } else { decisions };
             stored.entries.push(Item { position, data, members: None });
         }
     }

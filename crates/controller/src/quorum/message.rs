@@ -7,17 +7,15 @@
 
 use hawser_model::Nonce;
 use hawser_model::metadata::Position;
-use serde::{Deserialize, Serialize};
 
 use super::guard::Report;
 use crate::image::{Decisions, MetadataImage};
+use crate::item::Item;
 use crate::membership::Membership;
-use crate::store::Item;
 
 /// No real term or index comes near this, and nothing that is added to it overflows.
 const MAX_COUNTER: u64 = 1 << 62;
 
-#[derive(Serialize, Deserialize)]
 pub enum Body {
     /// Asks for a report.
     Query,
@@ -55,7 +53,6 @@ pub enum Body {
 }
 
 /// A stretch of the leader's log. One without entries is a heartbeat.
-#[derive(Serialize, Deserialize)]
 pub struct Append {
     pub term: u64,
     /// Rises with every message of the leader.
@@ -70,7 +67,7 @@ pub struct Append {
 
 /// Answers each [`Append`] at once, so that a slow disk does not make its follower look dead, and
 /// is sent again whenever more is durable.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy)]
 pub struct Appended {
     pub term: u64,
     /// Of the latest `Append`.
@@ -117,7 +114,7 @@ impl Append {
             entry.position.index == before.index + 1
                 && match (&entry.members, &entry.data[..]) {
                     (None, []) => entry.position.term > before.term,
-                    (None, data) => has_same_term && Decisions::decode(data).is_some(),
+                    (None, data) => has_same_term && Decisions::decode(data).is_ok(),
                     (Some(members), data) => {
                         has_same_term && members.is_well_formed() && data.is_empty()
                     }
@@ -126,11 +123,36 @@ impl Append {
         let is_of_previous = |snapshot: &Item| {
             snapshot.position == self.previous
                 && snapshot.members.as_ref().is_some_and(Membership::is_well_formed)
-                && MetadataImage::decode(snapshot).is_some()
+                && MetadataImage::decode(snapshot).is_ok()
         };
         self.term.max(self.previous.index) < MAX_COUNTER
             && self.last().term <= self.term
             && self.positions().zip(&self.entries).all(follows)
             && self.snapshot.as_ref().is_none_or(is_of_previous)
+    }
+}
+
+hawser_format::schema! {
+    enum Body {
+        0 Query,
+        1 Report(report: Report),
+        2 Inquiry(nonce: Nonce),
+        3 Finding(nonce: Nonce, report: Report),
+        4 Complaint,
+        5 PreVote { 0 term: u64, 1 last: Position },
+        6 PreVoteGranted { 0 term: u64 },
+        7 RequestVote { 0 term: u64, 1 last: Position, 2 is_transfer: bool },
+        8 Vote { 0 term: u64, 1 is_granted: bool },
+        9 Append(append: Append),
+        10 Appended(appended: Appended),
+        11 TimeoutNow { 0 term: u64 },
+    }
+    struct Append {
+        0 term: u64, 1 serial: u64, 2 commit: u64, 3 previous: Position, 4 snapshot: Option<Item>,
+        5 entries: Vec<Item>,
+    }
+    struct Appended {
+        0 term: u64, 1 serial: u64, 2 is_rejected: bool, 3 last: Position, 4 durable: Position,
+        5 commit: u64,
     }
 }

@@ -17,8 +17,9 @@ use hawser_model::{Instant, NodeId};
 use noraft::{Actions, ClusterConfig, LogEntries, LogEntry, LogIndex, LogPosition, Message, Term};
 
 use crate::Effect;
+use crate::item::Item;
 use crate::membership::Membership;
-use crate::store::{HardState, Item, Stored, Write};
+use crate::store::{HardState, Stored, Write};
 
 pub struct Raft {
     node: noraft::Node,

@@ -21,8 +21,9 @@ use super::voters::locate;
 use super::{Quorum, RECONSIDER_AFTER, WARNING_INTERVAL};
 use crate::Effect;
 use crate::image::MetadataImage;
+use crate::item::Item;
 use crate::membership::Membership;
-use crate::store::{HardState, Item, Stored};
+use crate::store::{HardState, Stored};
 
 const RUNBOOK: &str = "see docs/runbooks/controller.md";
 

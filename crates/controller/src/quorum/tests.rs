@@ -1,10 +1,11 @@
+use hawser_model::FeatureLevel;
 use rand::seq::IndexedRandom;
 
 use super::link::Envelope;
 use super::message::{Append, Appended};
 use super::*;
 use crate::image::Decisions;
-use crate::store::Item;
+use crate::item::Item;
 
 const VOTERS: [NodeId; 3] = [NodeId::new(1), NodeId::new(2), NodeId::new(3)];
 
@@ -50,7 +51,7 @@ impl Liar {
             let data = match opens_term || members.is_some() {
                 _ if is_garbage => vec![0xff; 3],
                 true => Vec::new(),
-                false => Decisions::default().encode(),
+                false => Decisions::default().encode(FeatureLevel::NEWEST).to_vec(),
             };
             Item { position, data: data.into(), members }
         };
@@ -90,9 +91,14 @@ fn no_sequence_of_messages_makes_a_controller_panic() {
             let (term, last) = (quorum.raft.term(), quorum.last());
             let body = Liar { rng: StdRng::from_rng(&mut rng), term, last }.say();
             let from = *VOTERS[1..].choose(&mut rng).unwrap();
-            quorum.receive(now, from, &links[&from].seal(None, body), &mut out);
+            quorum.receive(
+                now,
+                from,
+                &links[&from].seal(None, body, FeatureLevel::NEWEST),
+                &mut out,
+            );
             if quorum.leading_term().is_some() && rng.random() {
-                quorum.propose(&Decisions::default());
+                quorum.propose(&Decisions::default(), FeatureLevel::NEWEST);
             }
             while writes > 0 && rng.random() {
                 writes -= 1;
@@ -103,7 +109,7 @@ fn no_sequence_of_messages_makes_a_controller_panic() {
             for effect in out.drain(..) {
                 match effect {
                     Effect::Send { to, message: Message::Quorum(bytes) } => {
-                        let envelope: Envelope = postcard::from_bytes(&bytes).unwrap();
+                        let envelope: Envelope = hawser_format::decode(&bytes).unwrap();
                         links.get_mut(&to).unwrap().admit(now, &envelope, &mut rng);
                     }
                     Effect::Persist(_) => writes += 1,
@@ -115,4 +121,9 @@ fn no_sequence_of_messages_makes_a_controller_panic() {
         }
     }
     assert!(steps_as_leader > 1000 && most_applied > 10, "{steps_as_leader}, {most_applied}");
+}
+
+#[test]
+fn the_format_of_messages_between_controllers_has_not_changed() {
+    hawser_golden::check::<Envelope>("quorum-message");
 }

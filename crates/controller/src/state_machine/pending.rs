@@ -317,6 +317,7 @@ impl PendingImage {
             }
             Record::Broker(_) | Record::RemoveBroker(_) => self.brokers_changed_at = self.now,
             Record::Genesis(_)
+            | Record::FeatureLevel(_)
             | Record::Controllers(_)
             | Record::Access(_)
             | Record::Topic { .. }

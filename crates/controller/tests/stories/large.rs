@@ -73,7 +73,7 @@ fn configs_acls_and_quotas_together_keep_the_metadata_image_small_and_can_always
     assert_eq!(refusals(&mut world, access(AccessChange::AddAcl(acl.clone()))), [None]);
 
     refusals(&mut world, create((0..2500).map(|name| topic(name, 32_000)).collect()));
-    let image_bytes = postcard::to_stdvec(world.cluster()).unwrap().len();
+    let image_bytes = hawser_format::encode(world.cluster(), world.cluster().feature_level()).len();
     assert!(image_bytes < 65 << 20, "the image has {image_bytes} bytes");
     assert_eq!(refusals(&mut world, alter(scans, Edit::Set(long))), full);
     assert_eq!(refusals(&mut world, Request::SetQuotas(vec![vec![quota.clone()]])), full);

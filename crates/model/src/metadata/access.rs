@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use super::{Acl, Grants};
 use crate::{counted, number};
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Access {
     version: AccessVersion,
     accounts: RedBlackTreeMapSync<String, Account>,
@@ -43,7 +43,7 @@ pub enum AccessChange {
 }
 
 /// A user who has a password.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Account {
     /// Distinguishes this account from a deleted account of the same name.
     pub created: AccessVersion,
@@ -118,6 +118,40 @@ impl Access {
 
     pub fn acls(&self) -> impl Iterator<Item = Acl> {
         self.grants.iter().flat_map(|(user, grants)| grants.acls(user))
+    }
+}
+
+/// [`Access`] as it is stored and sent: without the arrangement of the ACLs for looking them up.
+struct AccessSnapshot {
+    version: AccessVersion,
+    accounts: Vec<(String, Account)>,
+    acls: Vec<Acl>,
+}
+
+hawser_format::schema! {
+    converted Access(AccessSnapshot)
+    struct AccessSnapshot {
+        0 version: AccessVersion, 1 accounts: Vec<(String, Account)>, 2 acls: Vec<Acl>,
+    }
+}
+
+impl From<&Access> for AccessSnapshot {
+    fn from(access: &Access) -> Self {
+        let accounts = access.accounts().map(|(user, account)| (user.clone(), account.clone()));
+        Self {
+            version: access.version,
+            accounts: accounts.collect(),
+            acls: access.acls().collect(),
+        }
+    }
+}
+
+impl From<AccessSnapshot> for Access {
+    fn from(AccessSnapshot { version, accounts, acls }: AccessSnapshot) -> Self {
+        let mut access =
+            Self { version, accounts: accounts.into_iter().collect(), ..Self::default() };
+        acls.iter().for_each(|acl| access.edit_grants(&acl.user, |grants| grants.add(acl)));
+        access
     }
 }
 

@@ -74,7 +74,7 @@ numbered! {
 }
 
 /// One user's ACLs, arranged for looking up a resource.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Grants(BTreeMap<(ResourceKind, Matching), RulesByName>);
 
 type RulesByName = BTreeMap<String, BTreeSet<Rule>>;
@@ -91,6 +91,7 @@ impl Grants {
         {
             names.remove(&pattern.name);
         }
+        self.0.retain(|_, names| !names.is_empty());
     }
 
     pub(super) fn contains(&self, Acl { pattern, rule, .. }: &Acl) -> bool {
@@ -99,7 +100,7 @@ impl Grants {
     }
 
     pub(super) fn is_empty(&self) -> bool {
-        self.0.values().all(BTreeMap::is_empty)
+        self.0.is_empty()
     }
 
     /// The rules of every pattern that matches this resource.

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{BrokerEpoch, DiskId, NodeId, Nonce};
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Broker {
     pub id: NodeId,
     pub broker_epoch: BrokerEpoch,
@@ -33,7 +33,7 @@ pub enum BrokerState {
     Fenced,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Disk {
     pub path: String,
     pub state: DiskState,

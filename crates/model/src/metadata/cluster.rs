@@ -1,10 +1,11 @@
 //! The whole of the metadata at one position of its log.
 
+mod snapshot;
+
 use std::collections::BTreeMap;
 
 use indexmap::IndexMap;
 use rustc_hash::FxBuildHasher;
-use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
 use super::Controller;
@@ -14,20 +15,22 @@ use super::{
     ReusedNames, Throttles, Witness,
 };
 use crate::{
-    BrokerEpoch, MetadataLogId, NodeId, PartitionId, Recreation, ReplicaId, TopicId, TopicSettings,
+    BrokerEpoch, FeatureLevel, MetadataLogId, NodeId, PartitionId, Recreation, ReplicaId, TopicId,
+    TopicSettings,
 };
 
 /// How many replica ids [`Cluster::skip_ids`] skips for each topic id. One decision can place a
 /// great many replicas, and 64-bit ids are plentiful.
 const REPLICAS_PER_SKIP: u64 = 1 << 12;
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Cluster {
     /// The position in the metadata log that this reflects. Set by [`Cluster::reach`].
     pub position: Position,
     /// See [`Witness::last_structural`]. `None` while a structural change is being applied.
     last_structural: Option<Position>,
     metadata_log_id: Option<MetadataLogId>,
+    feature_level: FeatureLevel,
     controllers: Vec<Controller>,
     /// In the order of their ids. Nearly every decision looks brokers up, so they are hashed too.
     brokers: IndexMap<NodeId, Broker, FxBuildHasher>,
@@ -44,7 +47,7 @@ pub struct Cluster {
     config_bytes: usize,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Topic {
     pub id: TopicId,
     pub name: String,
@@ -66,6 +69,7 @@ impl Cluster {
         self.config_bytes -= self.config_bytes_replaced_by(record);
         match record {
             Record::Genesis(metadata_log_id) => self.metadata_log_id = Some(*metadata_log_id),
+            Record::FeatureLevel(level) => self.feature_level = *level,
             Record::Controllers(controllers) => self.controllers.clone_from(controllers),
             Record::Broker(broker) => {
                 self.last_broker_epoch = self.last_broker_epoch.max(broker.broker_epoch);
@@ -147,6 +151,11 @@ impl Cluster {
 
     pub fn metadata_log_id(&self) -> Option<MetadataLogId> {
         self.metadata_log_id
+    }
+
+    /// The newest formats that nodes may store. Every node supports this level.
+    pub fn feature_level(&self) -> FeatureLevel {
+        self.feature_level
     }
 
     pub fn witness(&self) -> Option<Witness> {

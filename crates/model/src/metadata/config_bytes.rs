@@ -17,6 +17,18 @@ impl Cluster {
         config_bytes_of(record).saturating_sub(self.config_bytes_replaced_by(record))
     }
 
+    /// Works out [`Self::config_bytes`] from scratch.
+    pub(super) fn count_config_bytes(&self) -> usize {
+        let topics = self.topics().map(|topic| topic.settings.config_bytes());
+        let acls = self.access().acls().map(|acl| of_acl(&acl));
+        let passwords = self.access().accounts().flat_map(|(user, account)| {
+            account.credentials.values().map(|credential| of_credential(user, credential))
+        });
+        let quotas = self.quotas().iter().map(|(entity, rates)| rates.len() * of_quota(entity));
+        let throttles = self.throttles().count() * ENTRY_BYTES;
+        topics.chain(acls).chain(passwords).chain(quotas).sum::<usize>() + throttles
+    }
+
     pub(super) fn config_bytes_replaced_by(&self, record: &Record) -> usize {
         let replaced = match record {
             Record::Topic { id, .. } | Record::RemoveTopic(id) => {

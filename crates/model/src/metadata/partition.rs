@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{DiskId, LeaderEpoch, LogPosition, NodeId, Offset, PartitionEpoch, ReplicaId};
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Partition {
     /// The partition epoch.
     pub version: PartitionEpoch,
@@ -50,7 +50,7 @@ pub struct LogStart {
 
 /// The data loss that an operator accepted by asking for an unclean election. Leaders give up no
 /// other committed record.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct WriteOff {
     /// Ranges of offsets that no replica has, in ascending order. A leader that lacks such a range
     /// treats it as empty.
@@ -69,7 +69,7 @@ pub struct Truncation {
 }
 
 /// One replica of a partition: its broker and disk, and whether it has every committed record.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Replica {
     pub id: ReplicaId,
     pub node: NodeId,
@@ -95,7 +95,7 @@ pub enum ReplicaState {
 }
 
 /// A partition reassignment that is in progress.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Move {
     /// The replicas to go back to if the move is cancelled.
     pub original: Vec<ReplicaId>,

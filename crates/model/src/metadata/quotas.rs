@@ -44,8 +44,10 @@ pub struct Quota {
 pub type Rates = BTreeMap<QuotaKind, NonZeroU64>;
 
 /// All client quotas. Cloning is cheap.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Quotas(Arc<BTreeMap<Entity, Rates>>);
+
+hawser_format::schema! { newtype Quotas(Arc<BTreeMap<Entity, Rates>>) }
 
 impl Entity {
     /// Kafka's names for the two parts.

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{AccessChange, Broker, Controller, LogStart, Partition, Quota, Throttle};
-use crate::{MetadataLogId, NodeId, PartitionId, TopicId, TopicSettings};
+use crate::{FeatureLevel, MetadataLogId, NodeId, PartitionId, TopicId, TopicSettings};
 
 /// A committed entry's Raft term and index in the metadata log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -25,14 +25,14 @@ pub struct Witness {
 }
 
 /// One entry of the log. Its records take effect together, however many there are.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Change {
     pub position: Position,
     pub records: Vec<Record>,
 }
 
 /// A controller's decision, stated as its outcome, so that replaying it involves no decision logic.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Record {
     /// The first record of a log.
     Genesis(MetadataLogId),
@@ -55,4 +55,6 @@ pub enum Record {
     /// proposal to change the ISR remains valid.
     LogStart(PartitionId, LogStart),
     Access(Box<AccessChange>),
+    /// Raises the cluster's feature level. This record is itself written at the new level.
+    FeatureLevel(FeatureLevel),
 }

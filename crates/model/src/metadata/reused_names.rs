@@ -12,19 +12,21 @@
 
 use std::collections::VecDeque;
 
-use serde::{Deserialize, Serialize};
-
 use crate::Recreation;
 
 const MOST_REMEMBERED: usize = 4096;
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ReusedNames {
     /// The names of deleted topics, oldest first.
     deleted: VecDeque<String>,
     /// Once a name has been dropped from `deleted`, no name is known to be new.
     has_forgotten: bool,
     last: Recreation,
+}
+
+hawser_format::schema! {
+    struct ReusedNames { 0 deleted: VecDeque<String>, 1 has_forgotten: bool, 2 last: Recreation }
 }
 
 impl ReusedNames {

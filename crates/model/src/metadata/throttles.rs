@@ -30,8 +30,10 @@ pub struct Throttle {
     pub bytes_per_second: Option<NonZeroU64>,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Throttles(BTreeMap<(Option<NodeId>, Flow), NonZeroU64>);
+
+hawser_format::schema! { newtype Throttles(BTreeMap<(Option<NodeId>, Flow), NonZeroU64>) }
 
 impl Throttles {
     pub fn apply(&mut self, Throttle { broker, flow, bytes_per_second }: Throttle) {
@@ -39,6 +41,10 @@ impl Throttles {
             Some(cap) => self.0.insert((broker, flow), cap),
             None => self.0.remove(&(broker, flow)),
         };
+    }
+
+    pub(super) fn count(&self) -> usize {
+        self.0.len()
     }
 
     /// The throttle that was set on exactly this broker, or as the default.

@@ -15,8 +15,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::BytesMut;
-use hawser_model::NodeId;
 use hawser_model::metadata::Address;
+use hawser_model::{FeatureLevel, NodeId};
 use hawser_protocol::peer::{Channel, Hello};
 use tokio::io::{AsyncRead, AsyncWriteExt};
 use tokio::time::{sleep, timeout};
@@ -37,7 +37,12 @@ impl Peers {
     }
 
     /// Makes the sender of `hello` the process that speaks for its node, unless another still does.
-    pub(super) async fn admit(&self, hello: &Hello, stream: &mut impl Stream) -> Result<()> {
+    pub(super) async fn admit(
+        &self,
+        hello: &Hello,
+        level: FeatureLevel,
+        stream: &mut impl Stream,
+    ) -> Result<()> {
         let &Hello { node, boot, ref address, .. } = hello;
         if self.is_heard(hello) {
             return Ok(());
@@ -53,7 +58,7 @@ impl Peers {
             // other address may be out of date.
             let is_certain = self.is_controller(node) || self.is_active_controller();
             if is_certain && self.address_of(node) == probed {
-                drop(timeout(PROBE_TIMEOUT, say_last(stream, &holder)).await);
+                drop(timeout(PROBE_TIMEOUT, say_last(stream, &holder, level)).await);
             }
             bail!("node {node} is running at {}, and a second process has its id", holder.address);
         }
@@ -64,8 +69,13 @@ impl Peers {
         Ok(())
     }
 
-    pub(super) async fn answer_probe(&self, probe: &Hello, stream: &mut impl Stream) {
-        drop(say_last(stream, &self.hello(probe.node, probe.channel)).await);
+    pub(super) async fn answer_probe(
+        &self,
+        probe: &Hello,
+        level: FeatureLevel,
+        stream: &mut impl Stream,
+    ) {
+        drop(say_last(stream, &self.hello(probe.node, probe.channel), level).await);
     }
 
     /// A peer has answered one of our links with the [`Hello`] of another process that has our id.
@@ -112,8 +122,9 @@ impl Peers {
     }
 
     async fn probe(&self, node: NodeId, address: &Address) -> Result<Hello> {
-        let mut stream = self.dial(node, address, PROBE_TIMEOUT).await?;
-        say(&mut stream, &Hello { is_probe: true, ..self.hello(node, Channel::Control) }).await?;
+        let (mut stream, level) = self.dial(node, address, PROBE_TIMEOUT).await?;
+        let probe = Hello { is_probe: true, ..self.hello(node, Channel::Control) };
+        say(&mut stream, &probe, level).await?;
         read_hello(&mut stream, &mut BytesMut::new()).await.context("no answer")
     }
 }
@@ -130,16 +141,16 @@ pub async fn read_hello(
     }
 }
 
-async fn say(stream: &mut impl Stream, hello: &Hello) -> io::Result<()> {
+async fn say(stream: &mut impl Stream, hello: &Hello, level: FeatureLevel) -> io::Result<()> {
     let mut bytes = BytesMut::new();
-    hello.encode(&mut bytes);
+    hello.encode(level, &mut bytes);
     stream.write_all(&bytes).await?;
     stream.flush().await
 }
 
 /// Sends a final [`Hello`] and waits for the other end to close, since closing with bytes unread
 /// could reset the connection and discard that message.
-async fn say_last(stream: &mut impl Stream, hello: &Hello) -> io::Result<u64> {
-    say(stream, hello).await?;
+async fn say_last(stream: &mut impl Stream, hello: &Hello, level: FeatureLevel) -> io::Result<u64> {
+    say(stream, hello, level).await?;
     tokio::io::copy(stream, &mut tokio::io::sink()).await
 }

@@ -20,6 +20,7 @@ use tokio::io::AsyncReadExt;
 use tokio::net::TcpListener;
 use tokio::time::timeout;
 
+use super::greeting::agree_on_level;
 use super::identity::read_hello;
 use super::{Peers, Stream, proof};
 use crate::eviction_pool::EvictionPool;
@@ -87,15 +88,16 @@ impl Peers {
         if let Some(secret) = &self.secret {
             proof::answer(&mut stream, secret, self.id).await?;
         }
+        let level = agree_on_level(&mut stream).await?;
         let mut unread = BytesMut::new();
         let hello = read_hello(&mut stream, &mut unread).await?;
         self.check_parties(&hello)?;
         certificate.map_or(Ok(()), |certificate| self.check_name(&hello, &certificate))?;
         if hello.is_probe {
-            self.answer_probe(&hello, &mut stream).await;
+            self.answer_probe(&hello, level, &mut stream).await;
             return Ok(None);
         }
-        self.admit(&hello, &mut stream).await?;
+        self.admit(&hello, level, &mut stream).await?;
         Ok(Some(Link { hello, stream, unread }))
     }
 

@@ -13,8 +13,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Buf, BytesMut};
-use hawser_model::NodeId;
 use hawser_model::metadata::Address;
+use hawser_model::{FeatureLevel, NodeId};
 use hawser_protocol::peer::{Channel, Message};
 use socket2::SockRef;
 use tokio::io::AsyncReadExt;
@@ -22,6 +22,7 @@ use tokio::net::TcpStream;
 use tokio::sync::{oneshot, watch};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::greeting::agree_on_level;
 use super::identity::read_hello;
 use super::unsent::Unsent;
 use super::{Peers, Stream, proof};
@@ -85,7 +86,7 @@ impl Link {
                 self.outbox.receive(&mut self.batch).await;
             }
             match self.connect().await {
-                Ok(stream) => self.run_connection(stream).await,
+                Ok((stream, level)) => self.run_connection(stream, level).await,
                 Err(error) => self.note_unreachable(&error),
             }
             self.batch.clear();
@@ -97,7 +98,7 @@ impl Link {
         }
     }
 
-    async fn connect(&mut self) -> io::Result<Box<dyn Stream>> {
+    async fn connect(&mut self) -> io::Result<(Box<dyn Stream>, FeatureLevel)> {
         let address = self.address.borrow_and_update().clone();
         let limit_ms = CONNECT_TIMEOUTS_MS[self.failures % CONNECT_TIMEOUTS_MS.len()];
         self.peers.dial(self.to, &address, Duration::from_millis(limit_ms)).await
@@ -116,13 +117,13 @@ impl Link {
         }
     }
 
-    async fn run_connection(&mut self, stream: Box<dyn Stream>) {
+    async fn run_connection(&mut self, stream: Box<dyn Stream>, level: FeatureLevel) {
         self.was_up = true;
         if self.peers.note_reach(self.to, true) {
             tracing::info!("node {} can be reached again", self.to);
         }
         let connected_at = Instant::now();
-        let Err(error) = self.carry(stream).await;
+        let Err(error) = self.carry(stream, level).await;
         self.peers.metrics.peer_links_broken.inc();
         tracing::debug!(node = %self.to, channel = ?self.channel, %error, "a link broke");
         if connected_at.elapsed() >= SETTLED {
@@ -130,9 +131,13 @@ impl Link {
         }
     }
 
-    async fn carry(&mut self, stream: Box<dyn Stream>) -> io::Result<Infallible> {
+    async fn carry(
+        &mut self,
+        stream: Box<dyn Stream>,
+        level: FeatureLevel,
+    ) -> io::Result<Infallible> {
         let (mut input, mut output) = tokio::io::split(stream);
-        let mut unsent = Unsent::starting_with(&self.peers.hello(self.to, self.channel));
+        let mut unsent = Unsent::starting_with(&self.peers.hello(self.to, self.channel), level);
         loop {
             let before = unsent.remaining();
             if unsent.backlog() > MAX_UNSENT_BYTES {
@@ -160,13 +165,14 @@ impl Link {
 }
 
 impl Peers {
-    /// Connects within `limit`, and exchanges whatever proofs the configuration asks for.
+    /// Connects within `limit`, exchanges whatever proofs the configuration asks for, and agrees
+    /// on a feature level.
     pub(super) async fn dial(
         &self,
         to: NodeId,
         Address { host, port }: &Address,
         limit: Duration,
-    ) -> io::Result<Box<dyn Stream>> {
+    ) -> io::Result<(Box<dyn Stream>, FeatureLevel)> {
         let connecting = async { TcpStream::connect(&self.look_up(host, *port).await?[..]).await };
         let stream = timeout(limit, connecting).await??;
         if stream.local_addr()? == stream.peer_addr()? {
@@ -185,7 +191,8 @@ impl Peers {
         if let Some(secret) = &self.secret {
             timeout(SILENCE_TIMEOUT, proof::call(&mut stream, secret, to)).await??;
         }
-        Ok(stream)
+        let level = timeout(SILENCE_TIMEOUT, agree_on_level(&mut stream)).await??;
+        Ok((stream, level))
     }
 
     async fn look_up(&self, host: &str, port: u16) -> io::Result<Vec<SocketAddr>> {

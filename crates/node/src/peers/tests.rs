@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use hawser_controller::Event;
+use hawser_model::{FeatureLevel, FeatureLevels};
+use hawser_protocol::peer::Greeting;
 use hawser_protocol::peer::control::FromController;
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
@@ -89,7 +91,8 @@ async fn linked_to_a_socket() -> (Node, TcpListener, TcpStream) {
     let (a, (listener, address)) = (Node::start("depot", A).await, listen().await);
     a.peers.locate(B, &address);
     a.say(B, "hello");
-    let (stream, _) = listener.accept().await.unwrap();
+    let (mut stream, _) = listener.accept().await.unwrap();
+    greeting::agree_on_level(&mut stream).await.unwrap();
     stream.readable().await.unwrap();
     (a, listener, stream)
 }
@@ -185,14 +188,34 @@ async fn a_node_without_the_secret_neither_speaks_nor_hears() {
 #[tokio::test]
 async fn a_corrupt_message_ends_its_connection() {
     let (a, mut b) = (Node::start("depot", A).await, Node::start("depot", B).await);
-    let mut bytes = BytesMut::new();
-    a.peers.hello(B, Channel::Control).encode(&mut bytes);
-    Message::Quorum("intact".into()).encode(&mut bytes).unwrap();
-    Message::Quorum("corrupt".into()).encode(&mut bytes).unwrap();
+    let (mut bytes, level) = (BytesMut::from(&Greeting::OURS.encode()[..]), FeatureLevel::NEWEST);
+    a.peers.hello(B, Channel::Control).encode(level, &mut bytes);
+    Message::Quorum("intact".into()).encode(level, &mut bytes).unwrap();
+    Message::Quorum("corrupt".into()).encode(level, &mut bytes).unwrap();
     *bytes.last_mut().unwrap() ^= 1;
-    Message::Quorum("too late".into()).encode(&mut bytes).unwrap();
+    Message::Quorum("too late".into()).encode(level, &mut bytes).unwrap();
     let mut stream = TcpStream::connect(b.peers.address.to_string()).await.unwrap();
     stream.write_all(&bytes).await.unwrap();
     assert_eq!(b.hear().await, (A, "intact".into()));
     b.expect_nothing().await;
+}
+
+#[tokio::test]
+async fn a_peer_with_no_feature_level_in_common_is_sent_nothing_and_both_ranges_are_named() {
+    let (a, (listener, address)) = (Node::start("depot", A).await, listen().await);
+    let level = FeatureLevel::new(FeatureLevel::NEWEST.get() + 1);
+    let later_build = async {
+        let (mut stream, _) = listener.accept().await.unwrap();
+        let greeting = Greeting(FeatureLevels { oldest: level, newest: level });
+        stream.write_all(&greeting.encode()).await.unwrap();
+        tokio::io::copy(&mut stream, &mut tokio::io::sink()).await.unwrap()
+    };
+    let (dialled, received) = tokio::join!(a.peers.dial(B, &address, TEST_TIMEOUT), later_build);
+    let error = dialled.err().unwrap().to_string();
+    let ours = FeatureLevels::SUPPORTED;
+    assert!(
+        error.contains(&format!("only feature level {level}, and this node {ours}")),
+        "{error}"
+    );
+    assert_eq!(received, Greeting::BYTES as u64);
 }

@@ -9,9 +9,9 @@ use std::io::{self, IoSlice};
 use std::sync::{Arc, Weak};
 
 use bytes::{Buf, Bytes, BytesMut};
-use hawser_model::Map;
+use hawser_model::{FeatureLevel, Map};
 use hawser_protocol::peer::control::FromController;
-use hawser_protocol::peer::{Hello, Message, TooLarge};
+use hawser_protocol::peer::{Hello, Message, Unsendable};
 use parking_lot::Mutex;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 
@@ -21,6 +21,8 @@ const SHARED_BYTES: usize = 16 << 10;
 const USUAL_FRAME_BYTES: usize = 16 << 10;
 
 pub struct Unsent {
+    /// The feature level that the two ends have agreed on.
+    level: FeatureLevel,
     pieces: VecDeque<Bytes>,
     pieces_bytes: usize,
     /// The buffer that small messages are still being appended to. It is written after `pieces`.
@@ -34,32 +36,34 @@ pub struct Unsent {
 #[derive(Default)]
 pub struct Broadcasts(Mutex<Frames>);
 
+type Source = Weak<dyn Any + Send + Sync>;
+
 #[derive(Default)]
 struct Frames {
-    /// The key is the memory address of the encoded value, and the index that a change follows. The
-    /// weak pointer keeps that address from being reused, and the value from being changed in
-    /// place.
-    known: Map<(usize, u64), (Weak<dyn Any + Send + Sync>, Bytes)>,
+    /// The key is the memory address of the encoded value, the index that a change follows, and the
+    /// frame's level. The weak pointer keeps that address from being reused, and the value from
+    /// being changed in place.
+    known: Map<(usize, u64, FeatureLevel), (Source, Bytes)>,
     bytes: usize,
     bytes_after_sweep: usize,
 }
 
 impl Unsent {
-    pub fn starting_with(hello: &Hello) -> Self {
+    pub fn starting_with(hello: &Hello, level: FeatureLevel) -> Self {
         let mut open = BytesMut::new();
-        hello.encode(&mut open);
-        Self { pieces: VecDeque::new(), pieces_bytes: 0, open, largest_bytes: 0 }
+        hello.encode(level, &mut open);
+        Self { level, pieces: VecDeque::new(), pieces_bytes: 0, open, largest_bytes: 0 }
     }
 
     pub fn push(&mut self, message: Message, broadcasts: &Broadcasts) {
         let before = self.remaining();
         self.open.reserve(USUAL_FRAME_BYTES);
-        let rest = match broadcasts.frame_of(&message) {
+        let rest = match broadcasts.frame_of(&message, self.level) {
             // The controller resends metadata that a broker is slow to apply, and the first frame
             // may still be in this queue.
             Some(Ok(frame)) if self.is_sending(&frame) => return,
             Some(frame) => frame.map(|frame| vec![frame]),
-            None => message.encode_head(&mut self.open),
+            None => message.encode_head(self.level, &mut self.open),
         };
         match rest {
             Ok(rest) => self.append(rest),
@@ -130,7 +134,11 @@ impl Buf for Unsent {
 
 impl Broadcasts {
     /// The shared frame for a message that many brokers get. `None` for any other kind of message.
-    fn frame_of(&self, message: &Message) -> Option<Result<Bytes, TooLarge>> {
+    fn frame_of(
+        &self,
+        message: &Message,
+        level: FeatureLevel,
+    ) -> Option<Result<Bytes, Unsendable>> {
         let (after, source) = match message {
             Message::ToBroker(FromController::Snapshot(cluster)) => {
                 (0, Arc::downgrade(cluster) as _)
@@ -140,28 +148,29 @@ impl Broadcasts {
             }
             _ => return None,
         };
-        Some(self.0.lock().recall(source, after, message))
+        Some(self.0.lock().recall(source, after, message, level))
     }
 }
 
 impl Frames {
     fn recall(
         &mut self,
-        source: Weak<dyn Any + Send + Sync>,
+        source: Source,
         after: u64,
         message: &Message,
-    ) -> Result<Bytes, TooLarge> {
+        level: FeatureLevel,
+    ) -> Result<Bytes, Unsendable> {
         if self.bytes > 2 * self.bytes_after_sweep {
             self.known.retain(|_, (source, _)| source.strong_count() > 0);
             self.bytes = self.known.values().map(|(_, frame)| frame.len()).sum();
             self.bytes_after_sweep = self.bytes;
         }
-        let key = (source.as_ptr().addr(), after);
+        let key = (source.as_ptr().addr(), after, level);
         if let Some((_, frame)) = self.known.get(&key) {
             return Ok(frame.clone());
         }
         let mut frame = BytesMut::new();
-        message.clone().encode(&mut frame)?;
+        message.clone().encode(level, &mut frame)?;
         let frame = frame.freeze();
         self.bytes += frame.len();
         self.known.insert(key, (source, frame.clone()));
@@ -179,6 +188,8 @@ mod tests {
     use tokio::io::AsyncReadExt;
 
     use super::*;
+
+    const LEVEL: FeatureLevel = FeatureLevel::NEWEST;
 
     fn message_with_batches_of(sizes: &[usize]) -> Message {
         let batch = |&size: &usize| {
@@ -206,11 +217,11 @@ mod tests {
             boot: Default::default(),
             is_probe: false,
         };
-        let (mut unsent, mut expected) = (Unsent::starting_with(&hello), BytesMut::new());
-        hello.encode(&mut expected);
+        let (mut unsent, mut expected) = (Unsent::starting_with(&hello, LEVEL), BytesMut::new());
+        hello.encode(LEVEL, &mut expected);
         for sizes in [&[10, 40_001, 20, 30][..], &[], &[20_002, 30_003], &[50]] {
             unsent.push(message_with_batches_of(sizes), &Broadcasts::default());
-            message_with_batches_of(sizes).encode(&mut expected).unwrap();
+            message_with_batches_of(sizes).encode(LEVEL, &mut expected).unwrap();
         }
         assert_eq!(unsent.remaining(), expected.len());
 
@@ -232,7 +243,7 @@ mod tests {
             boot: Default::default(),
             is_probe: false,
         };
-        let (mut unsent, mut cluster) = (Unsent::starting_with(&hello), Cluster::default());
+        let (mut unsent, mut cluster) = (Unsent::starting_with(&hello, LEVEL), Cluster::default());
         let (id, name) = (cluster.next_topic(), "x".repeat(100_000));
         cluster.apply(&Record::Topic { id, name, settings: Box::default() });
         let (broadcasts, cluster) = (Broadcasts::default(), Arc::new(cluster));
@@ -251,7 +262,7 @@ mod tests {
         let (broadcasts, mut cluster) = (Broadcasts::default(), Arc::new(Cluster::default()));
         let frame = |cluster: &Arc<Cluster>| {
             let message = Message::ToBroker(FromController::Snapshot(Arc::clone(cluster)));
-            broadcasts.frame_of(&message).unwrap().unwrap()
+            broadcasts.frame_of(&message, LEVEL).unwrap().unwrap()
         };
         let first = frame(&cluster);
         assert_eq!(frame(&cluster).as_ptr(), first.as_ptr());

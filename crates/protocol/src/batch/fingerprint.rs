@@ -12,6 +12,7 @@
 
 use std::hash::Hasher;
 
+use hawser_format::Octets;
 use hawser_model::Timestamp;
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash64;
@@ -31,6 +32,20 @@ pub struct Fingerprints {
     /// What the log has if the batch was appended before, on a connection that the client had
     /// introduced itself on differently.
     alternative: Fingerprint,
+}
+
+hawser_format::schema! { converted Fingerprint(Octets<5>) }
+
+impl From<&Fingerprint> for Octets<5> {
+    fn from(fingerprint: &Fingerprint) -> Self {
+        Self(fingerprint.0)
+    }
+}
+
+impl From<Octets<5>> for Fingerprint {
+    fn from(octets: Octets<5>) -> Self {
+        Self(octets.0)
+    }
 }
 
 impl Fingerprints {

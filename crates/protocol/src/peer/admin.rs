@@ -152,3 +152,41 @@ pub enum Edit {
     /// Takes items out of a comma-separated list.
     Subtract(String),
 }
+
+hawser_format::schema! {
+    enum Request {
+        0 Barrier,
+        1 CreateTopics { 0 topics: Vec<NewTopic>, 1 validate_only: bool },
+        2 DeleteTopics(list: Vec<TopicId>),
+        3 CreatePartitions { 0 topics: Vec<NewPartitions>, 1 validate_only: bool },
+        4 AlterTopics { 0 topics: Vec<ConfigChange>, 1 validate_only: bool },
+        5 AdvanceLogStarts(list: Vec<StartProposal>),
+        6 SetThrottles(list: Vec<Throttle>),
+        7 ChangeAccess(list: Vec<Vec<AccessChange>>),
+        8 SetQuotas(list: Vec<Vec<Quota>>),
+        9 Operate { 0 operations: Vec<Operation>, 1 dry_run: bool },
+        10 Status,
+    }
+    enum Reply {
+        0 Done,
+        1 Created(list: Vec<Result<CreatedTopic, Rejection>>),
+        2 Each(list: Vec<Result<(), Rejection>>),
+        3 Plans(list: Vec<Result<Plan, Rejection>>),
+        4 Status(status: Box<Status>),
+        5 Forbidden(rejection: Rejection),
+    }
+    struct StartProposal { 0 partition: PartitionId, 1 start: LogStart, 2 reason: DeletionReason }
+    enum DeletionReason { 0 Retention(retention: Retention), 1 DeleteRecords }
+    struct Rejection { 0 code: i16, 1 message: String }
+    struct NewTopic { 0 name: String, 1 layout: Layout, 2 settings: BTreeMap<String, String> }
+    enum Layout {
+        0 Counts { 0 partitions: Option<u32>, 1 replicas: Option<u16> },
+        1 Assigned(list: Vec<Vec<NodeId>>),
+    }
+    struct CreatedTopic {
+        0 id: Option<TopicId>, 1 partitions: u32, 2 replicas: u16, 3 settings: TopicSettings,
+    }
+    struct NewPartitions { 0 topic: TopicId, 1 total: u32, 2 assigned: Option<Vec<Vec<NodeId>>> }
+    struct ConfigChange { 0 topic: TopicId, 1 replace_all: bool, 2 edits: Vec<(String, Edit)> }
+    enum Edit { 0 Set(value: String), 1 Delete, 2 Append(value: String), 3 Subtract(value: String) }
+}

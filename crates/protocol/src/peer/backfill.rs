@@ -6,11 +6,10 @@
 use std::ops::Range;
 
 use hawser_model::{CompactionMarks, Offset, ReplicaId};
-use serde::{Deserialize, Serialize};
 
 use crate::batch::Batch;
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct RangeRequest {
     pub source: ReplicaId,
     pub target: ReplicaId,
@@ -18,7 +17,7 @@ pub struct RangeRequest {
     pub max_bytes: u32,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct RangeReply {
     pub request: RangeRequest,
     /// `None` if the source cannot serve the start of the range just now.
@@ -27,7 +26,7 @@ pub struct RangeReply {
 }
 
 /// What compaction may have done to a chunk.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Provenance {
     /// The source replica's compaction marks, which held throughout the read.
     pub marks: CompactionMarks,
@@ -36,7 +35,7 @@ pub struct Provenance {
 }
 
 /// Every batch that a log has in a range. Compaction may have left unused offsets between them.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Chunk {
     /// The offsets covered. The range is never empty, and never ends within a batch.
     pub range: Range<Offset>,
@@ -47,4 +46,13 @@ impl Chunk {
     pub fn size(&self) -> usize {
         self.batches.iter().map(Batch::size).sum()
     }
+}
+
+hawser_format::schema! {
+    struct RangeRequest {
+        0 source: ReplicaId, 1 target: ReplicaId, 2 range: Range<Offset>, 3 max_bytes: u32,
+    }
+    struct RangeReply { 0 request: RangeRequest, 1 chunk: Option<Chunk>, 2 provenance: Provenance }
+    struct Provenance { 0 marks: CompactionMarks, 1 is_complete: bool }
+    struct Chunk { 0 range: Range<Offset>, 1 batches: Vec<Batch> }
 }

@@ -12,11 +12,10 @@ use hawser_model::{
     BrokerEpoch, DiskId, Instant, LeaderEpoch, LogPosition, Nonce, Offset, PartitionEpoch,
     PartitionId, ReplicaId, Timestamp,
 };
-use serde::{Deserialize, Serialize};
 
 use super::admin;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub enum FromBroker {
     /// Repeated until the broker finds its own `boot` in the metadata.
     Register(Box<Registration>),
@@ -31,7 +30,7 @@ pub enum FromBroker {
     Metadata(Arc<Cluster>),
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub enum FromController {
     /// Says that the sender is not the active controller.
     Standby,
@@ -56,7 +55,7 @@ pub enum FromController {
 }
 
 /// Matches an answer to its request: the process that asked, and a number that is unique within it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct AskId {
     pub boot: Nonce,
     pub serial: u64,
@@ -64,7 +63,7 @@ pub struct AskId {
 
 /// Asks for a new broker epoch. All of the broker's disks are absent until a heartbeat reports them
 /// as opened.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Registration {
     pub boot: Nonce,
     /// The broker epoch that this one replaces. It keeps a delayed registration from an earlier
@@ -78,7 +77,7 @@ pub struct Registration {
 }
 
 /// A reading of a broker's wall clock, from which the controller derives the cluster time.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct ClockReading {
     pub wall: Timestamp,
     /// The process that took the reading, and when it did by its own monotonic clock.
@@ -87,7 +86,7 @@ pub struct ClockReading {
 }
 
 /// The bounds on the true time, as the active controller saw them when `asked` arrived.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct TimeReply {
     pub asked: ClockReading,
     /// `None` unless the clocks of a majority of the nodes agree.
@@ -97,7 +96,7 @@ pub struct TimeReply {
 
 /// What a broker, as a witness, can tell a controller that is unsure how far the metadata log had
 /// been committed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum WitnessReport {
     /// The broker's disks are still being opened.
     NotYet,
@@ -105,7 +104,7 @@ pub enum WitnessReport {
     Seen(Option<Witness>),
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Heartbeat {
     pub broker_epoch: BrokerEpoch,
     /// Rises within a broker epoch, so that a delayed heartbeat can be ignored.
@@ -140,7 +139,7 @@ pub struct Heartbeat {
 }
 
 /// A disk that a broker has opened and asks the controller to attach, with what recovery found.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct OpenedDisk {
     pub disk: DiskId,
     pub path: String,
@@ -158,7 +157,7 @@ pub struct OpenedDisk {
     pub without_state: Vec<ReplicaId>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct DiskReport {
     pub disk: DiskId,
     pub disk_session: Nonce,
@@ -170,7 +169,7 @@ pub struct DiskReport {
 }
 
 /// A final commit report: the position that a replica knew to be committed when its disk failed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct FinalCommit {
     pub replica_id: ReplicaId,
     pub committed: LogPosition,
@@ -185,7 +184,7 @@ pub struct FinalCommit {
 /// In-sync replicas that are left out become eligible. If enough are then in sync and the leader
 /// is among them, all other holders are released. A leader resigns by leaving itself out, which
 /// releases nobody, and is not granted unless another in-sync replica can take over.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Proposal {
     pub partition: PartitionId,
     pub version: PartitionEpoch,
@@ -197,7 +196,7 @@ pub struct Proposal {
 }
 
 /// A replica that the leader saw catch up, with its broker epoch and disk session at that time.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Joiner {
     pub replica_id: ReplicaId,
     pub broker_epoch: BrokerEpoch,
@@ -206,7 +205,7 @@ pub struct Joiner {
 
 /// A replica's log position, read after it learnt that `epoch` has no leader. The controller
 /// compares these to elect one.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Candidate {
     pub partition: PartitionId,
     pub replica_id: ReplicaId,
@@ -223,7 +222,7 @@ pub struct Candidate {
 pub const MOST_REPORTED_GAPS: usize = 1000;
 
 /// Whether a replica knows its producers and the outcomes of their transactions.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum ProducerStateCondition {
     #[default]
     Intact,
@@ -234,7 +233,7 @@ pub enum ProducerStateCondition {
     Rebuilt { hidden_transactions: u64 },
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ReplicaReport {
     pub partition: PartitionId,
     pub replica_id: ReplicaId,
@@ -247,7 +246,7 @@ pub struct ReplicaReport {
     pub in_conflict: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct BackfillReport {
     pub done_bytes: u64,
     /// An estimate, from the size of the records seen so far.
@@ -255,4 +254,67 @@ pub struct BackfillReport {
     pub bytes_per_second: u64,
     /// No other replica could serve the last range that was requested.
     pub lacks_source: bool,
+}
+
+hawser_format::schema! {
+    enum FromBroker {
+        0 Register(registration: Box<Registration>),
+        1 Heartbeat(heartbeat: Box<Heartbeat>),
+        2 Ask { 0 id: AskId, 1 request: admin::Request },
+        3 Metadata(cluster: Arc<Cluster>),
+    }
+    enum FromController {
+        0 Standby,
+        1 Referral(list: Vec<Controller>),
+        2 Alive { 0 committed: Position, 1 time: Option<TimeReply> },
+        3 Challenge { 0 boot: Nonce, 1 latest: BrokerEpoch },
+        4 Refused { 0 boot: Nonce, 1 reason: String },
+        5 Snapshot(cluster: Arc<Cluster>),
+        6 Changes { 0 after: u64, 1 changes: Vec<Arc<Change>> },
+        7 Answer { 0 id: AskId, 1 position: Position, 2 reply: admin::Reply },
+        8 RequestMetadata,
+    }
+    fixed AskId { boot: Nonce, serial: u64 }
+    struct Registration {
+        0 boot: Nonce, 1 replaces: Option<BrokerEpoch>, 2 rack: Option<String>, 3 kafka: Address,
+        4 peer: Address, 5 witness_report: WitnessReport, 6 clock: ClockReading,
+    }
+    struct ClockReading { 0 wall: Timestamp, 1 boot: Nonce, 2 taken_at: Instant }
+    struct TimeReply { 0 asked: ClockReading, 1 earliest: Option<Timestamp>, 2 latest: Timestamp }
+    enum WitnessReport { 0 NotYet, 1 Seen(value: Option<Witness>) }
+    struct Heartbeat {
+        0 broker_epoch: BrokerEpoch, 1 serial: u64, 2 applied: Position, 3 unanswered_for: Duration,
+        4 witness_report: WitnessReport, 5 clock: ClockReading, 6 stopping: bool,
+        7 opened_disks: Vec<OpenedDisk>, 8 disks: Vec<DiskReport>, 9 unreadable: Vec<String>,
+        10 final_commits: Vec<FinalCommit>, 11 proposals: Vec<Proposal>,
+        12 candidates: Vec<Candidate>, 13 replicas: Vec<ReplicaReport>,
+    }
+    struct OpenedDisk {
+        0 disk: DiskId, 1 path: String, 2 disk_session: Nonce, 3 position: u64,
+        4 closed_by: Option<BrokerEpoch>, 5 lossy: bool, 6 corrupt: Vec<ReplicaId>,
+        7 without_state: Vec<ReplicaId>,
+    }
+    struct DiskReport {
+        0 disk: DiskId, 1 disk_session: Nonce, 2 state: DiskState, 3 position: u64,
+        4 total_bytes: u64, 5 free_bytes: u64,
+    }
+    struct FinalCommit { 0 replica_id: ReplicaId, 1 committed: LogPosition }
+    struct Proposal {
+        0 partition: PartitionId, 1 version: PartitionEpoch, 2 join: Vec<Joiner>,
+        3 keep: Vec<ReplicaId>,
+    }
+    struct Joiner { 0 replica_id: ReplicaId, 1 broker_epoch: BrokerEpoch, 2 disk_session: Nonce }
+    struct Candidate {
+        0 partition: PartitionId, 1 replica_id: ReplicaId, 2 epoch: LeaderEpoch,
+        3 position: LogPosition, 4 committed: LogPosition, 5 complete: bool,
+        6 gaps: Vec<Range<Offset>>, 7 producer_state_condition: ProducerStateCondition,
+    }
+    enum ProducerStateCondition { 0 Intact, 1 Rebuilding, 2 Rebuilt { 0 hidden_transactions: u64 } }
+    struct ReplicaReport {
+        0 partition: PartitionId, 1 replica_id: ReplicaId, 2 bytes: u64, 3 bytes_per_second: u64,
+        4 backfill: Option<BackfillReport>, 5 gaps: Vec<Range<Offset>>, 6 in_conflict: bool,
+    }
+    struct BackfillReport {
+        0 done_bytes: u64, 1 remaining_bytes: u64, 2 bytes_per_second: u64, 3 lacks_source: bool,
+    }
 }

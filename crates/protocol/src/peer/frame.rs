@@ -1,11 +1,15 @@
 //! The framing of messages between nodes.
 //!
 //! ```text
-//! connection  magic (4), protocol version (2), a frame with the Hello, a frame for each Message
+//! connection  a Greeting each way, a frame with the caller's Hello, a frame for each Message
+//! greeting    magic (4), newest feature level (2), oldest feature level (2)
 //! frame       length of the head (4), length of the bodies (4), CRC-32C of both and the head (4),
-//!             head: the value in postcard without its batches' bodies, then each body's length (4)
+//!             head: the value without its batches' bodies, then each body's length (4)
 //!             bodies
 //! ```
+//!
+//! Frames are in the format of the newest feature level that both ends support. The greeting is the
+//! same at every level.
 //!
 //! # Invariant
 //!
@@ -14,26 +18,27 @@
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use crc_fast::{CrcAlgorithm, Digest};
+use hawser_format::{FeatureLevel, FeatureLevels, Format, Reader, TooNew, Unreadable, Writer};
 use hawser_model::metadata::Address;
 use hawser_model::{NodeId, Nonce};
-use serde::{Deserialize, Serialize};
 
 use super::pull::{Feed, Step};
 use super::{Channel, Message};
 use crate::batch::Batch;
 
-/// Rises with any change that an older node could not read.
-pub const VERSION: u16 = 1;
 const MAGIC: [u8; 4] = *b"HWSR";
-const GREETING_BYTES: usize = 6;
 const LENGTHS_BYTES: usize = 8;
 const HEADER_BYTES: usize = 12;
 const MAX_HELLO_BYTES: usize = 4 << 10;
 const MAX_MESSAGE_BYTES: usize = 1 << 30;
 
+/// The feature levels that one end of a connection supports.
+#[derive(Clone, Copy, Debug)]
+pub struct Greeting(pub FeatureLevels);
+
 /// The first frame on every connection between nodes. The accepting node sends one back only to
 /// answer a probe, or to name the process that already has the caller's node id.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Hello {
     pub cluster: String,
     pub node: NodeId,
@@ -53,56 +58,79 @@ pub struct Hello {
 pub enum BadFrame {
     #[error("the other end is not a Hawser node; Kafka clients belong on the Kafka port")]
     NotHawser,
-    #[error("the peer speaks protocol version {0}, and this node version {VERSION}")]
-    Version(u16),
+    #[error(
+        "the peer supports {0}, and this node {ours}; upgrade the older one, through a release \
+         that supports a level of each if need be",
+        ours = FeatureLevels::SUPPORTED
+    )]
+    NoCommonLevel(FeatureLevels),
     #[error("a frame claims an impossible length")]
     Length,
     #[error("a frame was corrupted in transit")]
     Checksum,
-    #[error("a frame is intact but unreadable; do both nodes run the same release?")]
-    Encoding,
+    #[error("a frame is intact, but this build cannot read it: {0}")]
+    Unreadable(#[from] Unreadable),
 }
 
 /// The message is not sent. Every protocol between nodes allows for lost messages.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("a message of {0} bytes exceeds the {MAX_MESSAGE_BYTES} that a peer accepts")]
-pub struct TooLarge(usize);
+pub enum Unsendable {
+    #[error("a message of {0} bytes exceeds the {MAX_MESSAGE_BYTES} that a peer accepts")]
+    TooLarge(usize),
+    #[error(transparent)]
+    TooNew(#[from] TooNew),
+}
+
+impl Greeting {
+    pub const BYTES: usize = 8;
+    pub const OURS: Self = Self(FeatureLevels::SUPPORTED);
+
+    pub fn encode(self) -> Vec<u8> {
+        let Self(FeatureLevels { oldest, newest }) = self;
+        [&MAGIC[..], &newest.get().to_be_bytes(), &oldest.get().to_be_bytes()].concat()
+    }
+
+    pub fn decode(bytes: [u8; Self::BYTES]) -> Result<Self, BadFrame> {
+        let mut levels = bytes.strip_prefix(&MAGIC).ok_or(BadFrame::NotHawser)?;
+        let [newest, oldest] = [levels.get_u16(), levels.get_u16()].map(FeatureLevel::new);
+        Ok(Self(FeatureLevels { oldest, newest }))
+    }
+
+    /// The level at which this build speaks to the sender of the greeting.
+    pub fn agreed_level(self) -> Result<FeatureLevel, BadFrame> {
+        FeatureLevels::SUPPORTED.newest_in_common(self.0).ok_or(BadFrame::NoCommonLevel(self.0))
+    }
+}
 
 impl Hello {
-    pub fn encode(&self, out: &mut BytesMut) {
-        out.put_slice(&MAGIC);
-        out.put_u16(VERSION);
-        write_head(self, &[], out).expect("a node's own name and address are short");
+    pub fn encode(&self, level: FeatureLevel, out: &mut BytesMut) {
+        write_head(self, level, &[], out).expect("a node's own name and address are short");
     }
 
     /// Takes a `Hello` from the front of `buffer`, if all of it has arrived.
     pub fn split(buffer: &mut BytesMut) -> Result<Option<Self>, BadFrame> {
-        let Some((greeting, rest)) = buffer.split_at_checked(GREETING_BYTES) else {
-            return Ok(None);
-        };
-        match greeting.strip_prefix(&MAGIC).ok_or(BadFrame::NotHawser)?.get_u16() {
-            VERSION => {}
-            other => return Err(BadFrame::Version(other)),
-        }
-        let Some(size) = whole_frame(rest, MAX_HELLO_BYTES)? else { return Ok(None) };
-        buffer.advance(GREETING_BYTES);
+        let Some(size) = whole_frame(buffer, MAX_HELLO_BYTES)? else { return Ok(None) };
         let (head, _) = open_frame(buffer.split_to(size).freeze())?;
-        postcard::from_bytes(&head).map(Some).map_err(|_| BadFrame::Encoding)
+        Ok(Some(Self::read(&mut Reader::new(&head))?))
     }
 }
 
 impl Message {
-    pub fn encode(self, out: &mut BytesMut) -> Result<(), TooLarge> {
-        self.encode_head(out)?.iter().for_each(|body| out.put_slice(body));
+    pub fn encode(self, level: FeatureLevel, out: &mut BytesMut) -> Result<(), Unsendable> {
+        self.encode_head(level, out)?.iter().for_each(|body| out.put_slice(body));
         Ok(())
     }
 
     /// Appends the start of the message's frame to `out`, and returns the batch bodies that must
     /// follow it.
-    pub fn encode_head(mut self, out: &mut BytesMut) -> Result<Vec<Bytes>, TooLarge> {
+    pub fn encode_head(
+        mut self,
+        level: FeatureLevel,
+        out: &mut BytesMut,
+    ) -> Result<Vec<Bytes>, Unsendable> {
         let mut bodies = Vec::new();
         self.for_each_batch(|batch| bodies.push(std::mem::take(&mut batch.body)));
-        write_head(&self, &bodies, out)?;
+        write_head(&self, level, &bodies, out)?;
         Ok(bodies)
     }
 
@@ -116,8 +144,9 @@ impl Message {
     pub fn split(buffer: &mut BytesMut) -> Result<Option<Self>, BadFrame> {
         let Some(size) = whole_frame(buffer, MAX_MESSAGE_BYTES)? else { return Ok(None) };
         let (head, mut bodies) = open_frame(buffer.split_to(size).freeze())?;
-        let (mut message, mut lengths): (Self, _) =
-            postcard::take_from_bytes(&head).map_err(|_| BadFrame::Encoding)?;
+        let mut reader = Reader::new(&head);
+        let mut message = Self::read(&mut reader)?;
+        let mut lengths = reader.rest();
 
         let mut intact = true;
         message.for_each_batch(|batch| {
@@ -127,7 +156,7 @@ impl Message {
         });
         match (intact, lengths.is_empty() && bodies.is_empty()) {
             (true, true) => Ok(Some(message)),
-            (true, false) => Err(BadFrame::Encoding),
+            (true, false) => Err(Unreadable::Malformed.into()),
             (false, _) => Err(BadFrame::Checksum),
         }
     }
@@ -151,20 +180,23 @@ impl Message {
 
 /// Appends a frame's header and head. On an error, `out` is unchanged.
 fn write_head(
-    value: &impl Serialize,
+    value: &impl Format,
+    level: FeatureLevel,
     bodies: &[Bytes],
     out: &mut BytesMut,
-) -> Result<(), TooLarge> {
+) -> Result<(), Unsendable> {
     let start = out.len();
     out.put_bytes(0, HEADER_BYTES);
-    postcard::to_io(value, out.writer()).expect("our own types can be serialized");
+    let mut writer = Writer::new(out, level);
+    value.write(&mut writer);
+    writer.finish().inspect_err(|_| out.truncate(start))?;
     bodies.iter().for_each(|body| out.put_u32(body.len() as u32));
 
     let bodies_bytes: usize = bodies.iter().map(Bytes::len).sum();
     let size = out.len() - start - HEADER_BYTES + bodies_bytes;
     if size > MAX_MESSAGE_BYTES {
         out.truncate(start);
-        return Err(TooLarge(size));
+        return Err(Unsendable::TooLarge(size));
     }
     let (header, head) = out[start..].split_at_mut(HEADER_BYTES);
     let (lengths, crc) = header.split_at_mut(LENGTHS_BYTES);
@@ -202,4 +234,11 @@ fn checksum(lengths: &[u8], head: &[u8]) -> [u8; 4] {
     digest.update(lengths);
     digest.update(head);
     (digest.finalize() as u32).to_be_bytes()
+}
+
+hawser_format::schema! {
+    struct Hello {
+        0 cluster: String, 1 node: NodeId, 2 boot: Nonce, 3 to: NodeId, 4 address: Address,
+        5 channel: Channel, 6 is_probe: bool,
+    }
 }

@@ -14,19 +14,18 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use hawser_model::{BrokerEpoch, LeaderEpoch, Nonce, Offset, PartitionId, ReplicaId};
-use serde::{Deserialize, Serialize};
 
 use crate::batch::Batch;
 
 /// Identifies one session of a stream. A follower's later session replaces an earlier one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Session {
     pub follower: BrokerEpoch,
     pub serial: u64,
 }
 
 /// What every message of a session carries, in either direction.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Envelope {
     pub session: Session,
     /// Counts the sender's messages in this session, from 1.
@@ -38,7 +37,7 @@ pub struct Envelope {
 }
 
 /// A replica fetch request, from follower to leader.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Pull {
     pub envelope: Envelope,
     /// How many bytes the leader may have sent that are not yet known to be received.
@@ -47,7 +46,7 @@ pub struct Pull {
     pub updates: Vec<(ReplicaId, Update)>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Update {
     Follow(Attempt, Box<Follow>),
     Progress(Progress),
@@ -59,12 +58,12 @@ pub enum Update {
 
 /// Numbers the [`Follow`] requests of a session, so that the answer to an earlier request is never
 /// applied to a later one.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Attempt(pub u64);
 
 /// Asks the leader to start sending a partition's records, and describes the follower's log well
 /// enough to find where the two logs diverge.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Follow {
     pub partition: PartitionId,
     pub epoch: LeaderEpoch,
@@ -80,7 +79,7 @@ pub struct Follow {
     pub has_free_space: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Progress {
     /// The follower has fsynced the leader's log up to this offset.
     pub durable: Offset,
@@ -94,7 +93,7 @@ pub struct Progress {
 }
 
 /// A replica fetch response, from leader to follower.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub enum Feed {
     Items {
         envelope: Envelope,
@@ -114,7 +113,7 @@ impl Feed {
     }
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Item {
     /// The follower's replica.
     pub replica_id: ReplicaId,
@@ -122,7 +121,7 @@ pub struct Item {
     pub step: Step,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub enum Step {
     /// Answers a [`Follow`]: the logs agree before `keep`, and the follower drops the rest.
     Accept {
@@ -158,7 +157,7 @@ pub enum Step {
 /// Sent repeatedly to a broker's leaders and followers, outside any session, while it has a backlog
 /// of writes on a disk that it still considers healthy. Peers use these reports to tell an
 /// overloaded cluster from one failing broker.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct BacklogReport {
     /// How long the broker's oldest write has been waiting for an fsync.
     pub backlog: Duration,
@@ -167,7 +166,7 @@ pub struct BacklogReport {
 }
 
 /// The leader's compaction offsets. Both are zero on a topic that has never been compacted.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct CompactionTargets {
     /// Every replica is to be compacted up to this offset.
     pub goal: Offset,
@@ -176,7 +175,7 @@ pub struct CompactionTargets {
 }
 
 /// A partition's encoded producer state: its producers, leader epochs and transactions.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub enum ProducerSnapshot {
     Whole(Bytes),
     /// Only what has changed, for a follower that has committed at least this far.
@@ -188,4 +187,39 @@ impl ProducerSnapshot {
         let (Self::Whole(bytes) | Self::Since(_, bytes)) = self;
         bytes.len()
     }
+}
+
+hawser_format::schema! {
+    fixed Session { follower: BrokerEpoch, serial: u64 }
+    fixed Envelope { session: Session, number: u64, received: u64, urgent: bool }
+    struct Pull { 0 envelope: Envelope, 1 credit: u32, 2 updates: Vec<(ReplicaId, Update)> }
+    enum Update {
+        0 Follow(attempt: Attempt, follow: Box<Follow>),
+        1 Progress(progress: Progress),
+        2 Unfollow { 0 epoch: LeaderEpoch },
+    }
+    newtype Attempt(u64)
+    struct Follow {
+        0 partition: PartitionId, 1 epoch: LeaderEpoch, 2 disk_session: Nonce, 3 committed: Offset,
+        4 end: Offset, 5 epochs: Vec<(LeaderEpoch, Offset)>, 6 needs_snapshot: bool,
+        7 has_free_space: bool,
+    }
+    struct Progress { 0 durable: Offset, 1 adopted: bool, 2 complete: bool, 3 clean: Offset }
+
+    enum Feed { 0 Items { 0 envelope: Envelope, 1 items: Vec<Item> }, 1 Reset(session: Session) }
+    fixed Item { replica_id: ReplicaId, attempt: Attempt, step: Step }
+    enum Step {
+        0 Accept { 0 keep: Offset, 1 epoch_start: Offset },
+        1 Conflict,
+        2 Piece(piece: ProducerSnapshot),
+        3 DiscardPieces,
+        4 Jump { 0 at: Offset, 1 start: Offset, 2 producer_state: ProducerSnapshot },
+        5 Append { 0 batches: Vec<Batch>, 1 committed: Offset, 2 start: Offset },
+        6 Compact(targets: CompactionTargets),
+        7 RequestProgress,
+    }
+    struct CompactionTargets { 0 goal: Offset, 1 horizon: Offset }
+    enum ProducerSnapshot { 0 Whole(encoded: Bytes), 1 Since(offset: Offset, encoded: Bytes) }
+
+    struct BacklogReport { 0 backlog: Duration, 1 group_commit_time: Duration }
 }

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 pub use overview::{ClusterEvent, Overview, PartitionView, ReplicaView, Severity, TopicSummary};
 pub use stats::{BrokerStats, DiskStats, SecondStats};
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub enum Message {
     Question {
         id: u64,
@@ -28,7 +28,7 @@ pub enum Message {
     },
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub enum Question {
     /// For the active controller.
     Overview,
@@ -42,7 +42,7 @@ pub enum Question {
     Extents(Vec<PartitionId>),
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub enum Answer {
     Overview(Arc<Overview>),
     Partitions(Vec<PartitionView>),
@@ -56,7 +56,7 @@ pub enum Answer {
 }
 
 /// A partition's log start offset and high watermark.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug)]
 pub struct Extent {
     pub partition: PartitionId,
     pub start: Offset,
@@ -82,4 +82,30 @@ pub struct TopicLag {
     pub records: u64,
     /// The lag in records of the partition that is furthest behind.
     pub worst_records: u64,
+}
+
+hawser_format::schema! {
+    enum Message {
+        0 Question { 0 id: u64, 1 question: Question },
+        1 Answer { 0 id: u64, 1 answer: Option<Answer> },
+    }
+    enum Question {
+        0 Overview,
+        1 Partitions { 0 topic: TopicId, 1 first: u32 },
+        2 BrokerStats { 0 seconds: u32 },
+        3 Groups,
+        4 Extents(list: Vec<PartitionId>),
+    }
+    enum Answer {
+        0 Overview(overview: Arc<Overview>),
+        1 Partitions(list: Vec<PartitionView>),
+        2 BrokerStats(stats: BrokerStats),
+        3 Groups { 0 groups: Vec<GroupLag>, 1 left_out: usize },
+        4 Extents(list: Vec<Extent>),
+    }
+    struct Extent { 0 partition: PartitionId, 1 start: Offset, 2 end: Offset }
+    struct GroupLag { 0 group: String, 1 state: String, 2 members: u32, 3 topics: Vec<TopicLag> }
+    struct TopicLag {
+        0 topic: String, 1 partitions: u32, 2 unmeasured: u32, 3 records: u64, 4 worst_records: u64,
+    }
 }

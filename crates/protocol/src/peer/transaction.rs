@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::control::AskId;
 use crate::batch::Outcome;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub enum Message {
     /// From a leader that has received a transaction's first write to these partitions. The
     /// coordinator adds them to the transaction (v2), or verifies that the client has (v1).
@@ -25,7 +25,7 @@ pub enum Message {
     MarkerWritten(Delivery),
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct AddPartitions {
     pub transactional_id: Arc<str>,
     pub producer: ProducerIdentity,
@@ -44,7 +44,7 @@ pub enum Protocol {
     V2,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Delivery {
     pub transactional_id: Arc<str>,
     pub marker: Marker,
@@ -71,4 +71,22 @@ impl From<Message> for super::Message {
     fn from(message: Message) -> Self {
         Self::Transaction(message)
     }
+}
+
+hawser_format::schema! {
+    enum Message {
+        0 AddPartitions(id: AskId, partitions: AddPartitions),
+        1 PartitionsAdded(id: AskId, value: Result<TransactionSerial, i16>),
+        2 WriteMarker(delivery: Delivery),
+        3 MarkerWritten(delivery: Delivery),
+    }
+    struct AddPartitions {
+        0 transactional_id: Arc<str>, 1 producer: ProducerIdentity, 2 protocol: Protocol,
+        3 partitions: Vec<PartitionId>,
+    }
+    enum Protocol { 0 V1, 1 V2 }
+    struct Delivery {
+        0 transactional_id: Arc<str>, 1 marker: Marker, 2 partitions: Vec<PartitionId>,
+    }
+    struct Marker { 0 producer: ProducerIdentity, 1 serial: TransactionSerial, 2 outcome: Outcome }
 }

@@ -4,6 +4,7 @@
 use std::sync::LazyLock;
 
 use bytes::{BufMut, Bytes, BytesMut};
+use hawser_format::{FeatureLevel, Format};
 use hawser_protocol::batch::{Batch, Compression, Contents};
 use hawser_protocol::kafka::messages::{ApiKey, RequestHeader};
 use hawser_protocol::kafka::{Request, SERVED, client};
@@ -86,13 +87,13 @@ fn requests() -> Vec<Vec<u8>> {
     frames
 }
 
-/// The heads of frames: a real one, and one for each way that a message can begin.
+/// The heads of frames: one with a real batch, and a sample of every kind of message.
 fn peer_heads() -> Vec<Vec<u8>> {
-    let mut frame = BytesMut::new();
-    range_reply(vec![placed(scans(Compression::None))]).encode(&mut frame).unwrap();
+    let (mut frame, level) = (BytesMut::new(), FeatureLevel::NEWEST);
+    range_reply(vec![placed(scans(Compression::None))]).encode(level, &mut frame).unwrap();
     let head = frame[12..frame.len() - BODY.len()].to_vec();
-    let variants = (0..64).map(|kind| [vec![kind / 8, kind % 8], vec![1; 100]].concat());
-    variants.chain(std::iter::repeat_n(head, 32)).collect()
+    let samples = [Message::SHAPE, Hello::SHAPE].map(|shape| hawser_golden::samples(shape, level));
+    [samples.concat(), vec![head; 32]].concat()
 }
 
 static BODY: LazyLock<Bytes> = LazyLock::new(|| scans(Compression::None).body);
@@ -149,9 +150,8 @@ proptest! {
     #[test]
     fn no_peer_frame_breaks_its_decoder(head in mutants(peer_heads())) {
         let mut frame = peer_frame(&head);
-        let mut greeting = BytesMut::from(&[b"HWSR\0\x01", &frame[..]].concat()[..]);
-        assert!(peak_bytes(|| drop(Hello::split(&mut greeting))) < CEILING_BYTES);
-        // serde reserves up to 1 MiB for each list that it is inside.
-        assert!(peak_bytes(|| drop(Message::split(&mut frame))) < 8 * CEILING_BYTES);
+        let mut hello = frame.clone();
+        assert!(peak_bytes(|| drop(Hello::split(&mut hello))) < CEILING_BYTES);
+        assert!(peak_bytes(|| drop(Message::split(&mut frame))) < CEILING_BYTES);
     }
 }

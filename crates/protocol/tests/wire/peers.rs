@@ -1,12 +1,14 @@
 //! The messages between nodes.
 
 use bytes::BytesMut;
-use hawser_model::NodeId;
 use hawser_model::metadata::Address;
+use hawser_model::{FeatureLevel, FeatureLevels, NodeId};
 use hawser_protocol::batch::Compression;
-use hawser_protocol::peer::{BadFrame, Channel, Hello, Message};
+use hawser_protocol::peer::{BadFrame, Channel, Greeting, Hello, Message};
 
 use crate::samples::*;
+
+const LEVEL: FeatureLevel = FeatureLevel::NEWEST;
 
 fn hello() -> Hello {
     let address = Address { host: "one".into(), port: 9095 };
@@ -25,8 +27,8 @@ fn hello() -> Hello {
 fn a_connection_is_read_whole_though_it_comes_byte_by_byte() {
     let message = range_reply(Compression::ALL.map(scans).map(placed).into());
     let mut sent = BytesMut::new();
-    hello().encode(&mut sent);
-    message.clone().encode(&mut sent).unwrap();
+    hello().encode(LEVEL, &mut sent);
+    message.clone().encode(LEVEL, &mut sent).unwrap();
 
     let (mut buffer, mut greeted, mut received) = (BytesMut::new(), None, Vec::new());
     for byte in sent {
@@ -43,7 +45,7 @@ fn a_connection_is_read_whole_though_it_comes_byte_by_byte() {
 #[test]
 fn batches_share_the_buffer_that_they_came_in() {
     let mut buffer = BytesMut::new();
-    range_reply(vec![placed(scans(Compression::None))]).encode(&mut buffer).unwrap();
+    range_reply(vec![placed(scans(Compression::None))]).encode(LEVEL, &mut buffer).unwrap();
     let memory = buffer.as_ptr_range();
     let Ok(Some(Message::RangeReply(reply))) = Message::split(&mut buffer) else { panic!() };
     assert!(memory.contains(&reply.chunk.unwrap().batches[0].body.as_ptr()));
@@ -52,7 +54,7 @@ fn batches_share_the_buffer_that_they_came_in() {
 #[test]
 fn no_flipped_bit_gets_through() {
     let mut sent = BytesMut::new();
-    range_reply(vec![placed(scans(Compression::None))]).encode(&mut sent).unwrap();
+    range_reply(vec![placed(scans(Compression::None))]).encode(LEVEL, &mut sent).unwrap();
     for bit in 0..8 * sent.len() {
         let mut corrupt = sent.clone();
         corrupt[bit / 8] ^= 1 << (bit % 8);
@@ -63,8 +65,25 @@ fn no_flipped_bit_gets_through() {
 
 #[test]
 fn other_protocols_and_other_versions_are_told_apart() {
-    assert_eq!(Hello::split(&mut BytesMut::from("GET / HTTP/1.1")), Err(BadFrame::NotHawser));
-    assert_eq!(Hello::split(&mut BytesMut::from("HWSR\0\x63")), Err(BadFrame::Version(99)));
+    let agreed = |bytes: &[u8; 8]| Greeting::decode(*bytes)?.agreed_level();
+    assert_eq!(agreed(b"GET / HT"), Err(BadFrame::NotHawser));
+    assert_eq!(agreed(b"HWSR\0\x63\0\x01"), Ok(FeatureLevel::NEWEST));
+    let later = FeatureLevels { oldest: FeatureLevel::new(98), newest: FeatureLevel::new(99) };
+    assert_eq!(agreed(b"HWSR\0\x63\0\x62"), Err(BadFrame::NoCommonLevel(later)));
+}
+
+#[test]
+fn the_format_of_messages_between_nodes_has_not_changed() {
+    hawser_golden::check::<Hello>("hello");
+    // A batch's body travels after the head of its frame, as the file `connection` shows.
+    hawser_golden::check::<Message>("message");
+
+    let levels = FeatureLevels { oldest: FeatureLevel::new(2), newest: FeatureLevel::new(3) };
+    let mut sent = BytesMut::from(&Greeting(levels).encode()[..]);
+    hello().encode(FeatureLevel::OLDEST, &mut sent);
+    let reply = range_reply(vec![placed(scans(Compression::None))]);
+    reply.encode(FeatureLevel::OLDEST, &mut sent).unwrap();
+    hawser_golden::check_bytes("connection", &sent);
 }
 
 #[test]
@@ -72,6 +91,6 @@ fn a_message_that_no_peer_would_accept_is_an_error_and_leaves_the_connection_int
     let mut batch = placed(scans(Compression::None));
     batch.body = vec![0; 1 << 20].into();
     let mut sent = BytesMut::from("earlier");
-    assert!(range_reply(vec![batch; 1025]).encode_head(&mut sent).is_err());
+    assert!(range_reply(vec![batch; 1025]).encode_head(LEVEL, &mut sent).is_err());
     assert_eq!(sent, "earlier");
 }

@@ -8,10 +8,9 @@
 
 use hawser_model::{LeaderEpoch, Offset};
 use hawser_protocol::batch::BatchHeader;
-use serde::{Deserialize, Serialize};
 
 /// The first offset of each epoch that has a batch, ascending.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Epochs(pub Vec<(LeaderEpoch, Offset)>);
 
 impl Epochs {
@@ -57,4 +56,8 @@ impl Epochs {
         let begun = self.0.partition_point(|&(_, first)| first < start);
         self.0.drain(..begun.saturating_sub(1));
     }
+}
+
+hawser_format::schema! {
+    newtype Epochs(Vec<(LeaderEpoch, Offset)>)
 }

@@ -10,7 +10,6 @@ use std::collections::BTreeMap;
 
 use hawser_model::ProducerId;
 use hawser_protocol::batch::Stamp;
-use serde::{Deserialize, Serialize};
 
 use super::bloom_filter::BloomFilter;
 use super::producer::FinalState;
@@ -19,7 +18,7 @@ use super::{Producer, Verdict};
 /// Keeps the list under a megabyte. Short-lived producers would otherwise pile up for ever.
 const MOST_LISTED: usize = 16_384;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub enum Expired {
     Listed(BTreeMap<ProducerId, FinalState>),
     /// There are too many to list, so only their ids are kept, in a Bloom filter.
@@ -79,6 +78,14 @@ impl Expired {
             Self::Filtered(filter) => filter.may_contain(id),
             Self::Unknown => true,
         }
+    }
+}
+
+hawser_format::schema! {
+    enum Expired {
+        0 Listed(map: BTreeMap<ProducerId, FinalState>),
+        1 Filtered(filter: BloomFilter),
+        2 Unknown,
     }
 }
 

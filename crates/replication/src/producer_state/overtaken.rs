@@ -13,7 +13,6 @@ use std::collections::VecDeque;
 
 use hawser_model::Offset;
 use hawser_protocol::batch::{Fingerprint, Fingerprints};
-use serde::{Deserialize, Serialize};
 
 /// A producer may leave five batches in flight at each of two successive leaders.
 const KEPT_PER_PRODUCER: usize = 10;
@@ -25,7 +24,7 @@ const MOST_KEPT: usize = 16_384;
 #[derive(Debug, Default)]
 pub struct Overtaken(VecDeque<OvertakenBatch>);
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug)]
 pub struct OvertakenBatch {
     pub base: Offset,
     pub fingerprint: Fingerprint,
@@ -51,4 +50,8 @@ impl Overtaken {
     pub fn find(&self, batch: Fingerprints) -> Option<Offset> {
         self.0.iter().rev().find(|it| batch.matches(it.fingerprint)).map(|it| it.base)
     }
+}
+
+hawser_format::schema! {
+    fixed OvertakenBatch { base: Offset, fingerprint: Fingerprint, by: Offset }
 }

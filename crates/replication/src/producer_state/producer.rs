@@ -11,7 +11,6 @@ use std::cmp::Ordering;
 
 use hawser_model::{Offset, ProducerEpoch, ProducerId, Sequence, Timestamp, TransactionSerial};
 use hawser_protocol::batch::{BatchHeader, Fingerprint, Fingerprints, Kind, Stamp};
-use serde::{Deserialize, Serialize};
 
 /// As many batches as a client may have in flight on one connection.
 const REMEMBERED: usize = 5;
@@ -19,7 +18,7 @@ const REMEMBERED: usize = 5;
 /// Caps `unbroken`. Sequences wrap, so one that is further behind could just as well be ahead.
 const LONGEST_UNBROKEN: u32 = 1 << 29;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Producer {
     pub id: ProducerId,
     pub epoch: ProducerEpoch,
@@ -44,7 +43,7 @@ pub struct Producer {
 const _: () = assert!(size_of::<Producer>() <= 96, "a broker holds tens of millions of these");
 
 /// The part of an expired producer's state that decides what it may write next.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug)]
 pub struct FinalState {
     epoch: ProducerEpoch,
     next_sequence: Sequence,
@@ -152,5 +151,17 @@ impl Producer {
         let oldest = (self.bases[0], self.fingerprints[0]);
         (self.bases[0], self.fingerprints[0]) = (batch.base, batch.fingerprint);
         (oldest.1 != Fingerprint::default()).then_some(oldest)
+    }
+}
+
+hawser_format::schema! {
+    fixed Producer {
+        id: ProducerId, epoch: ProducerEpoch, next_sequence: Sequence,
+        is_sequence_known: bool, last_seen: Timestamp, last_marker: TransactionSerial,
+        unbroken: u32, bases: [Offset; REMEMBERED], fingerprints: [Fingerprint; REMEMBERED],
+    }
+    fixed FinalState {
+        epoch: ProducerEpoch, next_sequence: Sequence, is_sequence_known: bool,
+        last_marker: TransactionSerial,
     }
 }

@@ -10,7 +10,6 @@ use std::ops::Range;
 
 use hawser_model::{Offset, ProducerId};
 use hawser_protocol::batch::{BatchHeader, Kind, Outcome};
-use serde::{Deserialize, Serialize};
 
 #[derive(Debug, Default)]
 pub struct Transactions {
@@ -22,7 +21,7 @@ pub struct Transactions {
     aborted_by_producer: BTreeMap<(ProducerId, Offset), Offset>,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug)]
 pub struct Aborted {
     pub producer: ProducerId,
     pub first: Offset,
@@ -142,4 +141,8 @@ impl Transactions {
             .filter(|it| Some(it.marker) > known)
             .for_each(|it| self.add_aborted(it));
     }
+}
+
+hawser_format::schema! {
+    fixed Aborted { producer: ProducerId, first: Offset, marker: Offset, stable: Offset }
 }

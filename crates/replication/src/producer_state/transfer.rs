@@ -63,7 +63,7 @@ impl ProducerState {
 
     /// Applies a piece of changes. Returns `None` if its format is unknown.
     pub fn catch_up(&mut self, changes: &[u8]) -> Option<()> {
-        self.absorb(changes, ProducerTable::replace).map(drop)
+        self.absorb(changes, ProducerTable::replace).ok().map(drop)
     }
 }
 
@@ -114,7 +114,7 @@ impl Incoming {
     /// Adds a piece. Returns `None` if its format is unknown.
     pub fn add(&mut self, piece: ProducerSnapshot) -> Option<()> {
         if let ProducerSnapshot::Whole(bytes) = &piece {
-            self.whole.absorb(bytes, ProducerTable::restore)?;
+            self.whole.absorb(bytes, ProducerTable::restore).ok()?;
             let size = self.whole.saved_bytes.map_or(0, |(size, _)| size) + bytes.len();
             self.whole.saved_bytes = Some((size, size));
         }

@@ -212,7 +212,7 @@ impl Trio {
             committed,
             ..RecoveredReplica::empty(replica_id(who), SCANS)
         };
-        Log::recover(found, LIMITS)
+        Log::recover(found, LIMITS).unwrap()
     }
 }
 
@@ -408,7 +408,8 @@ fn a_gap_before_the_log_start_that_a_crash_reopens_is_closed_again_by_the_metada
     trio.feed(C);
     assert!(trio.log(C).is_complete());
 
-    trio.replicas[C] = LocalReplica::new(replica_id(C), SCANS, Log::recover(on_disk, LIMITS));
+    trio.replicas[C] =
+        LocalReplica::new(replica_id(C), SCANS, Log::recover(on_disk, LIMITS).unwrap());
     assert!(!trio.log(C).is_complete());
     trio.elect(C);
 

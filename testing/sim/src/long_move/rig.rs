@@ -163,7 +163,9 @@ impl Rig {
         let disk = DiskId::new(node.get().into());
         let recovered =
             Recovered { disk, position: 0, closed_by: None, witness: None, lossy: false, replicas };
-        let found = Box::new(RecoveredDisk::new(recovered, &self.setup.broker));
+        let found = Box::new(
+            RecoveredDisk::new(recovered, &self.setup.broker).expect("it is of this build"),
+        );
         for event in [DiskEvent::Opening { path, disk_session }, DiskEvent::Opened(found)] {
             self.step_broker(node, Some(Event::Disk { slot: SLOT, event }));
         }

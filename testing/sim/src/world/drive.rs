@@ -227,7 +227,8 @@ impl Sim {
                 self.drive(bay).id = Some(id);
                 self.checks.disk_opened(node, disk_session, &recovered);
                 self.broker(node).disks.insert(slot, OpenDisk { id, disk, bay, busy: Vec::new() });
-                let found = RecoveredDisk::new(recovered, &self.setup.broker);
+                let found =
+                    RecoveredDisk::new(recovered, &self.setup.broker).expect("it is of this build");
                 self.report(node, slot, DiskEvent::Opened(Box::new(found)));
                 self.poll(node, slot);
             }

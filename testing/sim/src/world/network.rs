@@ -113,7 +113,8 @@ impl Sim {
             return self.coverage().count("network: no address for a message");
         }
         let mut bytes = BytesMut::new();
-        message.encode(&mut bytes).expect("no client can make a message too large to send");
+        let encoded = message.encode(hawser_model::FeatureLevel::NEWEST, &mut bytes);
+        encoded.expect("no client can make a message too large to send");
         self.add_to_trace(&bytes);
         let message = Message::split(&mut bytes).ok().flatten().expect("a message decodes again");
         if let Some(delay) = self.travel_time(from, to, message.channel()) {

@@ -257,7 +257,8 @@ fn a_partition_with_more_producers_than_fit_in_a_frame_gets_a_new_replica_while_
     }
     sim.lose(|packet| {
         let mut frame = bytes::BytesMut::new();
-        packet.message.iter().for_each(|message| message.clone().encode(&mut frame).unwrap());
+        let level = hawser_model::FeatureLevel::NEWEST;
+        packet.message.iter().for_each(|it| it.clone().encode(level, &mut frame).unwrap());
         is_feed(packet) && frame.len() > FRAME_LIMIT_BYTES
     });
 

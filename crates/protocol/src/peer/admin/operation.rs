@@ -74,3 +74,29 @@ pub struct PlannedMove {
     /// The size of one replica.
     pub bytes: u64,
 }
+
+hawser_format::schema! {
+    enum Operation {
+        0 Reassign {
+            0 partition: PartitionId, 1 brokers: Vec<NodeId>, 2 may_change_replication_factor: bool,
+        },
+        1 Cancel(id: PartitionId),
+        2 MoveToDisk { 0 partition: PartitionId, 1 to: Place },
+        3 ElectPreferred(id: PartitionId),
+        4 ElectUnclean(id: PartitionId),
+        5 ElectSurvivor(id: PartitionId),
+        6 Drain { 0 broker: NodeId, 1 disk: Option<DiskId> },
+        7 Undrain { 0 broker: NodeId, 1 disk: Option<DiskId> },
+        8 RemoveBroker(id: NodeId),
+        9 AddController(id: NodeId, address: Address),
+        10 RemoveController(id: NodeId),
+        11 Rebalance,
+        12 TrustClocks,
+    }
+    fixed Place { broker: NodeId, disk: DiskId }
+    struct Plan { 0 moves: Vec<PlannedMove>, 1 remarks: Vec<String> }
+    struct PlannedMove {
+        0 topic: String, 1 partition: u32, 2 reason: MoveReason, 3 leaving: Vec<Place>,
+        4 joining: Vec<Place>, 5 bytes: u64,
+    }
+}

@@ -134,3 +134,35 @@ pub struct MoveStatus {
     /// Why the move is making no progress, or `None` if it is advancing.
     pub stalled: Option<String>,
 }
+
+hawser_format::schema! {
+    struct Status {
+        0 active_controller: NodeId, 1 controllers: Vec<Controller>,
+        2 missing_controllers: Vec<NodeId>, 3 totals: Totals, 4 brokers: Vec<BrokerStatus>,
+        5 under_replicated: Vec<UnderReplicatedPartition>, 6 moves: Vec<MoveStatus>,
+        7 rebalancing: bool, 8 clocks: ClockStatus,
+    }
+    struct ClockStatus { 0 wrong_clocks: Vec<WrongClock>, 1 leap_ms: Option<i64> }
+    struct WrongClock { 0 node: NodeId, 1 ahead_ms: i64 }
+    struct Totals {
+        0 topics: u32, 1 partitions: u32, 2 offline: u32, 3 under_min_isr: u32,
+        4 under_replicated: u32, 5 unprotected: u32, 6 poorly_spread: u32,
+        7 poorly_spread_on_request: u32, 8 moving: u32,
+    }
+    struct BrokerStatus {
+        0 id: NodeId, 1 state: BrokerState, 2 address: String, 3 rack: Option<String>,
+        4 draining: bool, 5 replicas: u32, 6 leaders: u32, 7 disks: Vec<DiskStatus>,
+    }
+    struct DiskStatus {
+        0 id: DiskId, 1 path: String, 2 state: DiskState, 3 draining: bool, 4 replicas: u32,
+        5 log_bytes: u64, 6 total_bytes: u64, 7 free_bytes: u64,
+    }
+    struct UnderReplicatedPartition {
+        0 topic: String, 1 partition: u32, 2 leader: Option<NodeId>, 3 in_sync: u32,
+        4 replicas: u32, 5 writable: bool, 6 waiting_for: Vec<String>,
+    }
+    struct MoveStatus {
+        0 plan: PlannedMove, 1 done_bytes: u64, 2 remaining_bytes: u64, 3 bytes_per_second: u64,
+        4 eta_seconds: Option<u64>, 5 stalled: Option<String>,
+    }
+}

@@ -72,3 +72,21 @@ pub enum Severity {
     #[default]
     Routine,
 }
+
+hawser_format::schema! {
+    struct Overview {
+        0 status: Status, 1 peers: Vec<(NodeId, Address)>, 2 topics: Vec<TopicSummary>,
+        3 event_log: Vec<ClusterEvent>, 4 leader_changes: u64,
+    }
+    struct TopicSummary {
+        0 id: TopicId, 1 name: String, 2 partitions: u32, 3 replicas: u32, 4 under_replicated: u32,
+        5 compacted: bool, 6 bytes: u64, 7 bytes_per_second: u64,
+    }
+    struct PartitionView { 0 index: u32, 1 bytes: u64, 2 replicas: Vec<ReplicaView> }
+    struct ReplicaView { 0 place: Place, 1 state: ReplicaState, 2 leads: bool }
+    struct ClusterEvent {
+        0 at: Timestamp, 1 severity: Severity, 2 title: String, 3 detail: String,
+        4 brokers: Vec<NodeId>, 5 is_departure: bool,
+    }
+    enum Severity { 0 Failure, 1 Warning, 2 Recovery, 3 Routine }
+}

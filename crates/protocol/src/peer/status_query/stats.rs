@@ -3,7 +3,7 @@
 use hawser_model::{DiskId, Timestamp};
 use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct BrokerStats {
     /// The time by the broker's own clock, so that the node that asked can correct for clock skew.
     pub now: Timestamp,
@@ -13,7 +13,7 @@ pub struct BrokerStats {
     pub disks: Vec<DiskStats>,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct SecondStats {
     /// When this second ended, in seconds since 1970.
     pub end: i64,
@@ -31,4 +31,14 @@ pub struct DiskStats {
     /// The mean wait for an fsync, or the age of one that has not finished if that is longer, in
     /// microseconds.
     pub fsync_micros: u64,
+}
+
+hawser_format::schema! {
+    struct BrokerStats {
+        0 now: Timestamp, 1 seconds: Vec<SecondStats>, 2 connections: u64, 3 disks: Vec<DiskStats>,
+    }
+    struct SecondStats {
+        0 end: i64, 1 records_in: u64, 2 bytes_in: u64, 3 bytes_out: u64, 4 commit_waits: Vec<u32>,
+    }
+    struct DiskStats { 0 disk: DiskId, 1 fsync_micros: u64 }
 }

@@ -1,0 +1,82 @@
+//! A [`Cluster`] as it is stored and sent: without its indexes and sums, which the reader works out.
+
+use super::{Cluster, Topic};
+use crate::metadata::{Access, Broker, Controller, Position, Quotas, ReusedNames, Throttles};
+use crate::{BrokerEpoch, FeatureLevel, MetadataLogId, ReplicaId, TopicId};
+
+struct ClusterSnapshot {
+    position: Position,
+    last_structural: Option<Position>,
+    metadata_log_id: Option<MetadataLogId>,
+    controllers: Vec<Controller>,
+    brokers: Vec<Broker>,
+    topics: Vec<Topic>,
+    reused_names: ReusedNames,
+    throttles: Throttles,
+    access: Access,
+    quotas: Quotas,
+    last_broker_epoch: BrokerEpoch,
+    last_topic: TopicId,
+    last_replica: ReplicaId,
+    catalog_version: u64,
+    feature_level: FeatureLevel,
+}
+
+hawser_format::schema! {
+    converted Cluster(ClusterSnapshot)
+    struct ClusterSnapshot {
+        0 position: Position, 1 last_structural: Option<Position>,
+        2 metadata_log_id: Option<MetadataLogId>, 3 controllers: Vec<Controller>,
+        4 brokers: Vec<Broker>, 5 topics: Vec<Topic>, 6 reused_names: ReusedNames,
+        7 throttles: Throttles, 8 access: Access, 9 quotas: Quotas,
+        10 last_broker_epoch: BrokerEpoch, 11 last_topic: TopicId, 12 last_replica: ReplicaId,
+        13 catalog_version: u64, 14 feature_level: FeatureLevel,
+    }
+}
+
+impl From<&Cluster> for ClusterSnapshot {
+    fn from(cluster: &Cluster) -> Self {
+        Self {
+            position: cluster.position,
+            last_structural: cluster.last_structural,
+            metadata_log_id: cluster.metadata_log_id,
+            controllers: cluster.controllers.clone(),
+            brokers: cluster.brokers().cloned().collect(),
+            topics: cluster.topics().cloned().collect(),
+            reused_names: cluster.reused_names.clone(),
+            throttles: cluster.throttles.clone(),
+            access: cluster.access.clone(),
+            quotas: cluster.quotas.clone(),
+            last_broker_epoch: cluster.last_broker_epoch,
+            last_topic: cluster.last_topic,
+            last_replica: cluster.last_replica,
+            catalog_version: cluster.catalog_version,
+            feature_level: cluster.feature_level,
+        }
+    }
+}
+
+impl From<ClusterSnapshot> for Cluster {
+    fn from(snapshot: ClusterSnapshot) -> Self {
+        let cluster = Self {
+            position: snapshot.position,
+            last_structural: snapshot.last_structural,
+            metadata_log_id: snapshot.metadata_log_id,
+            controllers: snapshot.controllers,
+            brokers: snapshot.brokers.into_iter().map(|broker| (broker.id, broker)).collect(),
+            topic_ids: snapshot.topics.iter().map(|topic| (topic.name.clone(), topic.id)).collect(),
+            topics: snapshot.topics.into_iter().map(|topic| (topic.id, topic)).collect(),
+            reused_names: snapshot.reused_names,
+            throttles: snapshot.throttles,
+            access: snapshot.access,
+            quotas: snapshot.quotas,
+            last_broker_epoch: snapshot.last_broker_epoch,
+            last_topic: snapshot.last_topic,
+            last_replica: snapshot.last_replica,
+            catalog_version: snapshot.catalog_version,
+            feature_level: snapshot.feature_level,
+            config_bytes: 0,
+        };
+        Self { config_bytes: cluster.count_config_bytes(), ..cluster }
+    }
+}

@@ -1,0 +1,141 @@
+//! The formats in which this crate's types are stored and sent. See `docs/formats.md`.
+//!
+//! A type with private fields has its schema beside it.
+
+use std::collections::BTreeMap;
+use std::net::IpAddr;
+use std::num::{NonZeroU32, NonZeroU64};
+use std::ops::Range;
+use std::time::Duration;
+
+use hawser_format::{FeatureLevel, schema};
+
+use crate::compaction::CompactionMarks;
+use crate::epoch::{BrokerEpoch, LeaderEpoch, LogPosition, PartitionEpoch};
+use crate::id::{DiskId, MetadataLogId, NodeId, Nonce, PartitionId, ReplicaId, TopicId};
+use crate::metadata::*;
+use crate::offset::Offset;
+use crate::producer::{ProducerEpoch, ProducerId, ProducerIdentity, Recreation};
+use crate::time::Timestamp;
+use crate::topic_settings::{Cleanup, Compaction, Retention, TimestampKind, TopicSettings};
+
+// Positions.
+schema! {
+    fixed PartitionId { topic: TopicId, index: u32 }
+    fixed LogPosition { epoch: LeaderEpoch, end: Offset }
+    fixed LogStart { epoch: LeaderEpoch, offset: Offset }
+    fixed Position { term: u64, index: u64 }
+    fixed ProducerIdentity { id: ProducerId, epoch: ProducerEpoch }
+    struct Witness {
+        0 metadata_log_id: MetadataLogId, 1 position: Position, 2 last_structural: Position,
+    }
+    struct CompactionMarks {
+        0 purged: Offset, 1 clean: Offset, 2 goal: Offset, 3 has_tombstones: bool,
+        4 agreed: Option<(Offset, Timestamp)>,
+    }
+}
+
+// The metadata log.
+schema! {
+    struct Change { 0 position: Position, 1 records: Vec<Record> }
+    enum Record {
+        0 Genesis(id: MetadataLogId),
+        1 Controllers(all: Vec<Controller>),
+        2 Broker(broker: Box<Broker>),
+        3 RemoveBroker(id: NodeId),
+        4 Topic { 0 id: TopicId, 1 name: String, 2 settings: Box<TopicSettings> },
+        5 RemoveTopic(id: TopicId),
+        6 Throttle(throttle: Throttle),
+        7 Quota(quota: Box<Quota>),
+        8 Partition(id: PartitionId, partition: Partition),
+        9 LogStart(id: PartitionId, start: LogStart),
+        10 Access(change: Box<AccessChange>),
+        11 FeatureLevel(level: FeatureLevel),
+    }
+}
+
+// Nodes and disks.
+schema! {
+    struct Address { 0 host: String, 1 port: u16 }
+    struct Controller { 0 id: NodeId, 1 peer: Address, 2 state: ControllerState }
+    enum ControllerState { 0 Joining, 1 Voter, 2 Leaving }
+    struct Broker {
+        0 id: NodeId, 1 broker_epoch: BrokerEpoch, 2 boot: Nonce, 3 state: BrokerState,
+        4 rack: Option<String>, 5 kafka: Address, 6 peer: Address, 7 disks: BTreeMap<DiskId, Disk>,
+    }
+    enum BrokerState { 0 Live, 1 Stopping, 2 Fenced }
+    struct Disk {
+        0 path: String, 1 state: DiskState, 2 broker_epoch: BrokerEpoch, 3 disk_session: Nonce,
+    }
+    enum DiskState { 0 Online, 1 Stalled, 2 Starved, 3 Full, 4 Absent, 5 Failed, 6 Replaced }
+}
+
+// Topics.
+schema! {
+    struct Topic {
+        0 id: TopicId, 1 name: String, 2 recreation: Option<Recreation>, 3 settings: TopicSettings,
+        4 ever_compacted: bool, 5 partitions: Vec<Partition>,
+    }
+    struct TopicSettings {
+        0 overrides: BTreeMap<String, String>, 1 min_isr: u8, 2 max_batch_bytes: u32,
+        3 timestamps: TimestampKind, 4 cleanup: Cleanup, 5 retention: Retention,
+        6 compaction: Compaction,
+    }
+    enum TimestampKind { 0 CreateTime, 1 LogAppendTime }
+    struct Cleanup { 0 delete: bool, 1 compact: bool }
+    struct Retention {
+        0 age: Option<Duration>, 1 bytes: Option<u64>, 2 segment_age: Duration, 3 segment_bytes: u64,
+    }
+    struct Compaction {
+        0 min_age: Duration, 1 max_age: Duration, 2 tombstone_age: Duration, 3 dirty_thousandths: u16,
+    }
+}
+
+// Partitions.
+schema! {
+    struct Partition {
+        0 version: PartitionEpoch, 1 epoch: LeaderEpoch, 2 leader: Option<ReplicaId>,
+        3 replicas: Vec<Replica>, 4 min_isr: u8, 5 known_committed: LogPosition, 6 start: LogStart,
+        7 written_off: Option<Box<WriteOff>>, 8 moving: Option<Box<Move>>,
+    }
+    struct Replica { 0 id: ReplicaId, 1 node: NodeId, 2 disk: DiskId, 3 state: ReplicaState }
+    enum ReplicaState { 0 InSync, 1 Eligible, 2 Doubtful, 3 Behind }
+    struct WriteOff { 0 gaps: Vec<Range<Offset>>, 1 truncation: Option<Truncation> }
+    struct Truncation { 0 at: Offset, 1 epoch: LeaderEpoch }
+    struct Move { 0 original: Vec<ReplicaId>, 1 target: Vec<ReplicaId>, 2 reason: MoveReason }
+    enum MoveReason { 0 Requested, 1 Repair, 2 Drain, 3 Balance, 4 Spread }
+}
+
+// Throttles and quotas.
+schema! {
+    struct Throttle { 0 broker: Option<NodeId>, 1 flow: Flow, 2 bytes_per_second: Option<NonZeroU64> }
+    enum Flow { 0 Out, 1 In, 2 BetweenDisks }
+    struct Quota { 0 entity: Entity, 1 measure: QuotaKind, 2 per_second: Option<NonZeroU64> }
+    struct Entity { 0 user: Option<EntityName>, 1 client_id: Option<EntityName> }
+    enum EntityName { 0 Default, 1 Named(name: String) }
+    enum QuotaKind { 0 ProducedBytes, 1 FetchedBytes, 2 Requests }
+}
+
+// Users and ACLs. The variants' numbers are Kafka's codes.
+schema! {
+    enum AccessChange {
+        0 AddAcl(acl: Acl),
+        1 RemoveAcl(acl: Acl),
+        2 Credential { 0 user: String, 1 hash: ScramHash, 2 credential: Option<Credential> },
+    }
+    struct Account { 0 created: AccessVersion, 1 credentials: BTreeMap<ScramHash, Credential> }
+    struct Credential {
+        0 salt: Vec<u8>, 1 iterations: NonZeroU32, 2 stored_key: Vec<u8>, 3 server_key: Vec<u8>,
+    }
+    enum ScramHash { 1 Sha256, 2 Sha512 }
+    struct Acl { 0 pattern: Pattern, 1 user: String, 2 rule: Rule }
+    struct Pattern { 0 kind: ResourceKind, 1 matching: Matching, 2 name: String }
+    struct Rule { 0 permission: Permission, 1 operation: Operation, 2 host: Option<IpAddr> }
+    enum ResourceKind { 2 Topic, 3 Group, 4 Cluster, 5 TransactionalId }
+    enum Matching { 3 Literal, 4 Prefixed }
+    enum Permission { 2 Deny, 3 Allow }
+    enum Operation {
+        2 All, 3 Read, 4 Write, 5 Create, 6 Delete, 7 Alter, 8 Describe, 9 ClusterAction,
+        10 DescribeConfigs, 11 AlterConfigs, 12 IdempotentWrite,
+    }
+}
