@@ -217,3 +217,11 @@ did the same. The cause was that one steady time, set cautiously for counting ag
 [The floor now has a value of its own](cluster-time.md#later-a-floor-for-stamps).
 Tests: `heartbeats_that_reach_a_new_controller_late_do_not_make_records_expire_early` and
 `clocks_that_are_behind_at_a_takeover_do_not_make_stamps_early_in_a_later_leap`.
+
+With that cure, the seed and 6,000 fresh ones from 59,000,000 passed. Then 204,000 were run on `6e7b099` (5,100 from each multiple of 100,000 between 60,000,000
+and 63,900,000). None timed out, and one failed.
+
+**A failed handover passed for an outage** (seed 62201055 on `6e7b099`). The active controller began to hand over, its messages to the heir were lost, and it became
+active again in the same term. It had discarded its steady time with the rest of its state, so it started from its last note, and believed a leap of 185 s
+that all clocks had made meanwhile. The controller had not changed, so the documented allowance did not apply. It now keeps the time through a handover.
+Test: `a_controller_whose_handover_fails_does_not_take_a_leap_for_an_outage`.

@@ -23,7 +23,7 @@ use crate::image::MetadataImage;
 use crate::log_start_batch::LogStartBatch;
 use crate::publisher::Publisher;
 use crate::quorum::Quorum;
-use crate::state_machine::{Admission, PendingImage, StateMachine, overview};
+use crate::state_machine::{Admission, Clocks, PendingImage, StateMachine, overview};
 
 /// For this long after a takeover, the controller ignores standbys' reports that brokers cannot
 /// reach it, because brokers go on calling the standbys for a moment.
@@ -64,6 +64,7 @@ impl Active {
     pub fn take_over(
         id: NodeId,
         pending: PendingImage,
+        clocks: Clocks,
         image: &MetadataImage,
         metadata_log_id: MetadataLogId,
         out: &mut Vec<Effect>,
@@ -73,7 +74,7 @@ impl Active {
             out.push(alive(broker.id, image, None));
         }
         let (term, since) = (image.applied.term, pending.now());
-        let state_machine = StateMachine::new(id, pending, image, metadata_log_id);
+        let state_machine = StateMachine::new(id, pending, clocks, image, metadata_log_id);
         Self {
             id,
             term,
@@ -86,6 +87,11 @@ impl Active {
             decided: Vec::new(),
             held: VecDeque::new(),
         }
+    }
+
+    /// Discards all but the reckoning of time, which owes nothing to uncommitted decisions.
+    pub fn resign(self) -> Clocks {
+        self.state_machine.into_clocks()
     }
 
     /// Lists the controllers that have founded the cluster, if none are listed yet.

@@ -14,7 +14,7 @@ use rand::{Rng, SeedableRng};
 use crate::active::Active;
 use crate::clock::AwakeClock;
 use crate::quorum::Quorum;
-use crate::state_machine::PendingImage;
+use crate::state_machine::{Clocks, PendingImage};
 use crate::{Effect, Event, Settings, Stored};
 
 /// A standby that takes over within this time of seeing a broker's process end still fences that
@@ -31,6 +31,9 @@ pub struct Controller {
     clock: AwakeClock,
     quorum: Quorum,
     active: Option<Active>,
+    /// The time as this controller kept it until it resigned, and the term. If its handover fails
+    /// it becomes active again in that term, and then has no outage to take the clocks' word for.
+    resigned_clocks: Option<(u64, Clocks)>,
     /// A pending image that a standby keeps up to date. With 200,000 partitions, building one would
     /// take longer than the other controllers wait for a new leader's first heartbeat.
     spare_pending_image: Option<PendingImage>,
@@ -62,6 +65,7 @@ impl Controller {
             clock: AwakeClock::new(now.instant),
             quorum,
             active: None,
+            resigned_clocks: None,
             spare_pending_image: None,
             ended: BTreeMap::new(),
             rng,
@@ -205,7 +209,8 @@ impl Controller {
 
     fn resign_if_deposed(&mut self) {
         let term = self.quorum.leading_term();
-        if self.active.take_if(|active| Some(active.term) != term).is_some() {
+        if let Some(active) = self.active.take_if(|active| Some(active.term) != term) {
+            self.resigned_clocks = Some((active.term, active.resign()));
             tracing::info!("this controller is no longer the active one");
         }
     }
@@ -224,7 +229,12 @@ impl Controller {
                 .unwrap_or_else(|| PendingImage::new(now, image, &self.settings));
         if self.quorum.leading_term().is_some() && image.applied == self.quorum.last() {
             let metadata_log_id = MetadataLogId::new(self.rng.random());
-            let mut active = Active::take_over(self.id, pending, image, metadata_log_id, out);
+            let clocks = match self.resigned_clocks.take() {
+                Some((term, clocks)) if term == image.applied.term => clocks,
+                _ => Clocks::new(self.id, image.notes.steady_time(), now),
+            };
+            let mut active =
+                Active::take_over(self.id, pending, clocks, image, metadata_log_id, out);
             active.record_founders(&self.contacts);
             for (node, at) in std::mem::take(&mut self.ended) {
                 if now - at < ENDS_REMEMBERED {

@@ -64,7 +64,7 @@ use self::progress::ReplicaProgress;
 use self::repair::Repair;
 use self::reporter::EventText;
 use self::status::StatusSources;
-use self::time::Clocks;
+pub use self::time::Clocks;
 use crate::image::{Decisions, MetadataImage};
 use crate::notes::Note;
 
@@ -107,6 +107,7 @@ impl StateMachine {
     pub fn new(
         id: NodeId,
         mut pending: PendingImage,
+        clocks: Clocks,
         image: &MetadataImage,
         metadata_log_id: MetadataLogId,
     ) -> Self {
@@ -127,7 +128,7 @@ impl StateMachine {
             progress: ReplicaProgress::default(),
             repair: Repair::default(),
             balancer: Balancer::default(),
-            clocks: Clocks::new(id, &pending),
+            clocks,
             liveness_check: PeriodicTask { interval: LIVENESS_INTERVAL, due: now },
             position_noting: PeriodicTask { interval: POSITION_INTERVAL, due: now },
             time_noting: PeriodicTask { interval: TIME_INTERVAL, due: now + REPORTS_WAIT },
@@ -136,6 +137,10 @@ impl StateMachine {
             balance_pass: PeriodicTask { interval: BALANCE_INTERVAL, due: now + REPORTS_WAIT },
             pending,
         }
+    }
+
+    pub fn into_clocks(self) -> Clocks {
+        self.clocks
     }
 
     /// Begins a step. `awake` leaves out the time for which the controller was paused.

@@ -11,7 +11,7 @@ use super::outcome::{Outcome, reject, remark};
 use super::pending::PendingImage;
 use super::reporter::EventText;
 use crate::notes::Note;
-use crate::timekeeper::Timekeeper;
+use crate::timekeeper::{SteadyTime, Timekeeper};
 
 pub struct Clocks {
     timekeeper: Timekeeper,
@@ -20,8 +20,8 @@ pub struct Clocks {
 }
 
 impl Clocks {
-    pub fn new(id: NodeId, pending: &PendingImage) -> Self {
-        let timekeeper = Timekeeper::new(id, pending.notes().steady_time(), pending.now());
+    pub fn new(id: NodeId, inherited: SteadyTime, awake: Instant) -> Self {
+        let timekeeper = Timekeeper::new(id, inherited, awake);
         Self { timekeeper, reported_clocks: ClockStatus::default() }
     }
 

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use hawser_model::metadata::Topic;
 use hawser_protocol::batch::Builder;
+use hawser_protocol::peer::control::FromController;
 
 use crate::groups::{commit_offset, coordinate, fetch_offset};
 use crate::stage::*;
@@ -153,5 +154,37 @@ fn heartbeats_that_reach_a_new_controller_late_do_not_make_records_expire_early(
     stop_controllers(&mut sim);
     start_all(&mut sim);
     sim.run_for(millis(16_500));
+    assert_eq!(sim.consume(scans), ["parcel-17"]);
+}
+
+/// The simulator found this as seed 62201055.
+#[test]
+fn a_controller_whose_handover_fails_does_not_take_a_leap_for_an_outage() {
+    let mut sim = Sim::with(Setup::default());
+    let scans = sim.create_partition_with([A, B, C], &[("retention.ms", "100000")]);
+    sim.write(&stamped_now(&sim, scans, "parcel-17"));
+    sim.run_for(seconds(3));
+    let (nodes, term) = (sim.nodes().collect::<Vec<_>>(), sim.cluster().position.term);
+    skew(&mut sim, &nodes, 200_000);
+
+    // The brokers reach only one standby, which never hears that it is to take over.
+    let answers = sim.hold(|packet| matches!(packet.message, Some(Message::ToBroker(_))));
+    sim.run_until(|sim| !sim.held(answers).is_empty());
+    let active = sim.held(answers)[0].from;
+    sim.clear(answers);
+    let heir = *nodes.iter().find(|&node| ![A, B, C, active].contains(node)).unwrap();
+    sim.lose(move |packet| [A, B, C].contains(&packet.from) && packet.to != heir);
+    sim.run_for(millis(400));
+    sim.lose(move |packet| packet.from == active && packet.to == heir);
+
+    // The active controller gives up on the handover, and greets the brokers again.
+    let greetings = sim.hold(|packet| {
+        matches!(packet.message, Some(Message::ToBroker(FromController::Alive { time: None, .. })))
+    });
+    sim.run_until(|sim| !sim.held(greetings).is_empty());
+    sim.clear_all();
+    sim.run_for(seconds(5));
+
+    assert_eq!(sim.cluster().position.term, term);
     assert_eq!(sim.consume(scans), ["parcel-17"]);
 }
