@@ -46,6 +46,7 @@ rot for corruption, round for group commit, and ledger for producer state.
 ## Groups, transactions and compaction
 
 - [Coordinators run ahead of their logs](coordinators.md)
+- [The coordinators write Kafka's records](coordinator-records.md)
 - [Markers that may be late, lost or repeated](transaction-markers.md)
 - [Compaction on which copies cannot disagree](compaction.md)
 

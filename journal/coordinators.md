@@ -1,6 +1,6 @@
 # Coordinators run ahead of their logs
 
-Date: 2027-01-04. Status: current. First written with the code of commit cf20d98.
+Date: 2027-01-04. Status: current, but for "What is logged", which [coordinator-records.md](coordinator-records.md) replaces. First written with the code of commit cf20d98.
 Measured with `hawser-bench group`.
 
 ## The problem

@@ -1,24 +1,14 @@
-//! How a coordinator's state is written to its log.
-//!
-//! # Invariant
-//!
-//! A record holds the whole state of the thing that its key names, never a change to it, and a
-//! deleted thing leaves a tombstone. Compaction, which keeps only the last record of each key,
-//! therefore keeps the state.
-//!
-//! Keys and values begin with [`FORMAT`], and the rest is in `postcard`. A type that is stored is
-//! never edited: its successor is a new variant at the end of the enum that holds it.
+//! The batches of a coordinator's log.
 
 use bytes::Bytes;
 use hawser_model::{ProducerIdentity, Timestamp};
 use hawser_protocol::batch::{Batch, Builder, Kind, Stamp, Submitted};
 use hawser_protocol::peer::transaction::Marker;
-use serde::Serialize;
-use serde::de::DeserializeOwned;
 
-/// Takes the place of the type field in Kafka's own records, and matches none of Kafka's types, so
-/// that tools which read Kafka's internal topics skip our records instead of misreading them.
-const FORMAT: [u8; 2] = *b"H1";
+use crate::record::{Record, Unreadable};
+
+/// The name of the record header that holds a record's extras.
+const EXTRAS_HEADER: &[u8] = b"hawser";
 
 /// One batch of a coordinator's log.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -28,18 +18,6 @@ pub enum Entry {
     Transactional(ProducerIdentity, Vec<Record>),
     Marker(Marker),
 }
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Record {
-    pub key: Bytes,
-    pub value: Option<Bytes>,
-}
-
-/// A record cannot be decoded. The coordinator then does not start, because answering from part of
-/// its state would be worse.
-#[derive(Debug, PartialEq, Eq, thiserror::Error)]
-#[error("a record is not in a format that this version knows; was it written by a newer one?")]
-pub struct Unreadable;
 
 impl Entry {
     /// The total size of the entry's keys and values, in bytes.
@@ -59,8 +37,9 @@ impl Entry {
                 return Submitted::marker(producer.id, producer.epoch, *outcome, *serial, time);
             }
         };
-        for record in records {
-            builder.push(time, Some(&record.key), record.value.as_deref());
+        for Record { key, value, extras } in records {
+            let header = extras.as_deref().map(|extras| (EXTRAS_HEADER, Some(extras)));
+            builder.push_with_headers(time, Some(key), value.as_deref(), header.as_slice());
         }
         builder.finish()
     }
@@ -71,13 +50,19 @@ impl Entry {
         let contents = batch.header.contents;
         let producer =
             contents.producer.map(|Stamp { id, epoch, .. }| ProducerIdentity { id, epoch });
-        let producer = producer.ok_or(Unreadable);
+        let producer = producer.ok_or(Unreadable::Layout("batch"));
         let records = || {
             let copy = |record: hawser_protocol::batch::Record| {
-                let key = Bytes::copy_from_slice(record.key.ok_or(Unreadable)?);
-                Ok(Record { key, value: record.value.map(Bytes::copy_from_slice) })
+                let extras = match record.headers()[..] {
+                    [] => None,
+                    [(EXTRAS_HEADER, Some(extras))] => Some(Bytes::copy_from_slice(extras)),
+                    _ => return Err(Unreadable::Layout("header")),
+                };
+                let key = Bytes::copy_from_slice(record.key.unwrap_or_default());
+                Ok(Record { key, value: record.value.map(Bytes::copy_from_slice), extras })
             };
-            batch.records().map_err(|_| Unreadable)?.iter().map(copy).collect::<Result<_, _>>()
+            let records = batch.records().or(Err(Unreadable::Layout("batch")))?;
+            records.iter().map(copy).collect::<Result<_, _>>()
         };
         Ok(match contents.kind {
             Kind::Plain => Self::Records(records()?),
@@ -87,26 +72,4 @@ impl Entry {
             }
         })
     }
-}
-
-impl Record {
-    pub(crate) fn new(key: &impl Serialize, value: Option<&impl Serialize>) -> Self {
-        Self { key: encode(key), value: value.map(encode) }
-    }
-
-    pub(crate) fn read<K, V>(&self) -> Result<(K, Option<V>), Unreadable>
-    where
-        K: DeserializeOwned,
-        V: DeserializeOwned,
-    {
-        Ok((decode(&self.key)?, self.value.as_deref().map(decode).transpose()?))
-    }
-}
-
-fn encode(value: &impl Serialize) -> Bytes {
-    postcard::to_extend(value, FORMAT.to_vec()).expect("our own types encode").into()
-}
-
-fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Unreadable> {
-    postcard::from_bytes(bytes.strip_prefix(&FORMAT).ok_or(Unreadable)?).map_err(|_| Unreadable)
 }

@@ -13,10 +13,10 @@ mod client;
 mod commit;
 mod consumer;
 mod group;
+mod key;
 mod membership;
 mod memory_size;
 mod offsets;
-mod record;
 mod scope;
 
 pub use admin::Progress;
@@ -27,7 +27,7 @@ pub use offsets::{Commit, Committed, Committer};
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hawser_model::{Instant, PartitionId, ProducerId};
+use hawser_model::{Instant, ProducerId};
 use hawser_protocol::batch::Outcome;
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::messages::{
@@ -36,19 +36,18 @@ use hawser_protocol::kafka::messages::{
 };
 
 use self::group::{Group, MOST_MEMBER_BYTES};
+use self::key::{Item, TopicPartition};
 use self::membership::Membership;
-use self::record::Key;
 use self::scope::Scope;
 use crate::alarms::Alarms;
-use crate::entry::Record;
 use crate::memory_budget::{self, Charge, MemoryBudget};
-use crate::{Context, Entry, Machine, Name, Reply, Ticket, Unreadable};
+use crate::{Context, Entry, Machine, Name, Record, Reply, Ticket, Unreadable};
 
 #[derive(Debug, Default)]
 pub struct Groups {
     groups: BTreeMap<Name, Group>,
     /// For each open transaction, the groups and partitions in which it has pending offsets.
-    pending: BTreeMap<ProducerId, BTreeSet<(Name, PartitionId)>>,
+    pending: BTreeMap<ProducerId, BTreeSet<(Name, TopicPartition)>>,
     alarms: Alarms,
     member_ids_issued: u32,
     memory_budget: MemoryBudget,
@@ -116,8 +115,7 @@ impl Groups {
         let checked = self.check_memory(context, &request.group_id, charge);
         checked.map_err(|code| Rejection::new(code, memory_budget::ADVICE))?;
         self.with_members(context, &request.group_id, charge.bytes, |members, scope| {
-            let group = members.for_consumer_heartbeat(scope, heartbeat.is_joining())?;
-            group.heartbeat(scope, heartbeat)
+            members.consumer_heartbeat(scope, heartbeat)
         })
     }
 
@@ -174,17 +172,17 @@ impl Groups {
         record: &Record,
         producer: Option<ProducerId>,
     ) -> Result<(), Unreadable> {
-        let (Key { group: id, item }, kind) = record.read()?;
-        if let (Some(producer), record::Item::Offset(partition)) = (producer, &item) {
-            self.pending.entry(producer).or_default().insert((id.clone(), *partition));
+        let (id, item) = Item::of(record)?;
+        if let (Some(producer), Item::Offset(key)) = (producer, &item) {
+            self.pending.entry(producer).or_default().insert((id.clone(), key.clone()));
         }
-        self.groups.entry(id).or_default().replay(item, kind, record, producer)
+        self.groups.entry(id).or_default().replay(item, record, producer)
     }
 
     fn end_transaction(&mut self, producer: ProducerId, outcome: Outcome) {
         for (id, partition) in self.pending.remove(&producer).unwrap_or_default() {
             if let Some(group) = self.groups.get_mut(&id) {
-                group.end_transaction(partition, producer, outcome);
+                group.end_transaction(&partition, producer, outcome);
             }
         }
     }

@@ -18,14 +18,16 @@ pub mod groups;
 mod machine;
 mod memory_budget;
 mod pattern;
+mod record;
 mod settings;
 pub mod transactions;
 mod wire;
 
 pub use context::{Context, Granted, Output, Reply, Ticket};
-pub use entry::{Entry, Record, Unreadable};
+pub use entry::Entry;
 pub use groups::Groups;
 pub use machine::{Machine, partition_for};
+pub use record::{Record, Unreadable};
 pub use settings::Settings;
 pub use transactions::Transactions;
 pub use wire::{Name, by_topic};

@@ -9,6 +9,7 @@
 //! has committed it.
 
 mod admin;
+mod record;
 mod state;
 mod transaction;
 
@@ -22,7 +23,7 @@ use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::transaction::Delivery;
 
 use self::state::State;
-use self::transaction::{Key, Shared, Transaction, Value, memory_size};
+use self::transaction::{Shared, Transaction, memory_size};
 use crate::memory_budget::Charge;
 use crate::{Context, Entry, Machine, Name, Reply, Ticket, Unreadable};
 
@@ -81,14 +82,12 @@ fn check(context: &Context, id: &str, call: &Call) -> Result<(), ErrorCode> {
 
 impl Machine for Transactions {
     fn replay(&mut self, entry: &Entry) -> Result<(), Unreadable> {
-        let Entry::Records(records) = entry else { return Err(Unreadable) };
+        let Entry::Records(records) = entry else { return Err(Unreadable::Layout("batch")) };
         for record in records {
-            let (Key::Transaction(id), value) = record.read()?;
+            let (id, state) = record::read(record)?;
             self.stale.remove(&id);
-            match value {
-                Some(Value::Transaction(state)) => {
-                    self.ids.insert(id.clone(), Transaction::new(id, state))
-                }
+            match state {
+                Some(state) => self.ids.insert(id.clone(), Transaction::new(id, state)),
                 None => self.ids.remove(&id),
             };
         }

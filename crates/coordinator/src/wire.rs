@@ -4,15 +4,30 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use hawser_model::PartitionId;
 use hawser_model::metadata::{Cluster, Topic};
 use hawser_protocol::kafka::StrBytes;
+use hawser_protocol::kafka::wire::Reader;
 
 /// A name that a client chose, copied so that it does not pin the request that it came in.
 pub type Name = Arc<str>;
 
 pub fn name(text: &StrBytes) -> Name {
     text.as_str().into()
+}
+
+pub fn read_name(from: &mut Reader) -> Option<Name> {
+    read_nullable_name(from)?
+}
+
+pub fn read_nullable_name(from: &mut Reader) -> Option<Option<Name>> {
+    Some(from.nullable_string()?.as_ref().map(name))
+}
+
+/// Copies the bytes, so that they do not pin the record that they came in.
+pub fn read_bytes(from: &mut Reader) -> Option<Bytes> {
+    Some(Bytes::copy_from_slice(&from.nullable_bytes()??))
 }
 
 pub fn text(name: &str) -> StrBytes {

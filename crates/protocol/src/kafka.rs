@@ -14,7 +14,7 @@ mod limits;
 mod old_commit;
 pub mod produce;
 mod versions;
-mod wire;
+pub mod wire;
 
 pub use api::{Header, Request, RequestBody, Response, SERVED};
 pub use client_software::ClientSoftware;

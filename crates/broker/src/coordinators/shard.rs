@@ -227,7 +227,8 @@ impl Broker {
         batches.iter().all(|batch| {
             let (topic, index, offset) = (M::TOPIC, shard_id.index, batch.header.base);
             let complain =
-                |error: &_| tracing::error!(topic, index, %offset, "the coordinator cannot load its partition: {error}");
+                |error: &_| tracing::error!(topic, index, %offset, "the coordinator cannot load its partition, because this build cannot read a record in it: {error}. \
+                     The record is intact and is left as it is. Run the build that wrote it, or a later one");
             replay(batch).inspect_err(complain).is_ok()
         })
     }

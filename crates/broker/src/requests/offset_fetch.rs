@@ -82,7 +82,7 @@ impl Reader<'_> {
             answer(asked, |index| match (topic, u32::try_from(index)) {
                 _ if let Err(code) = permitted => failed(code),
                 (Some(topic), Ok(index)) => {
-                    self.tell(groups.position(group, PartitionId { topic, index }))
+                    self.tell(groups.position(group, PartitionId { topic, index }, cluster))
                 }
                 (None, _) if self.version >= TOPIC_ID_VERSION => failed(ErrorCode::UnknownTopicId),
                 _ => no_offset(),

@@ -41,8 +41,7 @@ impl Groups {
     pub fn progress(&self) -> impl Iterator<Item = Progress> {
         self.groups.iter().filter(|(_, group)| !group.is_blank()).map(|(id, group)| {
             let (state, members) = (group.membership().state(), group.membership().count());
-            let offsets = group.offsets().committed().map(|(id, it)| (id, it.offset)).collect();
-            Progress { group: id.clone(), state, members, offsets }
+            Progress { group: id.clone(), state, members, offsets: group.offsets().committed() }
         })
     }
 

@@ -12,6 +12,7 @@
 mod join;
 mod member;
 mod rebalance;
+mod record;
 mod roster;
 mod sync;
 
@@ -26,14 +27,13 @@ use hawser_model::{Instant, Timestamp, TopicId};
 use hawser_protocol::kafka::messages::HeartbeatRequest;
 use hawser_protocol::kafka::messages::describe_groups_response::DescribedGroup;
 use hawser_protocol::kafka::{ErrorCode, consumer};
-use serde::{Deserialize, Serialize};
 
 use self::member::Member;
+use super::key::Item;
 use super::offsets::Commit;
-use super::record::{Item, Kind};
 use super::scope::Scope;
-use crate::Name;
 use crate::wire::text;
+use crate::{Name, Record};
 
 #[derive(Debug, Default)]
 pub struct Classic {
@@ -48,10 +48,14 @@ pub struct Classic {
     deadline: Option<Instant>,
     /// When the initial rebalance delay of a new group ends. Each member that joins extends it.
     initial_delay_ends_at: Option<Instant>,
+    /// Whether the group's record must be written again at the end of this event.
+    has_changed: bool,
+    /// The members that have a record of their departure in the log.
+    departed: BTreeSet<Name>,
 }
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Generation {
+#[derive(Clone, Debug, Default)]
+struct Generation {
     number: i32,
     phase: Phase,
     protocol_type: Name,
@@ -61,7 +65,7 @@ pub struct Generation {
     changed_at: Option<Timestamp>,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 enum Phase {
     #[default]
     Empty,
@@ -75,24 +79,13 @@ enum Phase {
 impl Classic {
     pub fn vacated_at(time: Timestamp) -> Self {
         let generation = Generation { changed_at: Some(time), ..Generation::default() };
-        Self { generation, ..Self::default() }
+        Self { generation, has_changed: true, ..Self::default() }
     }
 
     /// The size in bytes of the client-supplied data of each member and each pending member id.
     pub fn member_bytes(&self) -> impl Iterator<Item = usize> {
         let members = self.members.values().map(|member| member.profile.bytes());
         members.chain(self.pending_members.keys().map(|_| 0))
-    }
-
-    pub fn restore(&mut self, generation: Generation) {
-        self.generation = generation;
-    }
-
-    pub fn restore_member(&mut self, id: Name, profile: Option<Profile>) {
-        match profile {
-            Some(profile) => self.members.insert(id, Member::new(profile)),
-            None => self.members.remove(&id),
-        };
     }
 
     pub fn resume(&mut self, scope: &mut Scope) {
@@ -202,14 +195,19 @@ impl Classic {
         if let Some(instance) = &member.profile.instance {
             self.instances.remove(instance);
         }
-        scope.erase(Item::Member(id.clone()));
+        // In any other phase a rebalance begins, which writes the whole group. Doing that for each
+        // member that leaves a large group would take time and space in the square of its size.
+        if self.generation.phase == Phase::Joining && !member.is_new {
+            scope.write(Item::Departure(id.clone()), Record::with_empty_value);
+            self.departed.insert(id.clone());
+        }
         member.profile
     }
 
-    fn enter(&mut self, scope: &mut Scope, phase: Phase) {
+    fn enter(&mut self, scope: &Scope, phase: Phase) {
         self.generation.phase = phase;
         self.generation.changed_at = Some(scope.now.latest);
-        scope.write(Item::Group, Kind::ClassicGroup, &self.generation);
+        self.has_changed = true;
     }
 
     pub fn is_blank(&self) -> bool {

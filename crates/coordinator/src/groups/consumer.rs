@@ -14,10 +14,10 @@ mod classic_members;
 mod heartbeat;
 mod member;
 mod migration;
+mod record;
 mod subscription;
 
 pub use heartbeat::{Heartbeat, Rejection};
-pub use member::Profile;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -26,13 +26,12 @@ use hawser_model::metadata::Cluster;
 use hawser_model::{Instant, PartitionId, Set, Timestamp, TopicId};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::messages::consumer_group_describe_response::DescribedGroup;
-use serde::{Deserialize, Serialize};
 
 use self::assignor::{Assignor, Reader};
-use self::member::Member;
+use self::member::{Member, Profile};
 use self::subscription::Resolver;
+use super::memory_size::RECORDS_PER_MEMBER;
 use super::offsets::Commit;
-use super::record::{Item, Kind};
 use super::scope::Scope;
 use crate::Name;
 
@@ -55,8 +54,8 @@ pub struct Consumer {
     advance_at: Option<Instant>,
 }
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Revision {
+#[derive(Clone, Debug, Default)]
+struct Revision {
     epoch: i32,
     changed_at: Timestamp,
 }
@@ -64,22 +63,13 @@ pub struct Revision {
 impl Consumer {
     /// The size in bytes of each member's client-supplied data.
     pub fn member_bytes(&self) -> impl Iterator<Item = usize> {
-        self.members.iter().map(|(id, member)| id.len() + member.profile.bytes())
+        self.members
+            .iter()
+            .map(|(id, member)| RECORDS_PER_MEMBER * id.len() + member.profile.bytes())
     }
 
     pub fn partitions_held(&self) -> usize {
         self.held.len()
-    }
-
-    pub fn restore(&mut self, revision: Revision) {
-        self.revision = revision;
-    }
-
-    pub fn restore_member(&mut self, id: Name, profile: Option<Profile>) {
-        match profile {
-            Some(profile) => self.members.insert(id, Member::new(profile)),
-            None => self.members.remove(&id),
-        };
     }
 
     pub fn resume(&mut self, scope: &mut Scope) {
@@ -152,15 +142,15 @@ impl Consumer {
         for partition in member.profile.holdings() {
             self.held.remove(&partition);
         }
-        scope.erase(Item::Member(id.clone()));
+        record::erase_member(scope, id);
     }
 
     /// Moves a static member's state from its former member id to its new one.
     fn replace_static_member(&mut self, scope: &mut Scope, former_id: Name, id: &Name) {
         let mut member = self.members.remove(&former_id).expect("it holds the instance id");
-        scope.erase(Item::Member(former_id));
+        record::erase_member(scope, &former_id);
         (member.profile.away, member.profile.classic_member) = (false, None);
-        member.save(scope, id);
+        record::save_member(scope, id, &member.profile);
         self.members.insert(id.clone(), member);
     }
 
@@ -189,7 +179,7 @@ impl Consumer {
     fn begin_epoch(&mut self, scope: &mut Scope) {
         self.revision = Revision { epoch: self.revision.epoch + 1, changed_at: scope.now.latest };
         self.reassigned_at = Some(scope.now.instant);
-        scope.write(Item::Group, Kind::ConsumerGroup, &self.revision);
+        record::save_epoch(scope, &self.revision);
     }
 
     /// Runs the assignor, and returns whether any member's target changed.
@@ -206,7 +196,7 @@ impl Consumer {
         for ((id, member), target) in self.members.iter_mut().zip(targets) {
             if member.profile.target != target {
                 member.profile.target = target;
-                member.save(scope, id);
+                record::save_member(scope, id, &member.profile);
                 changed = true;
             }
         }

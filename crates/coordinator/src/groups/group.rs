@@ -11,10 +11,10 @@ use hawser_model::{Instant, PartitionId, ProducerId};
 use hawser_protocol::batch::Outcome;
 use hawser_protocol::kafka::ErrorCode;
 
+use super::key::{Item, TopicPartition};
 use super::membership::Membership;
 use super::memory_size::empty_group_bytes;
-use super::offsets::{Commit, Offsets};
-use super::record::{Item, Kind, value_of};
+use super::offsets::{Commit, Offsets, Stored};
 use super::scope::Scope;
 use crate::memory_budget::{ASSIGNED_PARTITION_BYTES, MemoryBudget};
 use crate::{Record, Unreadable};
@@ -35,7 +35,7 @@ pub struct Group {
     /// How many bytes of the coordinator's memory budget are charged to this group.
     charged_bytes: usize,
     sweep_at: Option<Instant>,
-    /// Used only while the log is replayed: the group's deletion has begun, and has not ended yet.
+    /// The log says that the group's deletion has begun, and does not say that it has ended.
     is_being_deleted: bool,
 }
 
@@ -69,7 +69,12 @@ impl Group {
         act(&mut self.membership).inspect(|_| self.member_bytes += bytes)
     }
 
-    pub fn commit(&mut self, scope: &mut Scope, commit: &Commit) -> Result<(), ErrorCode> {
+    pub fn commit(
+        &mut self,
+        scope: &mut Scope,
+        commit: &Commit,
+        offsets: &[(TopicPartition, Stored)],
+    ) -> Result<(), ErrorCode> {
         // A producer from before KIP-447 cannot say which member it works for.
         let unchecked = commit.is_transactional() && commit.is_anonymous();
         match self.is_blank() {
@@ -78,15 +83,15 @@ impl Group {
             true => return Err(ErrorCode::IllegalGeneration),
             false => self.membership.admit_commit(scope, commit)?,
         }
-        for (partition, offset) in &commit.offsets {
-            scope.write(Item::Offset(*partition), Kind::Offset, offset);
-            self.offsets.put(*partition, offset.clone(), commit.producer().map(|it| it.id));
+        for (key, offset) in offsets {
+            scope.write(Item::Offset(key.clone()), |record| offset.write(record));
+            self.offsets.put(key.clone(), offset.clone(), commit.producer().map(|it| it.id));
         }
         Ok(())
     }
 
-    pub fn end_transaction(&mut self, partition: PartitionId, by: ProducerId, outcome: Outcome) {
-        self.offsets.resolve(partition, by, outcome);
+    pub fn end_transaction(&mut self, key: &TopicPartition, by: ProducerId, outcome: Outcome) {
+        self.offsets.resolve(key, by, outcome);
     }
 
     pub fn delete_offsets(
@@ -102,7 +107,9 @@ impl Group {
             if read.contains(&partition.topic) {
                 return Err(ErrorCode::GroupSubscribedToTopic);
             }
-            self.erase_offset(scope, *partition);
+            if let Some(key) = TopicPartition::of(*partition, scope.cluster) {
+                self.erase_offset(scope, key);
+            }
             Ok(())
         };
         Ok(partitions.iter().map(delete).collect())
@@ -116,6 +123,7 @@ impl Group {
             return Err(ErrorCode::NonEmptyGroup);
         }
         scope.begin_deletion();
+        self.is_being_deleted = true;
         self.erase(scope);
         Ok(())
     }
@@ -123,22 +131,21 @@ impl Group {
     pub fn replay(
         &mut self,
         item: Item,
-        kind: Option<Kind>,
         record: &Record,
         producer: Option<ProducerId>,
     ) -> Result<(), Unreadable> {
-        match (item, kind) {
-            (Item::Offset(at), Some(_)) => self.offsets.put(at, value_of(record)?, producer),
-            (Item::Offset(at), None) => _ = self.offsets.remove(at),
-            (Item::Group, Some(Kind::Deleting)) => self.is_being_deleted = true,
-            (Item::Group, None) => (self.membership, self.is_being_deleted) = Default::default(),
-            (item, kind) => self.membership.replay(item, kind, record)?,
+        match item {
+            Item::Offset(key) if record.is_tombstone() => _ = self.offsets.remove(&key),
+            Item::Offset(key) => self.offsets.put(key, Stored::read(record)?, producer),
+            Item::Deletion if record.is_tombstone() => self.is_being_deleted = false,
+            Item::Deletion => self.is_being_deleted = record.read_empty_value().map(|()| true)?,
+            item => self.membership.replay(item, record)?,
         }
         Ok(())
     }
 
     pub fn resume(&mut self, scope: &mut Scope) {
-        if std::mem::take(&mut self.is_being_deleted) {
+        if self.is_being_deleted {
             self.erase(scope);
         }
         self.membership.resume(scope);
@@ -153,10 +160,10 @@ impl Group {
         }
     }
 
-    /// Ends each event: converts the protocol if that is due, plans the next sweep, and updates the
+    /// Ends each event: writes what the members have changed, plans the next sweep, and updates the
     /// group's charge to the memory budget.
     pub fn settle(&mut self, scope: &mut Scope, budget: &mut MemoryBudget) {
-        self.membership.convert_to_classic_if_ready(scope);
+        self.membership.settle(scope);
         let next = scope.now.instant + SWEEP_INTERVAL.min(scope.settings.offset_retention);
         scope.wake_by(*self.sweep_at.get_or_insert(next));
         let assigned = match &self.membership {
@@ -174,30 +181,32 @@ impl Group {
         let read = self.membership.topics_read(scope);
         let vacated_at = self.membership.vacated_at();
         let (now, retention) = (scope.now, scope.settings.offset_retention);
-        let stale = self.offsets.settled().filter(|(partition, offset)| {
-            let unread = read.as_ref().is_some_and(|read| !read.contains(&partition.topic));
+        let stale = self.offsets.settled().filter(|(_, Stored { topic, committed: offset })| {
+            let unread = read.as_ref().is_some_and(|read| !read.contains(topic));
             let idle_since = offset.at.max(vacated_at.unwrap_or(offset.at));
-            scope.cluster.was_deleted(partition.topic)
+            scope.cluster.was_deleted(*topic)
                 || unread && now.age_of(idle_since) >= offset.retention.unwrap_or(retention)
         });
-        for partition in stale.map(|(partition, _)| partition).collect::<Vec<_>>() {
-            self.erase_offset(scope, partition);
+        for key in stale.map(|(key, _)| key.clone()).collect::<Vec<_>>() {
+            self.erase_offset(scope, key);
         }
         if self.offsets.is_empty() && vacated_at.is_some() {
             self.erase(scope);
         }
     }
 
-    fn erase_offset(&mut self, scope: &mut Scope, partition: PartitionId) {
-        if self.offsets.remove(partition) {
-            scope.erase(Item::Offset(partition));
+    fn erase_offset(&mut self, scope: &mut Scope, key: TopicPartition) {
+        if self.offsets.remove(&key) {
+            scope.erase(Item::Offset(key));
         }
     }
 
     fn erase(&mut self, scope: &mut Scope) {
-        self.offsets.partitions().into_iter().for_each(|it| self.erase_offset(scope, it));
+        self.offsets.keys().into_iter().for_each(|it| self.erase_offset(scope, it));
         assert_eq!(self.offsets.bytes(scope.group), 0, "a deleted group's offsets take no memory");
-        self.membership = Membership::default();
-        scope.erase(Item::Group);
+        self.membership.erase(scope);
+        if std::mem::take(&mut self.is_being_deleted) {
+            scope.erase(Item::Deletion);
+        }
     }
 }

@@ -3,19 +3,22 @@
 //! # Invariant
 //!
 //! A group that has any consumer-protocol member uses that protocol, and may also have classic
-//! members. It becomes classic again once only those are left. A change of protocol rewrites every
-//! member, in one log entry.
+//! members. It becomes classic again once only those are left. A change of protocol erases the
+//! records of the old one and writes those of the new one, in one log entry.
 
 use std::collections::BTreeSet;
 
 use hawser_model::{Timestamp, TopicId};
 use hawser_protocol::kafka::ErrorCode;
-use hawser_protocol::kafka::messages::{HeartbeatRequest, SyncGroupRequest};
+use hawser_protocol::kafka::messages::{
+    ConsumerGroupHeartbeatResponse, HeartbeatRequest, SyncGroupRequest,
+};
 
 use super::classic::{Classic, Join};
-use super::consumer::{Consumer, Rejection};
+use super::consumer::{Consumer, Heartbeat, Rejection};
+use super::key::Item;
+use super::memory_size::RECORDS_PER_MEMBER;
 use super::offsets::Commit;
-use super::record::{Item, Kind, value_of};
 use super::scope::Scope;
 use crate::memory_budget::MEMBER_BYTES;
 use crate::{Record, Reply, Ticket, Unreadable};
@@ -50,9 +53,9 @@ impl Membership {
         }
     }
 
-    /// The estimated memory of all members, in bytes. Each member's record repeats the group id.
+    /// The estimated memory of all members, in bytes. It includes the keys of their records.
     pub fn measure(&self, id: &str) -> usize {
-        let each = MEMBER_BYTES + id.len();
+        let each = MEMBER_BYTES + RECORDS_PER_MEMBER * id.len();
         match self {
             Self::Classic(group) => group.member_bytes().map(|bytes| each + bytes).sum(),
             Self::Consumer(group) => group.member_bytes().map(|bytes| each + bytes).sum(),
@@ -61,8 +64,14 @@ impl Membership {
 
     pub fn join(&mut self, scope: &mut Scope, join: Join) -> Result<(), ErrorCode> {
         match self {
+            Self::Classic(group) => group.join(scope, join),
             Self::Consumer(group) if group.has_members() => group.join(scope, join),
-            _ => self.make_classic().join(scope, join),
+            Self::Consumer(group) => {
+                let vacated = Classic::vacated_at(group.changed_at());
+                self.erase(scope);
+                *self = Self::Classic(vacated);
+                self.join(scope, join)
+            }
         }
     }
 
@@ -109,82 +118,75 @@ impl Membership {
         }
     }
 
-    pub fn for_consumer_heartbeat(
+    pub fn consumer_heartbeat(
         &mut self,
         scope: &mut Scope,
-        joining: bool,
-    ) -> Result<&mut Consumer, Rejection> {
-        match self {
-            Self::Classic(_) if !joining => {
+        heartbeat: Heartbeat,
+    ) -> Result<ConsumerGroupHeartbeatResponse, Rejection> {
+        let mut converted = match self {
+            Self::Consumer(group) => return group.heartbeat(scope, heartbeat),
+            Self::Classic(_) if !heartbeat.is_joining() => {
                 return Err(Rejection::new(ErrorCode::UnknownMemberId, "join the group first"));
             }
-            Self::Classic(classic) if classic.has_members() => {
+            Self::Classic(classic) if !classic.has_members() => Consumer::default(),
+            Self::Classic(classic) => {
                 let advice = "the group's members use a classic protocol or assignor that the \
                               broker cannot stand in for: stop them all before switching";
-                let from_classic =
-                    classic.roster().and_then(|it| Consumer::from_classic(scope, it));
-                let from_classic =
-                    from_classic.ok_or(Rejection::new(ErrorCode::GroupIdNotFound, advice))?;
+                let converted = classic.roster().and_then(|it| Consumer::from_classic(scope, it));
+                let converted =
+                    converted.ok_or(Rejection::new(ErrorCode::GroupIdNotFound, advice))?;
                 classic.refuse_waiting_requests(scope);
-                *self = Self::Consumer(from_classic);
+                converted
             }
-            _ => {}
+        };
+        // A classic group that has never had a member has no record.
+        if matches!(self, Self::Classic(group) if group.changed_at().is_some()) {
+            self.erase(scope);
         }
-        Ok(self.make_consumer())
+        if converted.has_members() {
+            converted.save_converted(scope);
+        }
+        *self = Self::Consumer(converted);
+        self.consumer_heartbeat(scope, heartbeat)
     }
 
-    pub fn convert_to_classic_if_ready(&mut self, scope: &mut Scope) {
+    /// Ends each event: makes the group classic again if that is due, and writes a classic group's
+    /// record if it has changed.
+    pub fn settle(&mut self, scope: &mut Scope) {
         if let Self::Consumer(group) = self
             && let Some(roster) = group.classic_roster(scope)
         {
+            self.erase(scope);
             *self = Self::Classic(Classic::from_roster(scope, roster));
         }
+        if let Self::Classic(group) = self {
+            group.save_if_changed(scope);
+        }
     }
 
-    fn make_classic(&mut self) -> &mut Classic {
-        if let Self::Consumer(group) = self {
-            *self = Self::Classic(Classic::vacated_at(group.changed_at()));
+    /// Writes the tombstones of the group's records and of its members', and forgets them all.
+    pub fn erase(&mut self, scope: &mut Scope) {
+        match std::mem::take(self) {
+            Self::Classic(group) => group.erase(scope),
+            Self::Consumer(group) => group.erase(scope),
         }
-        let Self::Classic(group) = self else { unreachable!() };
-        group
     }
 
-    fn make_consumer(&mut self) -> &mut Consumer {
-        if let Self::Classic(_) = self {
-            *self = Self::Consumer(Consumer::default());
+    /// Compaction may have removed any record that a later one replaced, so a member can come before
+    /// its group, and either may be the first sign of a change of protocol.
+    pub fn replay(&mut self, item: Item, record: &Record) -> Result<(), Unreadable> {
+        let is_classic = matches!(item, Item::ClassicGroup | Item::Departure(_));
+        match self {
+            Self::Classic(group) if is_classic => return group.replay(item, record),
+            Self::Consumer(_) if matches!(item, Item::ConsumerGroup) && record.is_tombstone() => {
+                *self = Self::default();
+            }
+            Self::Consumer(group) if !is_classic => return group.replay(item, record),
+            _ if record.is_tombstone() => return Ok(()),
+            Self::Classic(_) => *self = Self::Consumer(Consumer::default()),
+            Self::Consumer(_) => *self = Self::default(),
         }
-        let Self::Consumer(group) = self else { unreachable!() };
-        group
-    }
-
-    /// Compaction may have removed any record that a later one replaced, so members can come
-    /// before their group, and either may be the first sign of a change of protocol.
-    pub fn replay(
-        &mut self,
-        item: Item,
-        kind: Option<Kind>,
-        record: &Record,
-    ) -> Result<(), Unreadable> {
-        match (item, kind) {
-            (Item::Group, Some(Kind::ClassicGroup)) => {
-                self.make_classic().restore(value_of(record)?)
-            }
-            (Item::Group, Some(Kind::ConsumerGroup)) => {
-                self.make_consumer().restore(value_of(record)?)
-            }
-            (Item::Member(id), Some(Kind::ClassicMember)) => {
-                self.make_classic().restore_member(id, Some(value_of(record)?));
-            }
-            (Item::Member(id), Some(Kind::ConsumerMember)) => {
-                self.make_consumer().restore_member(id, Some(value_of(record)?));
-            }
-            (Item::Member(id), None) => match self {
-                Self::Classic(group) => group.restore_member(id, None),
-                Self::Consumer(group) => group.restore_member(id, None),
-            },
-            _ => return Err(Unreadable),
-        }
-        Ok(())
+        self.replay(item, record)
     }
 
     pub fn resume(&mut self, scope: &mut Scope) {

@@ -7,15 +7,19 @@ use hawser_protocol::kafka::messages::{
 use super::client::Client;
 use crate::memory_budget::{Charge, GROUP_BYTES, MEMBER_BYTES, of_item};
 
+/// How many records a consumer-protocol member has. The key of each repeats the group's id and the
+/// member's.
+pub const RECORDS_PER_MEMBER: usize = 3;
+
 pub fn empty_group_bytes(id: &str) -> usize {
     GROUP_BYTES + id.len()
 }
 
 pub fn of_join(client: &Client, request: &JoinGroupRequest) -> Charge {
     let protocols = request.protocols.iter().map(|it| of_item(&it.name) + it.metadata.len());
-    let names = [&*request.group_id, &request.protocol_type].into_iter();
-    let names = names.chain(&request.group_instance_id).map(|name| name.len());
-    let bytes = MEMBER_BYTES + client.id.len() + names.chain(protocols).sum::<usize>();
+    let names = request.group_instance_id.iter().chain([&request.protocol_type]).map(|it| it.len());
+    let keys = RECORDS_PER_MEMBER * (request.group_id.len() + request.member_id.len());
+    let bytes = MEMBER_BYTES + client.id.len() + keys + names.chain(protocols).sum::<usize>();
     Charge { bytes, is_new: request.member_id.is_empty() }
 }
 
@@ -29,8 +33,9 @@ pub fn of_heartbeat(client: &Client, request: &ConsumerGroupHeartbeatRequest) ->
     let topics = request.subscribed_topic_names.iter().flatten().map(|name| of_item(name));
     let details = request.subscribed_topic_regex.iter().chain(&request.rack_id);
     let subscription: usize = topics.chain(details.map(|text| text.len())).sum();
-    let names = [&*request.group_id, &request.member_id].into_iter().chain(&request.instance_id);
-    let own = MEMBER_BYTES + client.id.len() + names.map(|name| name.len()).sum::<usize>();
+    let keys = RECORDS_PER_MEMBER * (request.group_id.len() + request.member_id.len());
+    let instance = request.instance_id.as_ref().map_or(0, |id| id.len());
+    let own = MEMBER_BYTES + client.id.len() + keys + instance;
     match request.member_epoch {
         0 => Charge { bytes: own + subscription, is_new: true },
         ..0 => Charge { bytes: 0, is_new: false },

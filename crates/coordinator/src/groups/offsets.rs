@@ -5,13 +5,15 @@
 //! Of the writes to a partition that are not aborted, the latest *in the log* wins, in whatever
 //! order their transactions end. That is the one which compaction keeps.
 
+mod record;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use hawser_model::{LeaderEpoch, PartitionId, ProducerId, ProducerIdentity, Timestamp};
+use hawser_model::{LeaderEpoch, PartitionId, ProducerId, ProducerIdentity, Timestamp, TopicId};
 use hawser_protocol::batch::Outcome;
-use serde::{Deserialize, Serialize};
 
+use super::key::TopicPartition;
 use crate::memory_budget::OFFSET_BYTES;
 
 /// The first OffsetCommit version that knows of member epochs and their errors.
@@ -39,7 +41,7 @@ pub enum Committer {
     Transaction(ProducerIdentity),
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Committed {
     /// The offset as the client sent it. It need not lie in the log, and may be negative.
     pub offset: i64,
@@ -50,12 +52,21 @@ pub struct Committed {
     pub retention: Option<Duration>,
 }
 
+/// An offset with the id of its topic, which tells whether the topic of that name is still the same.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Stored {
+    pub topic: TopicId,
+    pub committed: Committed,
+}
+
+/// The offsets are under the same keys as their records, so one replaces another exactly when
+/// compaction would.
 #[derive(Debug, Default)]
 pub struct Offsets {
-    committed: BTreeMap<PartitionId, Committed>,
+    committed: BTreeMap<TopicPartition, Stored>,
     /// Offsets written by open transactions, in log order and all later than the committed one. No
     /// list is empty.
-    pending: BTreeMap<PartitionId, Vec<(ProducerId, Committed)>>,
+    pending: BTreeMap<TopicPartition, Vec<(ProducerId, Stored)>>,
     /// The estimated memory of all committed and pending offsets, in bytes.
     bytes: usize,
 }
@@ -78,9 +89,9 @@ impl Commit<'_> {
     }
 }
 
-impl Committed {
-    pub(super) fn bytes(&self) -> usize {
-        OFFSET_BYTES + self.metadata.len()
+impl Stored {
+    pub fn bytes(&self, key: &TopicPartition) -> usize {
+        OFFSET_BYTES + key.topic.len() + self.committed.metadata.len()
     }
 }
 
@@ -91,69 +102,74 @@ impl Offsets {
         self.bytes + group.len() * (self.committed.len() + self.pending.len())
     }
 
-    fn bytes_at(&self, partition: PartitionId) -> usize {
-        let pending = self.pending.get(&partition).into_iter().flatten().map(|(_, offset)| offset);
-        pending.chain(self.get(partition)).map(Committed::bytes).sum()
+    fn bytes_at(&self, key: &TopicPartition) -> usize {
+        self.pending(key).chain(self.get(key)).map(|offset| offset.bytes(key)).sum()
     }
 
     pub fn is_empty(&self) -> bool {
         self.committed.is_empty() && self.pending.is_empty()
     }
 
-    pub fn get(&self, partition: PartitionId) -> Option<&Committed> {
-        self.committed.get(&partition)
+    pub fn get(&self, key: &TopicPartition) -> Option<&Stored> {
+        self.committed.get(key)
     }
 
-    pub fn is_pending(&self, partition: PartitionId) -> bool {
-        self.pending.contains_key(&partition)
+    pub fn pending(&self, key: &TopicPartition) -> impl Iterator<Item = &Stored> {
+        self.pending.get(key).into_iter().flatten().map(|(_, offset)| offset)
     }
 
     /// The partitions that have a committed offset, and then those that have a pending one.
-    pub fn partitions(&self) -> Vec<PartitionId> {
-        self.committed.keys().chain(self.pending.keys()).copied().collect()
+    pub fn keys(&self) -> Vec<TopicPartition> {
+        self.committed.keys().chain(self.pending.keys()).cloned().collect()
     }
 
-    pub fn committed(&self) -> impl Iterator<Item = (PartitionId, &Committed)> {
-        self.committed.iter().map(|(partition, offset)| (*partition, offset))
+    /// Each committed offset, in the order of the partitions' ids.
+    pub fn committed(&self) -> Vec<(PartitionId, i64)> {
+        let mut all =
+            Vec::from_iter(self.committed.iter().map(|(key, Stored { topic, committed })| {
+                (PartitionId { topic: *topic, index: key.index }, committed.offset)
+            }));
+        all.sort_unstable();
+        all
     }
 
     /// The committed offsets that no open transaction may replace.
-    pub fn settled(&self) -> impl Iterator<Item = (PartitionId, &Committed)> {
-        self.committed().filter(|(partition, _)| !self.is_pending(*partition))
+    pub fn settled(&self) -> impl Iterator<Item = (&TopicPartition, &Stored)> {
+        self.committed.iter().filter(|(key, _)| !self.pending.contains_key(key))
     }
 
-    pub fn put(&mut self, partition: PartitionId, offset: Committed, by: Option<ProducerId>) {
-        self.bytes += offset.bytes();
+    pub fn put(&mut self, key: TopicPartition, offset: Stored, by: Option<ProducerId>) {
+        self.bytes += offset.bytes(&key);
         if let Some(producer) = by {
-            let pending = self.pending.entry(partition).or_default();
+            let pending = self.pending.entry(key.clone()).or_default();
             let replaced = pending.extract_if(.., |(earlier, _)| *earlier == producer);
-            self.bytes -= replaced.map(|(_, offset)| offset.bytes()).sum::<usize>();
+            self.bytes -= replaced.map(|(_, offset)| offset.bytes(&key)).sum::<usize>();
             pending.push((producer, offset));
         } else {
-            self.bytes -= self.bytes_at(partition);
-            self.pending.remove(&partition);
-            self.committed.insert(partition, offset);
+            self.bytes -= self.bytes_at(&key);
+            self.pending.remove(&key);
+            self.committed.insert(key, offset);
         }
     }
 
-    pub fn resolve(&mut self, partition: PartitionId, producer: ProducerId, outcome: Outcome) {
-        let before = self.bytes_at(partition);
-        let Some(pending) = self.pending.get_mut(&partition) else { return };
+    pub fn resolve(&mut self, key: &TopicPartition, producer: ProducerId, outcome: Outcome) {
+        let before = self.bytes_at(key);
+        let Some(pending) = self.pending.get_mut(key) else { return };
         let Some(place) = pending.iter().position(|(by, _)| *by == producer) else { return };
         let (_, offset) = pending.remove(place);
         if outcome == Outcome::Commit {
             pending.drain(..place);
-            self.committed.insert(partition, offset);
+            self.committed.insert(key.clone(), offset);
         }
         if pending.is_empty() {
-            self.pending.remove(&partition);
+            self.pending.remove(key);
         }
-        self.bytes -= before - self.bytes_at(partition);
+        self.bytes -= before - self.bytes_at(key);
     }
 
     /// Forgets a partition's committed and pending offsets, and returns whether it had any.
-    pub fn remove(&mut self, partition: PartitionId) -> bool {
-        self.bytes -= self.bytes_at(partition);
-        self.committed.remove(&partition).is_some() | self.pending.remove(&partition).is_some()
+    pub fn remove(&mut self, key: &TopicPartition) -> bool {
+        self.bytes -= self.bytes_at(key);
+        self.committed.remove(key).is_some() | self.pending.remove(key).is_some()
     }
 }

@@ -8,13 +8,11 @@
 
 use hawser_model::metadata::Cluster;
 use hawser_model::{ClusterNow, Instant, LeaderEpoch};
-use serde::Serialize;
 use uuid::Uuid;
 
-use super::record::{Item, Key, Kind};
+use super::key::Item;
 use crate::alarms::Alarms;
-use crate::entry::Record;
-use crate::{Context, Entry, Name, Output, Reply, Settings, Ticket};
+use crate::{Context, Entry, Name, Output, Record, Reply, Settings, Ticket};
 
 pub struct Scope<'a> {
     pub now: ClusterNow,
@@ -51,15 +49,14 @@ impl<'a> Scope<'a> {
         }
     }
 
-    pub fn write(&mut self, item: Item, kind: Kind, value: &impl Serialize) {
-        self.records
-            .push(Record::new(&Key { group: self.group.clone(), item }, Some(&(kind, value))));
+    /// Writes an item's record, to which `fill` gives its value.
+    pub fn write(&mut self, item: Item, fill: impl FnOnce(Record) -> Record) {
+        self.records.push(fill(item.key(self.group)));
     }
 
     pub fn erase(&mut self, item: Item) {
-        let is_offset = matches!(item, Item::Offset(_));
-        let tombstone = Record::new(&Key { group: self.group.clone(), item }, None::<&Kind>);
-        if !is_offset {
+        let tombstone = item.key(self.group);
+        if !matches!(item, Item::Offset(_)) {
             return self.records.push(tombstone);
         }
         let (tombstones, bytes) = &mut self.tombstones;
@@ -73,8 +70,8 @@ impl<'a> Scope<'a> {
     /// Says in the log, ahead of any tombstone, that the whole group is being deleted. If the log
     /// ends before the group's own tombstone, the next coordinator finishes the deletion.
     pub fn begin_deletion(&mut self) {
-        let key = Key { group: self.group.clone(), item: Item::Group };
-        self.out.entries.push(Entry::Records(vec![Record::new(&key, Some(&Kind::Deleting))]));
+        let record = Item::Deletion.key(self.group).with_empty_value();
+        self.out.entries.push(Entry::Records(vec![record]));
     }
 
     /// Takes what has been written so far, for an entry of another kind.

@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use hawser_model::metadata::Cluster;
 use hawser_model::{PartitionId, Timestamp};
-use hawser_protocol::batch::Outcome;
 use hawser_protocol::kafka::messages::describe_transactions_response as described;
 use hawser_protocol::kafka::messages::{
     ListTransactionsRequest, list_transactions_response as listed,
@@ -13,21 +12,9 @@ use hawser_protocol::kafka::messages::{
 use hawser_protocol::kafka::{ErrorCode, StrBytes};
 
 use super::Transactions;
-use super::state::{Phase, State};
+use super::state::{STATUS_NAMES, State};
 use crate::pattern::Pattern;
 use crate::wire::{milliseconds, text};
-
-/// Every state that Kafka has a name for. Hawser never reports the last two.
-const STATES: [&str; 8] = [
-    "Empty",
-    "Ongoing",
-    "PrepareCommit",
-    "PrepareAbort",
-    "CompleteCommit",
-    "CompleteAbort",
-    "Dead",
-    "PrepareEpochFence",
-];
 
 /// Which transactions to list.
 pub struct Filter<'a> {
@@ -51,12 +38,12 @@ impl<'a> Filter<'a> {
 
     pub fn unknown_states(&self) -> Vec<StrBytes> {
         let asked = self.request.state_filters.iter();
-        asked.filter(|state| !STATES.contains(&state.as_str())).cloned().collect()
+        asked.filter(|state| !STATUS_NAMES.contains(&state.as_str())).cloned().collect()
     }
 
     fn matches(&self, id: &str, state: &State, now: Timestamp) -> bool {
         let (states, producers) = (&self.request.state_filters, &self.producers);
-        let age = unfinished(state).map(|(since, _)| now - since);
+        let age = state.unfinished().map(|(since, _)| now - since);
         (states.is_empty() || states.iter().any(|name| name == state_name(state)))
             && (producers.is_empty() || producers.contains(&state.producer.id.to_wire()))
             && self.open_longer_than.is_none_or(|least| age.is_some_and(|age| age > least))
@@ -79,7 +66,7 @@ impl Transactions {
 
     pub fn describe(&self, id: &str, cluster: &Cluster) -> Option<described::TransactionState> {
         let state = self.ids.get(id)?.state();
-        let (since, topics) = match unfinished(state) {
+        let (since, topics) = match state.unfinished() {
             Some((since, partitions)) => (since.get(), by_topic(partitions, cluster)),
             None => (-1, Vec::new()),
         };
@@ -94,24 +81,8 @@ impl Transactions {
     }
 }
 
-/// When the unfinished transaction began, and the partitions that still await its marker.
-fn unfinished(state: &State) -> Option<(Timestamp, &BTreeSet<PartitionId>)> {
-    match &state.phase {
-        Phase::Idle { .. } => None,
-        Phase::Open { since, partitions } => Some((*since, partitions)),
-        Phase::Ending { since, unmarked, .. } => Some((*since, unmarked)),
-    }
-}
-
 fn state_name(state: &State) -> &'static str {
-    match &state.phase {
-        Phase::Idle { last: None } => "Empty",
-        Phase::Open { .. } => "Ongoing",
-        Phase::Ending { marker, .. } if marker.outcome == Outcome::Commit => "PrepareCommit",
-        Phase::Ending { .. } => "PrepareAbort",
-        Phase::Idle { last: Some(Outcome::Commit) } => "CompleteCommit",
-        Phase::Idle { last: Some(Outcome::Abort) } => "CompleteAbort",
-    }
+    STATUS_NAMES[usize::from(state.status())]
 }
 
 fn by_topic(partitions: &BTreeSet<PartitionId>, cluster: &Cluster) -> Vec<described::TopicData> {

@@ -14,12 +14,23 @@ use hawser_model::{PartitionId, ProducerEpoch, ProducerIdentity, Timestamp, Tran
 use hawser_protocol::batch::Outcome;
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::transaction::{Marker, Protocol};
-use serde::{Deserialize, Serialize};
 
 use crate::{Context, Granted};
 
 /// No producer is given this epoch, so that there is always one left for a marker to fence with.
 const LAST_EPOCH: ProducerEpoch = ProducerEpoch::new(i16::MAX as u16);
+
+/// Every state that Kafka has a name for. Hawser never reports the last two.
+pub const STATUS_NAMES: [&str; 8] = [
+    "Empty",
+    "Ongoing",
+    "PrepareCommit",
+    "PrepareAbort",
+    "CompleteCommit",
+    "CompleteAbort",
+    "Dead",
+    "PrepareEpochFence",
+];
 
 #[derive(Clone, Debug)]
 pub enum Call {
@@ -46,23 +57,23 @@ pub enum Call {
     },
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct State {
     pub producer: ProducerIdentity,
     /// The same producer's previous id and epoch, while it may not have heard of the change. `None`
     /// if the epoch was bumped for another producer.
-    former: Option<ProducerIdentity>,
+    pub former: Option<ProducerIdentity>,
     pub timeout: Duration,
     /// The serial number of the open or latest transaction.
-    serial: TransactionSerial,
+    pub serial: TransactionSerial,
     /// For each of the transaction's partitions, the latest truncation by an unclean election
     /// before the partition was added.
-    earlier_truncations: BTreeMap<PartitionId, Truncation>,
+    pub earlier_truncations: BTreeMap<PartitionId, Truncation>,
     pub phase: Phase,
     pub updated_at: Timestamp,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub enum Phase {
     Idle { last: Option<Outcome> },
     Open { since: Timestamp, partitions: BTreeSet<PartitionId> },
@@ -97,12 +108,28 @@ impl State {
         Granted { producer: self.producer, serial: self.serial }
     }
 
-    pub fn partition_count(&self) -> usize {
+    /// When the unfinished transaction began, and the partitions that still await its marker.
+    pub fn unfinished(&self) -> Option<(Timestamp, &BTreeSet<PartitionId>)> {
         match &self.phase {
-            Phase::Idle { .. } => 0,
-            Phase::Open { partitions, .. } | Phase::Ending { unmarked: partitions, .. } => {
-                partitions.len()
-            }
+            Phase::Idle { .. } => None,
+            Phase::Open { since, partitions } => Some((*since, partitions)),
+            Phase::Ending { since, unmarked, .. } => Some((*since, unmarked)),
+        }
+    }
+
+    pub fn partition_count(&self) -> usize {
+        self.unfinished().map_or(0, |(_, partitions)| partitions.len())
+    }
+
+    /// The phase by Kafka's number for it, which is its place in [`STATUS_NAMES`].
+    pub fn status(&self) -> u8 {
+        match (&self.phase, self.outcome()) {
+            (Phase::Idle { .. }, None) => 0,
+            (Phase::Open { .. }, _) => 1,
+            (Phase::Ending { .. }, Some(Outcome::Commit)) => 2,
+            (Phase::Ending { .. }, _) => 3,
+            (Phase::Idle { .. }, Some(Outcome::Commit)) => 4,
+            (Phase::Idle { .. }, Some(Outcome::Abort)) => 5,
         }
     }
 
@@ -133,7 +160,7 @@ impl State {
         verdict
     }
 
-    fn marker(&self) -> Option<Marker> {
+    pub fn marker(&self) -> Option<Marker> {
         if let Phase::Ending { marker, .. } = self.phase { Some(marker) } else { None }
     }
 

@@ -5,12 +5,12 @@ use std::time::Duration;
 use hawser_model::{Instant, Timestamp};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::transaction::Delivery;
-use serde::{Deserialize, Serialize};
 
+use super::record;
 use super::state::{Call, Phase, State, Verdict};
 use crate::alarms::Alarms;
 use crate::memory_budget::{Charge, MemoryBudget, TRANSACTION_BYTES, TRANSACTION_PARTITION_BYTES};
-use crate::{Context, Entry, Name, Record, Reply, Ticket};
+use crate::{Context, Entry, Name, Reply, Ticket};
 
 /// How soon markers that were not acknowledged go out again.
 const REDELIVERY_INTERVAL: Duration = Duration::from_millis(200);
@@ -39,16 +39,6 @@ pub struct Transaction {
     waiting: Vec<(Instant, Ticket, Call)>,
     /// How many bytes of the coordinator's memory budget are charged to this transactional id.
     charged_bytes: usize,
-}
-
-#[derive(Serialize, Deserialize)]
-pub enum Key {
-    Transaction(Name),
-}
-
-#[derive(Serialize, Deserialize)]
-pub enum Value {
-    Transaction(State),
 }
 
 impl Transaction {
@@ -120,13 +110,9 @@ impl Transaction {
 
     pub fn save(&mut self, context: &mut Context, shared: &mut Shared) {
         self.state.updated_at = context.now.latest;
-        self.write(context, Some(&Value::Transaction(self.state.clone())));
-        self.schedule(context, shared);
-    }
-
-    fn write(&self, context: &mut Context, value: Option<&Value>) {
-        let record = Record::new(&Key::Transaction(self.id.clone()), value);
+        let record = record::write(&self.id, &self.state, context.cluster);
         context.out.entries.push(Entry::Records(vec![record]));
+        self.schedule(context, shared);
     }
 
     /// Updates the id's charge to the memory budget, sends any outstanding markers, and sets the
@@ -181,7 +167,7 @@ impl Transaction {
             Phase::Idle { .. } => {
                 assert!(self.waiting.is_empty(), "a call waits although no marker is on its way");
                 shared.memory_budget.recharge(&mut self.charged_bytes, 0);
-                self.write(context, None);
+                context.out.entries.push(Entry::Records(vec![record::tombstone(&self.id)]));
                 return true;
             }
         }

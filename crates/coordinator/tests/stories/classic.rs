@@ -1,6 +1,6 @@
 //! Groups whose members assign partitions among themselves.
 
-use hawser_coordinator::{Groups, Reply, Ticket};
+use hawser_coordinator::{Entry, Groups, Reply, Ticket};
 use hawser_protocol::kafka::ErrorCode::{self, *};
 use hawser_protocol::kafka::consumer;
 use hawser_protocol::kafka::messages::consumer_protocol_subscription::TopicPartition;
@@ -292,4 +292,30 @@ fn a_refused_join_leaves_no_trace() {
         assert_eq!(stage.refusal(ticket), Some(code));
     }
     assert_eq!((stage.state().as_str(), stage.log.len()), ("Dead", 0));
+}
+
+#[test]
+fn members_that_leave_during_a_rebalance_write_little_and_stay_gone_after_a_failover() {
+    let mut stage = Stage::<Groups>::new();
+    let [mut stayer, first, leavers @ ..] = stage.form([(); 50].map(|()| Member::new()));
+    stage.leave(&first);
+    let (whole_group, before) = (stage.log.last().unwrap().bytes(), stage.log.len());
+    leavers.iter().for_each(|member| stage.leave(member));
+    assert!(stage.log[before..].iter().map(Entry::bytes).sum::<usize>() < whole_group);
+
+    stage.fail_over();
+    assert_eq!(stage.beat(&leavers[0]), Err(UnknownMemberId));
+    let ticket = stage.join(&mut stayer);
+    assert_eq!(stage.joined(&mut stayer, ticket).members.len(), 1, "nobody is waited for");
+}
+
+#[test]
+fn the_next_coordinator_does_not_wait_for_a_member_that_was_never_told_a_generation() {
+    let mut stage = Stage::<Groups>::new();
+    let [mut old] = stage.form([Member::new()]);
+    stage.join(&mut Member::fixed("newcomer"));
+
+    stage.fail_over();
+    let ticket = stage.join(&mut old);
+    assert_eq!(stage.joined(&mut old, ticket).members.len(), 1);
 }

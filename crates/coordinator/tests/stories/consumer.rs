@@ -215,7 +215,7 @@ fn an_empty_group_changes_protocol_and_keeps_its_offsets() {
     stage.leave(&old);
     assert_eq!(stage.settle(&mut [Member::new("a")]), [1]);
     stage.fail_over();
-    assert_eq!(stage.machine.position(GROUP, scans).committed.unwrap().offset, 5);
+    assert_eq!(stage.machine.position(GROUP, scans, &stage.cluster).committed.unwrap().offset, 5);
 }
 
 #[test]

@@ -6,5 +6,6 @@ mod large;
 mod memory_budget;
 mod migration;
 mod offsets;
+mod records;
 mod stage;
 mod transactions;

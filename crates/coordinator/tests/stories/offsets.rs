@@ -1,7 +1,8 @@
 //! Offsets: who may move them, what transactions do to them, and when they go.
 
 use hawser_coordinator::groups::{Commit, Committed, Committer};
-use hawser_coordinator::{Entry, Groups, Machine, Record, Unreadable, partition_for};
+use hawser_coordinator::{Entry, Groups, Machine, partition_for};
+use hawser_model::metadata::Record;
 use hawser_model::{PartitionId, ProducerIdentity, TransactionSerial};
 use hawser_protocol::batch::Outcome;
 use hawser_protocol::kafka::ErrorCode::{self, *};
@@ -11,9 +12,9 @@ use crate::classic::{GROUP, Member};
 use crate::stage::{DAY, SECOND, Stage, at};
 
 pub const CLIENT: Committer = Committer::Client { version: 9 };
-const NOBODY: (&str, i32) = ("", -1);
+pub const NOBODY: (&str, i32) = ("", -1);
 
-fn producer(id: i64) -> ProducerIdentity {
+pub fn producer(id: i64) -> ProducerIdentity {
     ProducerIdentity::from_wire(id, 0).unwrap()
 }
 
@@ -40,7 +41,7 @@ impl Stage<Groups> {
 
     /// The offset, and whether a transaction may replace it.
     fn position(&self, partition: PartitionId) -> (Option<i64>, bool) {
-        let position = self.machine.position(GROUP, partition);
+        let position = self.machine.position(GROUP, partition, &self.cluster);
         (position.committed.map(|committed| committed.offset), position.pending)
     }
 }
@@ -132,9 +133,23 @@ fn nothing_that_a_member_reads_can_be_deleted() {
 }
 
 #[test]
-fn a_record_from_a_newer_version_stops_the_load() {
-    let record = Record { key: b"H2..".as_slice().into(), value: None };
-    assert_eq!(Groups::default().replay(&Entry::Records(vec![record])), Err(Unreadable));
+fn a_topic_that_is_created_again_has_no_offsets_and_keeps_the_ones_that_it_is_given() {
+    let mut stage = Stage::<Groups>::new();
+    let old = stage.topic("scans", 2);
+    (0..2).for_each(|index| stage.commit(CLIENT, NOBODY, at(old, index), 10).unwrap());
+    stage.cluster.apply(&Record::RemoveTopic(old));
+    let new = stage.topic("scans", 2);
+    stage.commit(CLIENT, NOBODY, at(new, 0), 1).unwrap();
+    // This request was checked before the topic was deleted.
+    stage.commit(CLIENT, NOBODY, at(old, 0), 11).unwrap();
+
+    // The second round is after the sweep that erases the old topic's offsets, under the same name.
+    for _ in 0..2 {
+        stage.fail_over();
+        assert_eq!([0, 1].map(|index| stage.position(at(new, index)).0), [Some(1), None]);
+        stage.pass(601 * SECOND);
+    }
+    assert_eq!(Vec::from_iter(stage.machine.partitions_read(GROUP)), [at(new, 0)]);
 }
 
 #[test]

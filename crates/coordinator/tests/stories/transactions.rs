@@ -22,7 +22,7 @@ fn add(producer: ProducerIdentity, partitions: &[PartitionId]) -> Call {
     Call::Add { producer, partitions: partitions.to_vec() }
 }
 
-fn end(producer: ProducerIdentity, outcome: Outcome, protocol: Protocol) -> Call {
+pub fn end(producer: ProducerIdentity, outcome: Outcome, protocol: Protocol) -> Call {
     Call::End { producer, outcome, protocol }
 }
 
@@ -39,7 +39,7 @@ impl Stage<Transactions> {
         })
     }
 
-    fn call(&mut self, call: Call) -> Answer {
+    pub fn call(&mut self, call: Call) -> Answer {
         let ticket = self.send(call);
         self.answer(ticket).expect("the call is answered at once")
     }
@@ -51,7 +51,7 @@ impl Stage<Transactions> {
     }
 
     /// Every leader commits the latest marker.
-    fn deliver(&mut self) -> Marker {
+    pub fn deliver(&mut self) -> Marker {
         let delivery = self.deliveries.pop().expect("a marker is on its way");
         self.deliveries.clear();
         self.acknowledge(delivery.marker, &delivery.partitions);
@@ -65,7 +65,7 @@ impl Stage<Transactions> {
 }
 
 /// The producer "truck" has a transaction open in two partitions.
-fn under_way() -> (Stage<Transactions>, ProducerIdentity, [PartitionId; 2]) {
+pub fn under_way() -> (Stage<Transactions>, ProducerIdentity, [PartitionId; 2]) {
     let mut stage = Stage::<Transactions>::new();
     let both = [at(stage.topic("scans", 1), 0), at(stage.topic("invoices", 1), 0)];
     let truck = stage.call(init(None)).unwrap();

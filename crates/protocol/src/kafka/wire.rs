@@ -1,4 +1,5 @@
-//! Kafka's primitive types, for the few messages that we read and write by hand.
+//! Kafka's primitive types, for the few messages that we read and write by hand, and for the
+//! records of the coordinators' internal topics.
 //!
 //! From a certain version on, each message is *flexible*: its lengths are varints, offset by one
 //! so that 0 can mean null, and each of its structures ends in a list of tagged fields.
@@ -18,6 +19,10 @@ pub struct Reader {
 }
 
 impl Reader {
+    pub fn i8(&mut self) -> Option<i8> {
+        self.bytes.try_get_i8().ok()
+    }
+
     pub fn i16(&mut self) -> Option<i16> {
         self.bytes.try_get_i16().ok()
     }
@@ -53,6 +58,22 @@ impl Reader {
         self.length()?.try_into().ok()
     }
 
+    pub fn array<T>(&mut self, mut read: impl FnMut(&mut Self) -> Option<T>) -> Option<Vec<T>> {
+        (0..self.count()?).map(|_| read(self)).collect()
+    }
+
+    /// Ends a structure that must have the field with this tag and no other, and returns that field.
+    pub fn only_tag(&mut self, tag: u8) -> Option<Reader> {
+        let (count, found, length) = (self.varint()?, self.varint()?, self.varint()?);
+        let bytes = self.take_nullable(length)??;
+        (count == 1 && found == i64::from(tag)).then_some(Self { bytes, flexible: true })
+    }
+
+    /// Ends a structure that must have no tagged fields.
+    pub fn no_tags(&mut self) -> Option<()> {
+        (!self.flexible || self.varint()? == 0).then_some(())
+    }
+
     pub fn skip_tags(&mut self) -> Option<()> {
         for _ in 0..if self.flexible { self.varint()? } else { 0 } {
             let (_tag, length) = (self.varint()?, self.varint()?);
@@ -81,6 +102,10 @@ pub struct Writer<'a> {
 }
 
 impl Writer<'_> {
+    pub fn i8(&mut self, value: i8) {
+        self.out.put_i8(value);
+    }
+
     pub fn i16(&mut self, value: i16) {
         self.out.put_i16(value);
     }
@@ -105,6 +130,25 @@ impl Writer<'_> {
             self.i16(text.map_or(-1, |text| text.len() as i16));
         }
         self.out.put_slice(text.unwrap_or_default().as_bytes());
+    }
+
+    pub fn uuid(&mut self, id: Uuid) {
+        self.out.put_slice(id.as_bytes());
+    }
+
+    pub fn bytes(&mut self, bytes: &[u8]) {
+        self.length(Some(bytes.len()));
+        self.out.put_slice(bytes);
+    }
+
+    pub fn array<T>(
+        &mut self,
+        items: impl IntoIterator<Item = T, IntoIter: ExactSizeIterator>,
+        mut write: impl FnMut(&mut Self, T),
+    ) {
+        let items = items.into_iter();
+        self.length(Some(items.len()));
+        items.for_each(|item| write(self, item));
     }
 
     /// Writes the length of an array or of a byte string.
@@ -138,7 +182,7 @@ impl Writer<'_> {
     fn topic(&mut self, topic: &TopicRef) {
         match topic {
             TopicRef::Name(name) => self.string(Some(name)),
-            TopicRef::Id(id) => self.out.put_slice(id.as_bytes()),
+            TopicRef::Id(id) => self.uuid(*id),
         }
     }
 
@@ -178,7 +222,8 @@ impl Writer<'_> {
         });
     }
 
-    fn only_tag(&mut self, tag: u8, write: impl FnOnce(&mut Writer)) {
+    /// Ends a structure with one tagged field.
+    pub fn only_tag(&mut self, tag: u8, write: impl FnOnce(&mut Writer)) {
         let mut field = BytesMut::new();
         write(&mut Writer { out: &mut field, flexible: true });
         self.out.put_slice(&[1, tag]);

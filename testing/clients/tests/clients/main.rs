@@ -3,6 +3,7 @@
 mod bad_input;
 mod beside_kafka;
 mod franz_suite;
+mod internal_topics;
 mod last_replica;
 mod mixed_groups;
 mod mutants;

@@ -120,7 +120,7 @@ impl Classic {
         let instance = join.profile.instance.as_ref();
         assert!(instance.is_none_or(|it| !self.instances.contains_key(it)), "instance id in use");
         self.generation.protocol_type = join.protocol_type;
-        self.insert(&join.id, join.profile);
+        self.insert(&join.id, join.profile).is_new = true;
         self.extend_initial_delay(scope);
         self.join_rebalance(scope, &join.id, join.ticket);
     }
@@ -150,8 +150,8 @@ impl Classic {
         let Join { id, ticket, version, profile, .. } = join;
         let former = self.remove(scope, former_id, ErrorCode::FencedInstanceId);
         let same_topics = !self.is_of_consumers() || former.topics() == profile.topics();
-        let member = self.insert(&id, Profile { assignment: former.assignment, ..profile });
-        member.save(scope, &id);
+        self.insert(&id, Profile { assignment: former.assignment, ..profile });
+        self.has_changed = true;
         let leads = self.generation.leader == *former_id;
         if leads {
             self.generation.leader = id.clone();

@@ -12,10 +12,8 @@ use bytes::Bytes;
 use hawser_model::Instant;
 use hawser_protocol::kafka::messages::describe_groups_response::DescribedGroupMember;
 use hawser_protocol::kafka::{ErrorCode, StrBytes, consumer};
-use serde::{Deserialize, Serialize};
 
 use crate::groups::Client;
-use crate::groups::record::{Item, Kind};
 use crate::groups::scope::Scope;
 use crate::memory_budget::of_item;
 use crate::wire::text;
@@ -30,10 +28,13 @@ pub struct Member {
     expires_at: Instant,
     /// The member has not sent SyncGroup in this generation.
     pub owes_sync: bool,
+    /// The member has not been told a generation yet. It is left out of the log, since its client
+    /// may not know its member id, and the next coordinator would wait for it in vain.
+    pub is_new: bool,
 }
 
 /// The part of a member's state that is written to the log.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Profile {
     pub instance: Option<Name>,
     pub client: Client,
@@ -47,7 +48,13 @@ pub struct Profile {
 
 impl Member {
     pub fn new(profile: Profile) -> Self {
-        Self { profile, waiting: None, expires_at: Instant::default(), owes_sync: false }
+        Self {
+            profile,
+            waiting: None,
+            expires_at: Instant::default(),
+            owes_sync: false,
+            is_new: false,
+        }
     }
 
     pub fn renew(&mut self, now: Instant) {
@@ -80,10 +87,6 @@ impl Member {
 
     pub fn refuse_waiting(&mut self, scope: &mut Scope, why: ErrorCode) {
         self.answer(scope, Reply::Refused(why));
-    }
-
-    pub fn save(&self, scope: &mut Scope, id: &Name) {
-        scope.write(Item::Member(id.clone()), Kind::ClassicMember, &self.profile);
     }
 }
 

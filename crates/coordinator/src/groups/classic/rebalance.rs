@@ -63,6 +63,7 @@ impl Classic {
         if !self.has_members() {
             self.deadline = None;
             self.generation.number += 1;
+            (self.generation.protocol, self.generation.leader) = Default::default();
             return self.enter(scope, Phase::Empty);
         }
         self.set_deadline(scope);
@@ -74,10 +75,9 @@ impl Classic {
         self.generation.protocol = self.vote();
         self.enter(scope, Phase::Syncing);
         let replies: Vec<_> = self.members.keys().map(|id| self.joined(id)).collect();
-        for ((id, member), reply) in self.members.iter_mut().zip(replies) {
+        for (member, reply) in self.members.values_mut().zip(replies) {
             member.profile.assignment.clear();
-            member.owes_sync = true;
-            member.save(scope, id);
+            (member.owes_sync, member.is_new) = (true, false);
             member.answer(scope, Reply::Joined(reply));
         }
     }

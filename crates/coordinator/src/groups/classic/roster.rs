@@ -34,7 +34,7 @@ impl Classic {
         let generation = Generation { number, protocol_type, ..Generation::default() };
         let mut group = Self { generation, ..Self::default() };
         for (id, profile) in roster.members {
-            group.insert(&id, profile).save(scope, &id);
+            group.insert(&id, profile);
         }
         group.enter(scope, Phase::Joining);
         group.resume(scope);

@@ -49,8 +49,7 @@ impl Classic {
             }
         }
         self.enter(scope, Phase::Stable);
-        for (id, member) in &mut self.members {
-            member.save(scope, id);
+        for member in self.members.values_mut() {
             hand_over(scope, &self.generation, member);
         }
     }

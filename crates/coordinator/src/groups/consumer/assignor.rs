@@ -8,9 +8,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_model::{Map, PartitionId, Set, TopicId};
-use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Assignor {
     /// As even as the subscriptions allow, moving no partition that need not move.
     Uniform,

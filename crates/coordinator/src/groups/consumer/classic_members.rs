@@ -14,8 +14,8 @@ use hawser_protocol::kafka::messages::{
 };
 use hawser_protocol::kafka::{ErrorCode, consumer as wire_format};
 
-use super::Consumer;
 use super::member::{Member, Profile};
+use super::{Consumer, record};
 use crate::groups::classic::Join;
 use crate::groups::scope::Scope;
 use crate::wire::text;
@@ -55,7 +55,7 @@ impl Consumer {
         member.profile.reconcile(self.revision.epoch, Some(&owned), &mut self.held);
         member.renew(scope);
         member.watch_revocation(scope);
-        member.save(scope, &id);
+        record::save_member(scope, &id, &member.profile);
         scope.reply(ticket, Reply::Joined(response.with_generation_id(member.profile.epoch)));
         Ok(())
     }

@@ -14,10 +14,10 @@ use hawser_protocol::kafka::messages::{
     ConsumerGroupHeartbeatRequest as Request, ConsumerGroupHeartbeatResponse as Response,
 };
 
-use super::Consumer;
 use super::assignor::Assignor;
 use super::member::{LEAVE_TEMPORARILY, Member, Profile};
 use super::subscription::Subscription;
+use super::{Consumer, record};
 use crate::Name;
 use crate::groups::Client;
 use crate::groups::scope::Scope;
@@ -109,9 +109,7 @@ impl<'a> Heartbeat<'a> {
         if let Some(pattern) = &self.request.subscribed_topic_regex {
             subscription.pattern = (!pattern.is_empty()).then(|| name(pattern));
         }
-        let user = self.client.user.clone().filter(|_| subscription.pattern.is_some());
-        subscription.viewer = user.map(|user| (user, self.client.host));
-        subscription
+        subscription.made_by(&self.client)
     }
 
     /// Updates the member's subscription and assignor, and returns whether either changed.
@@ -254,7 +252,7 @@ impl Consumer {
         member.profile.release(&mut self.held);
         member.renew(scope);
         member.watch_revocation(scope);
-        member.save(scope, id);
+        record::save_member(scope, id, &member.profile);
     }
 
     /// Returns whether the member's epoch or assignment changed.
@@ -276,7 +274,7 @@ impl Consumer {
             member.watch_revocation(scope);
         }
         if moved || new_details || new_preferences {
-            member.save(scope, id);
+            record::save_member(scope, id, &member.profile);
         }
         moved
     }

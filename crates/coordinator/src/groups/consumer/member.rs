@@ -16,12 +16,10 @@ use hawser_model::{Instant, PartitionId, Set};
 use hawser_protocol::kafka::consumer as wire_format;
 use hawser_protocol::kafka::messages::consumer_group_describe_response as described;
 use hawser_protocol::kafka::messages::consumer_protocol_assignment::TopicPartition;
-use serde::{Deserialize, Serialize};
 
 use super::assignor::Assignor;
 use super::subscription::Subscription;
 use crate::Name;
-use crate::groups::record::{Item, Kind};
 use crate::groups::scope::Scope;
 use crate::groups::{Client, classic};
 use crate::memory_budget::of_item;
@@ -40,7 +38,7 @@ pub struct Member {
 }
 
 /// The part of a member's state that is written to the log.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Profile {
     pub instance: Option<Name>,
     pub rack: Option<Name>,
@@ -56,17 +54,17 @@ pub struct Profile {
     pub epoch: i32,
     /// The epoch that the member still sends if it missed the responses that have raised its epoch
     /// since.
-    previous_epoch: i32,
+    pub previous_epoch: i32,
     pub target: BTreeSet<PartitionId>,
     /// The partitions that the member may read, each with the epoch in which it was assigned.
-    assigned: BTreeMap<PartitionId, i32>,
+    pub assigned: BTreeMap<PartitionId, i32>,
     /// The partitions that the member has been told to revoke, each with the epoch in which it was
     /// assigned.
-    revoking: BTreeMap<PartitionId, i32>,
+    pub revoking: BTreeMap<PartitionId, i32>,
 }
 
 /// The state that only a classic member has.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct ClassicMember {
     pub session_timeout: Duration,
     /// Kept for when the group is classic again.
@@ -103,10 +101,6 @@ impl Member {
     pub fn start_rejoin_timeout(&mut self, scope: &mut Scope) {
         self.revoke_by.get_or_insert(scope.now.instant + self.profile.rebalance_timeout);
         scope.wake_by(self.due_at());
-    }
-
-    pub fn save(&self, scope: &mut Scope, id: &Name) {
-        scope.write(Item::Member(id.clone()), Kind::ConsumerMember, &self.profile);
     }
 }
 

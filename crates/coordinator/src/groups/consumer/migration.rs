@@ -9,7 +9,7 @@ use hawser_protocol::kafka::consumer as wire_format;
 
 use super::classic_members::{owned, partitions_named};
 use super::member::{Member, Profile};
-use super::{Consumer, Revision};
+use super::{Consumer, Revision, record};
 use crate::groups::classic::{self, Roster};
 use crate::groups::scope::Scope;
 
@@ -40,11 +40,17 @@ impl Consumer {
             profile.keep(owned, &mut group.held);
             let mut member = Member::new(profile);
             member.renew(scope);
-            member.save(scope, &id);
             group.members.insert(id, member);
         }
-        group.begin_epoch(scope);
         Some(group)
+    }
+
+    /// Writes the members of a group that was just converted, and starts its first epoch.
+    pub fn save_converted(&mut self, scope: &mut Scope) {
+        for (id, member) in &self.members {
+            record::save_member(scope, id, &member.profile);
+        }
+        self.begin_epoch(scope);
     }
 
     /// The members, if only classic members are left and all have reached their targets. The group

@@ -8,12 +8,12 @@ use hawser_access::Operation::Describe;
 use hawser_access::{Resource, Rights};
 use hawser_model::TopicId;
 use hawser_model::metadata::{AccessVersion, Cluster, Topic};
-use serde::{Deserialize, Serialize};
 
 use crate::Name;
+use crate::groups::client::Client;
 use crate::pattern::Pattern;
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Subscription {
     pub topics: Arc<BTreeSet<Name>>,
     pub pattern: Option<Name>,
@@ -22,6 +22,12 @@ pub struct Subscription {
 }
 
 impl Subscription {
+    /// The subscription as this client makes it, which decides what its pattern may match.
+    pub fn made_by(self, client: &Client) -> Self {
+        let user = client.user.clone().filter(|_| self.pattern.is_some());
+        Self { viewer: user.map(|user| (user, client.host)), ..self }
+    }
+
     /// Finds the subscribed topics. `matched` caches the topics that each pattern matches.
     fn resolve<'a>(
         &self,
