@@ -17,7 +17,7 @@ use hawser_harness::{Sandbox, Volumes};
 use rustix::fs::{major, minor};
 
 /// The root group, because that is where this version of control groups charges writeback.
-const BLKIO: &str = "/sys/fs/cgroup/blkio";
+pub const BLKIO: &str = "/sys/fs/cgroup/blkio";
 const LIFT_SCRIPT: &str = r#"read -r _
 for device; do for cap in "$0"/blkio.throttle.*_device; do echo "$device 0" > "$cap"; done; done"#;
 const MIB: u64 = 1 << 20;

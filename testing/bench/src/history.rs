@@ -18,6 +18,7 @@ use crate::generator::{Pace, Shared, read_back};
 use crate::load::{LoadName, TIDEWATER_DISK_RATE};
 use crate::rig::{Rig, RigOptions, System};
 use crate::table::{Table, number, publish};
+use crate::team::TeamOptions;
 use crate::traffic::{self, LONG_RETENTION, STOCK_REQUEST_TIMEOUT};
 
 /// Spread from the busiest to the quietest.
@@ -39,6 +40,8 @@ pub struct History {
     pause: u64,
     #[command(flatten)]
     rig: RigOptions,
+    #[command(flatten)]
+    team: TeamOptions,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -76,7 +79,8 @@ impl History {
 
     fn trial(&self, system: System) -> Result<Vec<Reading>> {
         let (load, dir) = (self.load.load(6).with_stock_segments(), self.rig.scratch()?);
-        let rig = Rig::start(system, &load, &self.rig, dir.path())?;
+        let mut rig = Rig::start(system, &load, &self.rig, dir.path())?;
+        rig.team = self.team.gather()?;
         let mut generator = traffic::generator(&rig, &load, LONG_RETENTION, STOCK_REQUEST_TIMEOUT)?;
         let pace = Pace::PerSecond(self.rate);
         traffic::warm_up(&rig, &mut generator, pace)?;

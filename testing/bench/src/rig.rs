@@ -19,7 +19,7 @@ use crate::device::{CappedVolumes, Device};
 use crate::host::Host;
 use crate::load::Load;
 use crate::table::name_of;
-use crate::team::{Team, TeamOptions};
+use crate::team::Team;
 use crate::{page_cache, secure};
 
 const CONTROLLERS: u16 = 3;
@@ -65,8 +65,6 @@ pub struct RigOptions {
     /// says what the brokers' devices are.
     #[arg(long)]
     pub device: Option<Device>,
-    #[command(flatten)]
-    team: TeamOptions,
     /// A folder on the disk to measure. It is cleared of our data afterwards.
     #[arg(long, default_value = "target")]
     data: PathBuf,
@@ -82,6 +80,7 @@ pub struct Rig {
     pub system: System,
     /// Hawser's journals grow to their working size, and a JVM compiles its hot paths.
     pub warm_up: Duration,
+    /// The generators that load it together.
     pub team: Team,
     /// One for each broker in the order of their ids, if each has a device of its own.
     pub hosts: Vec<Host>,
@@ -156,7 +155,7 @@ impl Rig {
         let warm_up =
             options.warm_up.unwrap_or(if matches!(nodes, Nodes::Hawser(_)) { 10 } else { 40 });
         let hosts = options.hosts.iter().map(|it| resolve(it).map(Host::Remote));
-        let (hosts, team) = (hosts.collect::<Result<_>>()?, options.team.gather()?);
+        let (hosts, team) = (hosts.collect::<Result<_>>()?, Team::alone());
         let warm_up = Duration::from_secs(warm_up);
         let mut rig = Self { system, warm_up, team, hosts, nodes, _volumes: volumes };
         if device.is_some() {

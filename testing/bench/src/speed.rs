@@ -17,6 +17,7 @@ use crate::plot::Curves;
 use crate::rig::{Rig, RigOptions, System};
 use crate::search::Search;
 use crate::table::{Table, name_of, publish};
+use crate::team::TeamOptions;
 use crate::{plot, traffic};
 
 #[derive(Debug, Args)]
@@ -50,6 +51,8 @@ pub struct Speed {
     tidewater_brokers: u16,
     #[command(flatten)]
     rig: RigOptions,
+    #[command(flatten)]
+    team: TeamOptions,
 }
 
 /// All that was measured on one cluster.
@@ -62,10 +65,11 @@ struct Series {
 impl Speed {
     pub fn run(&self, out: &Path) -> Result<()> {
         let load = self.load();
-        let mut all = Vec::new();
+        let (team, mut all) = (self.team.gather()?, Vec::new());
         for &system in (0..self.runs).flat_map(|_| &self.rig.systems) {
             let dir = self.rig.scratch()?;
-            let rig = Rig::start(system, &load, &self.rig, dir.path())?;
+            let mut rig = Rig::start(system, &load, &self.rig, dir.path())?;
+            rig.team = team.clone();
             all.push(Series { system, measurements: self.measure(&rig, &load)? });
             rig.finish()?;
         }

@@ -2,31 +2,28 @@
 //! controller of the first version of control groups.
 
 use std::fs;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::thread::sleep;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use rustix::fs::{major, minor};
 
 use super::Bottleneck;
-
-const ROOT: &str = "/sys/fs/cgroup/blkio";
+use crate::device::{BLKIO, number_under};
 
 pub struct Device {
     group: PathBuf,
     pid: u32,
     /// The node that has the replica now. It shows what a stream costs, which may be written twice.
     leaver: u32,
-    number: u64,
+    number: String,
 }
 
 impl Device {
     pub fn under(folder: &Path, pid: u32, leaver: u32) -> Result<Self> {
-        let group = Path::new(ROOT).join(format!("hawser-bench-{pid}"));
-        fs::create_dir(&group).with_context(|| format!("this needs root, and {ROOT}"))?;
-        let device = Self { group, pid, leaver, number: fs::metadata(folder)?.dev() };
+        let group = Path::new(BLKIO).join(format!("hawser-bench-{pid}"));
+        fs::create_dir(&group).with_context(|| format!("this needs root, and {BLKIO}"))?;
+        let device = Self { group, pid, leaver, number: number_under(folder)? };
         fs::write(device.group.join("cgroup.procs"), pid.to_string())?;
         Ok(device)
     }
@@ -42,7 +39,7 @@ impl Bottleneck for Device {
     }
 
     fn cap(&self, bytes_per_second: f64) -> Result<()> {
-        let rule = format!("{}:{} {bytes_per_second:.0}", major(self.number), minor(self.number));
+        let rule = format!("{} {bytes_per_second:.0}", self.number);
         Ok(fs::write(self.group.join("blkio.throttle.write_bps_device"), rule)?)
     }
 }
@@ -56,7 +53,7 @@ fn bytes_written(pid: u32) -> Result<f64> {
 impl Drop for Device {
     fn drop(&mut self) {
         // The node may have gone already.
-        let _ = fs::write(Path::new(ROOT).join("cgroup.procs"), self.pid.to_string());
+        let _ = fs::write(Path::new(BLKIO).join("cgroup.procs"), self.pid.to_string());
         let _ = fs::remove_dir(&self.group);
     }
 }
