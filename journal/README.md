@@ -12,6 +12,7 @@ rot for corruption, round for group commit, and ledger for producer state.
 
 - [What we took from Kafka's design, and what we changed](what-we-took-from-kafka.md)
 - [The pull protocol](pull-protocol.md)
+- [A broker made of parts, with waits as plain data](broker-parts.md)
 - [How copies are laid out on a disk](storage-layout.md)
 - [Telling a torn write from rot, and recovering in bounded time](disk-recovery.md)
 - [The Kafka codec: a library, except where records pass](codec-library.md)

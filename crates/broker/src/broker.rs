@@ -1,4 +1,4 @@
-//! The broker's state, and the step function that advances it.
+//! The step function, which hands each event and each finished wait to the part that it concerns.
 //!
 //! # Invariant
 //!
@@ -8,97 +8,41 @@
 //! leave as one write for each disk and one message for each peer. So the cost of a step is
 //! proportional to what changed, and batches grow by themselves as the load does.
 
-use std::collections::VecDeque;
-
-use hawser_model::metadata::Cluster;
-use hawser_model::{Instant, NodeId, Now};
-use hawser_protocol::kafka::Response;
+use hawser_model::metadata::Access;
+use hawser_model::{Instant, NodeId, Now, PartitionId};
 use hawser_protocol::peer::Message;
+use hawser_protocol::peer::control::{FromBroker, FromController};
+use hawser_protocol::peer::status_query::Extent;
 
-use crate::backfills::Backfills;
-use crate::clock::{Clock, Every};
-use crate::confirmation::Confirmations;
-use crate::connections::Connections;
-use crate::controller_link::ControllerLink;
+use crate::config::Config;
 use crate::coordinators::Coordinators;
-use crate::disks::Disks;
+use crate::env::Shared;
+use crate::event::{DiskEvent, Effect, Event};
+use crate::group_lag::{self, GroupOffsets};
 use crate::lifecycle::Phase;
-use crate::log_start::StartProposals;
-use crate::overload_detector::OverloadDetector;
-use crate::producer_ids::ProducerIds;
-use crate::replicas::Replicas;
-use crate::requests::{Fetches, MetadataCache, ResumePoints};
-use crate::stream::{Feeds, Pulls};
-use crate::tail_budget::TailBudget;
-use crate::timers::Timers;
-use crate::{Config, Counters, Effect, Event, RequestId};
-
-/// A callback that runs when a wait is over. Each is called exactly once.
-pub(crate) type Then<T> = Box<dyn FnOnce(&mut Broker, T) + Send>;
+use crate::metadata::{self, Affected};
+use crate::metrics::BrokerMetrics;
+use crate::operator;
+use crate::replica_manager::ReplicaManager;
+use crate::requests::{Context, Requests};
+use crate::waiter::{Outcome, Waiter};
 
 pub struct Broker {
-    pub(crate) config: Config,
-    pub(crate) phase: Phase,
-    pub(crate) clock: Clock,
-    pub(crate) timers: Timers,
-    pub(crate) cluster: Cluster,
-    pub(crate) controller: ControllerLink,
-    pub(crate) counters: Counters,
-
-    pub(crate) disks: Disks,
-    pub(crate) overload_detector: OverloadDetector,
-    pub(crate) replicas: Replicas,
-    pub(crate) tails: TailBudget,
-    pub(crate) feeds: Feeds,
-    pub(crate) pulls: Pulls,
-    pub(crate) backfills: Backfills,
-    pub(crate) confirmations: Confirmations,
-    pub(crate) start_proposals: StartProposals,
-
-    pub(crate) connections: Connections,
-    pub(crate) fetches: Fetches,
-    pub(crate) metadata_cache: MetadataCache,
-    pub(crate) creation_warnings: Every,
-    /// The number of partitions in the Metadata responses that wait for a topic to be created.
-    pub(crate) awaited_partitions: usize,
-    pub(crate) producer_ids: ProducerIds,
-    pub(crate) resume_points: ResumePoints,
-    pub(crate) coordinators: Coordinators,
-
-    /// Messages between two replicas on this broker, as in a move from one disk to another.
-    loopback: VecDeque<Message>,
-    pub(crate) effects: Vec<Effect>,
+    phase: Phase,
+    shared: Shared,
+    replicas: ReplicaManager,
+    coordinators: Coordinators,
+    requests: Requests,
 }
 
 impl Broker {
     pub fn new(config: Config, now: Now) -> Self {
         Self {
             phase: Phase::Starting,
-            clock: Clock::new(now),
-            timers: Timers::default(),
-            cluster: Cluster::default(),
-            controller: ControllerLink::default(),
-            counters: Counters::default(),
-            disks: Disks::default(),
-            overload_detector: OverloadDetector::default(),
-            replicas: Replicas::default(),
-            tails: TailBudget::default(),
-            feeds: Feeds::default(),
-            pulls: Pulls::default(),
-            backfills: Backfills::default(),
-            confirmations: Confirmations::default(),
-            start_proposals: StartProposals::default(),
-            connections: Connections::default(),
-            fetches: Fetches::new(config.boot),
-            metadata_cache: MetadataCache::default(),
-            creation_warnings: Every::default(),
-            awaited_partitions: 0,
-            resume_points: ResumePoints::default(),
-            producer_ids: ProducerIds::new(config.producer_id_key),
-            coordinators: Coordinators::default(),
-            loopback: VecDeque::new(),
-            effects: Vec::new(),
-            config,
+            replicas: ReplicaManager::default(),
+            coordinators: Coordinators::new(config.producer_id_key),
+            requests: Requests::new(config.boot),
+            shared: Shared::new(config, now),
         }
     }
 
@@ -110,103 +54,307 @@ impl Broker {
         events: impl IntoIterator<Item = Event>,
         out: &mut Vec<Effect>,
     ) -> Instant {
-        self.clock.advance(now);
-        events.into_iter().for_each(|event| self.handle(event));
-        while let Some(due) = self.timers.pop_due(self.clock.now()) {
-            due(self, ());
+        self.shared.view.clock.advance(now);
+        for event in events {
+            self.handle(event);
+            self.resume_waiters();
         }
-        if self.clock.take_tick() {
+        while let Some(waiter) = self.shared.out.pop_due(self.shared.view.now()) {
+            self.resume(waiter, Outcome::Due);
+            self.resume_waiters();
+        }
+        if self.shared.view.clock.take_tick() {
             self.tick();
         }
         self.settle();
         self.advance_phase();
         self.settle();
         self.report_to_controller();
-        out.append(&mut self.effects);
-        self.clock.next_wake(self.timers.next_due())
+        self.shared.out.flush(out);
+        self.shared.view.clock.next_wake(self.shared.out.next_timer())
     }
 
     fn handle(&mut self, event: Event) {
+        let env = &mut self.shared.env();
         match event {
             Event::Connected { connection, client, user } => {
-                self.connections.open(connection, client, user, self.clock.now());
+                self.requests.connect(connection, client, user, env.view.now());
             }
-            Event::Request { id, request } => self.serve(id, request),
-            Event::Disconnected(connection) => {
-                self.connections.close(connection);
-                self.close_fetch_sessions(connection);
+            Event::Request { id, request } => {
+                self.with_requests(|it, cx| it.serve(cx, id, request))
             }
-            Event::Ask { id, rights, request } => self.ask_for_operator(id, &rights, request),
+            Event::Disconnected(connection) => self.requests.disconnect(env.out, connection),
+            Event::Ask { id, rights, request } => operator::ask(env, id, &rights, request),
             Event::Message { from, message } => self.receive(from, message),
-            Event::PeerDown(node) => self.controller.lose(node),
-            Event::Disk { slot, event } => self.hear_from_disk(slot, event),
-            Event::Stop => self.begin_to_stop(),
+            Event::PeerDown(node) => env.controller.lose(node),
+            Event::Disk { slot, event } => {
+                let has_opened = matches!(event, DiskEvent::Opened(_));
+                self.replicas.take_disk_event(env, slot, event);
+                if has_opened && self.phase.holds_replicas() {
+                    self.attach_disks();
+                }
+            }
+            Event::Stop if self.phase.is_stopping() => {}
+            Event::Stop => {
+                tracing::info!("shutting down; handing over partition leaderships first");
+                self.phase = Phase::handing_over(env.view.now());
+                env.controller.request_heartbeat();
+            }
         }
     }
 
     fn receive(&mut self, from: NodeId, message: Message) {
+        let (env, replicas) = (&mut self.shared.env(), &mut self.replicas);
         match message {
             Message::ToBroker(message) => self.hear_from_controller(from, message),
-            Message::Pull(pull) => self.take_pull(from, pull),
-            Message::Feed(feed) => self.take_feed(from, feed),
-            Message::BacklogReport(backlog_report) => {
-                self.take_backlog_report(from, backlog_report)
+            Message::Pull(pull) => replicas.take_pull(env, from, pull),
+            Message::Feed(feed) => replicas.take_feed(env, from, feed),
+            Message::BacklogReport(report) => replicas.take_backlog_report(env.view, from, report),
+            Message::RangeRequest(request) => replicas.take_range_request(env.view, from, request),
+            Message::RangeReply(reply) => replicas.take_range_reply(env.view, reply),
+            Message::Transaction(message) => {
+                self.coordinators.receive(env, replicas, from, message)
             }
-            Message::RangeRequest(request) => self.take_range_request(from, request),
-            Message::RangeReply(reply) => self.take_range_reply(reply),
-            Message::Transaction(message) => self.take_transaction_message(from, message),
             Message::ToController(_) | Message::Quorum(_) | Message::StatusQuery(_) => {
                 tracing::warn!(%from, "ignoring a message that is meant for a controller");
             }
         }
     }
 
+    /// Resumes every waiter whose wait is over, and wakes the fetches whose partitions have changed.
+    fn resume_waiters(&mut self) {
+        while let Some((waiter, outcome)) = self.shared.out.pop_woken() {
+            self.resume(waiter, outcome);
+        }
+        self.replicas.take_changed_partitions().for_each(|it| self.requests.wake_fetches(it));
+    }
+
+    fn resume(&mut self, waiter: Waiter, outcome: Outcome) {
+        let (env, replicas) = (&mut self.shared.env(), &mut self.replicas);
+        match (waiter, outcome) {
+            (Waiter::Request(item), outcome) => {
+                self.with_requests(|it, cx| it.resume(cx, item, outcome))
+            }
+            (Waiter::Fetch(key), _) => self.with_requests(|it, cx| it.time_out_fetch(cx, key)),
+            (Waiter::Replicas(task), outcome) => replicas.resume(env, task, outcome),
+            (Waiter::Coordinators(task), outcome) => {
+                self.coordinators.resume(env, replicas, task, outcome)
+            }
+            (Waiter::Operator(id), outcome) => {
+                env.out.push(Effect::Answer { id, reply: outcome.answer() })
+            }
+            (Waiter::Nobody, _) => {}
+        }
+    }
+
+    fn with_requests<T>(&mut self, act: impl FnOnce(&mut Requests, &mut Context) -> T) -> T {
+        let mut cx = Context::new(self.shared.env(), &mut self.replicas, &mut self.coordinators);
+        act(&mut self.requests, &mut cx)
+    }
+
     fn tick(&mut self) {
-        self.tick_replicas();
-        self.tick_disks();
-        self.report_backlog();
-        self.tick_streams();
-        self.tick_backfills();
-        self.tick_asks();
-        self.controller.tick(self.clock.now());
+        self.replicas.tick_disks(&mut self.shared.env());
+        self.resume_waiters();
+        self.replicas.tick_peers(&mut self.shared.env());
+        self.shared.controller.release_answers(&self.shared.view, &mut self.shared.out);
+        self.resume_waiters();
+        self.shared.controller.tick(&self.shared.view, &mut self.shared.out);
         self.coordinators.tick();
-        self.confirmations.recheck();
     }
 
     /// Works out the consequences of the step's events, and repeats until there are no more.
     fn settle(&mut self) {
         loop {
-            self.settle_replicas();
-            self.settle_confirmations();
-            self.settle_fetches();
-            self.settle_backfills();
-            self.settle_coordinators();
-            if self.replicas.any_touched() || !self.are_confirmations_settled() {
+            self.replicas.settle_replicas(&mut self.shared.env());
+            self.resume_waiters();
+            if self.replicas.settle_confirmations(&mut self.shared.env()) {
+                self.resume_waiters();
+                self.replicas.fall_back_on_controller(&mut self.shared.env());
+            }
+            while self.with_requests(Requests::retry_woken_fetch) {
+                self.resume_waiters();
+            }
+            self.replicas.settle_backfills(&mut self.shared.env());
+            self.coordinators.review_shards(&mut self.shared.env(), &mut self.replicas);
+            self.resume_waiters();
+            self.coordinators.send_partition_adds(&mut self.shared.env());
+            if !self.replicas.is_settled() {
                 continue;
             }
-            self.send_start_proposals();
-            self.send_feeds();
-            self.send_pulls();
-            if self.loopback.is_empty() {
+            self.replicas.send(&mut self.shared.env());
+            if !self.shared.out.has_loopback() {
                 break;
             }
-            while let Some(message) = self.loopback.pop_front() {
-                self.receive(self.config.id, message);
+            while let Some(message) = self.shared.out.pop_loopback() {
+                self.receive(self.shared.view.config.id, message);
+                self.resume_waiters();
             }
         }
-        self.enforce_tail_budget();
-        self.submit_to_disks();
+        self.replicas.submit(&mut self.shared.env());
     }
 
-    pub(crate) fn send(&mut self, to: NodeId, message: Message) {
-        if to == self.config.id && !message.is_for_controller() {
-            self.loopback.push_back(message);
-        } else {
-            self.effects.push(Effect::Send { to, message });
+    fn advance_phase(&mut self) {
+        let state = self.shared.view.registered().map(|own| own.state);
+        let Some(next) = self.phase.next(self.shared.view.now(), state, self.replicas.disks())
+        else {
+            return;
+        };
+        match next {
+            Phase::Serving => self.shared.out.push(Effect::Ready),
+            Phase::Closing { .. } => self.replicas.close_disks(&mut self.shared.env()),
+            Phase::Stopped => self.exit(Ok(())),
+            _ => {}
+        }
+        self.phase = next;
+        self.resume_waiters();
+    }
+
+    fn exit(&mut self, result: Result<(), String>) {
+        if std::mem::replace(&mut self.phase, Phase::Stopped) != Phase::Stopped {
+            self.shared.out.push(Effect::Exit(result));
+        }
+    }
+}
+
+/// The controller's side of the step.
+impl Broker {
+    fn hear_from_controller(&mut self, from: NodeId, message: FromController) {
+        let Shared { view, out, controller } = &mut self.shared;
+        let (own, own_boot) = (view.config.id, view.config.boot);
+        match message {
+            FromController::Alive { committed, time } if committed >= view.cluster.position => {
+                if let Some(time) = time.filter(|it| it.asked.boot == own_boot) {
+                    view.clock.hear(time);
+                }
+                if controller.hear_from_active(view, out, from) {
+                    self.replicas.report_everything();
+                }
+            }
+            // The active controller sends metadata changes before it answers a heartbeat. So a
+            // controller that has committed less than this broker has applied is a deposed one.
+            FromController::Alive { .. } => {}
+            FromController::Standby => controller.lose(from),
+            FromController::Referral(controllers) => controller.take_referral(out, controllers),
+            FromController::Challenge { boot, latest } if boot == own_boot => {
+                controller.take_challenge(latest)
+            }
+            FromController::Refused { boot, reason } if boot == own_boot => self.exit(Err(reason)),
+            FromController::Challenge { .. } | FromController::Refused { .. } => {}
+            // With metadata the broker could become a leader, and it would have no cluster time
+            // with which to stamp what it appends.
+            FromController::Snapshot(_) if !view.clock.knows_cluster_time() => {}
+            FromController::Snapshot(snapshot) => {
+                if let Some(affected) = metadata::apply_snapshot(own, &mut view.cluster, snapshot) {
+                    self.act_on(affected);
+                }
+            }
+            FromController::Changes { after, .. } if after > view.cluster.position.index => {
+                controller.request_heartbeat();
+            }
+            FromController::Changes { changes, .. } => {
+                let affected = metadata::apply_changes(own, &mut view.cluster, &changes);
+                self.act_on(affected);
+            }
+            FromController::Answer { id, position, reply } => {
+                controller.take_answer(view, out, id, (position, reply))
+            }
+            FromController::RequestMetadata => {
+                let recalled = FromBroker::Metadata(view.cluster.clone().into());
+                out.send(from, Message::ToController(recalled));
+            }
         }
     }
 
-    pub(crate) fn respond(&mut self, id: RequestId, response: impl Into<Response>) {
-        self.effects.push(Effect::Respond { id, response: response.into() });
+    fn act_on(&mut self, affected: Affected) {
+        let Shared { view, out, controller } = &mut self.shared;
+        if affected.metadata_answers {
+            self.requests.forget_metadata_responses();
+        }
+        if affected.controllers {
+            controller.forget_referrals();
+            out.push(Effect::Controllers(view.cluster.controllers().to_vec()));
+        }
+        if affected.quotas {
+            out.push(Effect::Limit(view.cluster.quotas().clone()));
+        }
+        for node in affected.brokers {
+            if let Some(broker) = view.cluster.broker(node) {
+                out.push(Effect::Locate { node, address: broker.peer.clone() });
+            }
+            self.replicas.reconsider_followers_on(node);
+        }
+        match controller.check_registration(view) {
+            Ok(true) if self.phase.holds_replicas() => {
+                self.attach_disks();
+                self.replicas.take_metadata(&mut self.shared.env(), affected.replicas);
+                self.shared.controller.release_answers(&self.shared.view, &mut self.shared.out);
+            }
+            Ok(_) => {}
+            Err(reason) => self.exit(Err(reason)),
+        }
+    }
+
+    fn attach_disks(&mut self) {
+        if let Err(reason) = self.replicas.attach_disks(&mut self.shared.env()) {
+            self.exit(Err(reason));
+        }
+    }
+
+    fn report_to_controller(&mut self) {
+        let env = &mut self.shared.env();
+        let occasion = env.controller.take_occasion(env.view);
+        let Some(occasion) = occasion.filter(|_| self.phase != Phase::Stopped) else { return };
+        let witness_report = self.replicas.witness_report(env);
+        let mut report =
+            env.controller.begin_report(env.view, witness_report, self.phase.is_stopping());
+        if let FromBroker::Heartbeat(heartbeat) = &mut report {
+            self.replicas.add_to_heartbeat(env.view, occasion, heartbeat);
+        }
+        env.controller.send(env.view, env.out, report);
+    }
+}
+
+/// What the I/O layer may read between two steps.
+impl Broker {
+    /// The users and ACLs, with which the I/O layer authenticates clients.
+    pub fn access(&self) -> &Access {
+        self.shared.view.cluster.access()
+    }
+
+    /// Whether the broker has a working disk, and is not fenced as far as it knows. A broker keeps
+    /// serving while the controllers are down, so this does not depend on reaching one.
+    pub fn can_serve(&self) -> bool {
+        self.replicas.disks().all().any(|disk| disk.is_serving())
+            && self.shared.view.registered().is_some_and(|own| own.is_up())
+    }
+
+    /// The metrics without the counts of replicas and requests, which makes this call cheap.
+    pub fn traffic(&self) -> BrokerMetrics {
+        let disks = self.replicas.disks().all().map(|disk| disk.metrics(self.shared.view.now()));
+        BrokerMetrics {
+            counters: self.requests.counters().clone(),
+            commit_waits: self.replicas.commit_latency().clone(),
+            disks: disks.collect(),
+            ..BrokerMetrics::default()
+        }
+    }
+
+    /// All the metrics. This walks every replica and waiting request, so call it only on demand.
+    pub fn metrics(&self) -> BrokerMetrics {
+        let mut metrics = BrokerMetrics { waiting: self.requests.waiting(), ..self.traffic() };
+        self.replicas.replicas().all().for_each(|it| metrics.count(&self.shared.view.cluster, it));
+        metrics
+    }
+
+    /// Copies the offsets of every group on this broker, so call it only on demand. The rest of the
+    /// work is left to [`GroupOffsets`], so that it can run on another thread.
+    pub fn group_offsets(&self) -> GroupOffsets {
+        GroupOffsets::of(self.coordinators.groups(), &self.shared.view.cluster)
+    }
+
+    /// The log start offset and high watermark of each of these partitions that this broker leads.
+    pub fn extents(&self, partitions: &[PartitionId]) -> Vec<Extent> {
+        let (view, replicas) = (&self.shared.view, self.replicas.replicas());
+        partitions.iter().filter_map(|&it| group_lag::extent(view, replicas, it)).collect()
     }
 }

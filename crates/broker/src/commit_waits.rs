@@ -15,34 +15,14 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use hawser_model::{Instant, LeaderEpoch, Offset, ReplicaId};
-use hawser_protocol::kafka::ErrorCode;
+use hawser_model::{Instant, LeaderEpoch, Offset};
 use hawser_replication::{LocalReplica, Log, Role};
 
-use crate::Broker;
-use crate::broker::Then;
+use crate::outbox::Outbox;
+use crate::waiter::{InDoubt, Outcome, Waiter};
 
 /// How long waits continue after their replica has lost its leadership, or become unable to commit.
 const GRACE: Duration = Duration::from_millis(250);
-
-/// The write may or may not commit. The variants map to the two error codes that every client
-/// understands that way.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum InDoubt {
-    UnderMinIsr,
-    Unknown,
-}
-
-impl InDoubt {
-    pub fn code(self) -> ErrorCode {
-        match self {
-            Self::UnderMinIsr => ErrorCode::NotEnoughReplicasAfterAppend,
-            Self::Unknown => ErrorCode::RequestTimedOut,
-        }
-    }
-}
-
-type Outcome = Result<(), InDoubt>;
 
 struct Wait {
     /// The last offset of the batch. `epoch` is the leader epoch that the batch was written in.
@@ -50,7 +30,7 @@ struct Wait {
     epoch: Option<LeaderEpoch>,
     since: Instant,
     deadline: Instant,
-    then: Then<Outcome>,
+    waiter: Waiter,
 }
 
 #[derive(Default)]
@@ -82,11 +62,27 @@ impl CommitWaits {
         })
     }
 
-    pub fn abandon(self, broker: &mut Broker) {
-        self.waits.into_iter().for_each(|wait| (wait.then)(broker, Err(InDoubt::Unknown)));
+    pub fn abandon(&mut self, out: &mut Outbox) {
+        for wait in self.waits.drain(..) {
+            out.wake(wait.waiter, Outcome::Committed(Err(InDoubt::Unknown)));
+        }
     }
 
-    fn push(&mut self, wait: Wait) {
+    /// Waits for the batch of `log` that ends at offset `last`, which is not committed yet.
+    pub fn add(
+        &mut self,
+        log: &Log,
+        last: Offset,
+        now: Instant,
+        timeout: Duration,
+        waiter: Waiter,
+    ) {
+        assert!(
+            (log.committed()..log.end()).contains(&last),
+            "no uncommitted batch ends at {last}"
+        );
+        let epoch = log.epochs().at(last);
+        let wait = Wait { last, epoch, since: now, deadline: now + timeout, waiter };
         if self.is_empty() {
             (self.first_deadline, self.cannot_commit_since) = (None, None);
         }
@@ -99,12 +95,22 @@ impl CommitWaits {
         }
     }
 
-    fn take_finished(&mut self, replica: &LocalReplica, now: Instant) -> Vec<(Wait, Outcome)> {
+    /// Ends the waits that are decided, and tells `observe` how long each of them took.
+    pub fn settle(
+        &mut self,
+        out: &mut Outbox,
+        replica: &LocalReplica,
+        now: Instant,
+        mut observe: impl FnMut(Duration),
+    ) {
         let log = &replica.log;
-        let mut finished = Vec::new();
+        let mut finish = |wait: Wait, result| {
+            observe(now - wait.since);
+            out.wake(wait.waiter, Outcome::Committed(result));
+        };
         while let Some(wait) = self.waits.pop_front_if(|wait| wait.last < log.committed()) {
-            let outcome = if wait.is_in(log) { Ok(()) } else { Err(InDoubt::Unknown) };
-            finished.push((wait, outcome));
+            let result = if wait.is_in(log) { Ok(()) } else { Err(InDoubt::Unknown) };
+            finish(wait, result);
         }
 
         let doubt = match &replica.role {
@@ -120,57 +126,9 @@ impl CommitWaits {
             let (lost, kept): (VecDeque<_>, _) = self.waits.drain(..).partition(is_lost);
             let timed_out = lost.iter().rfind(|wait| wait.deadline <= now);
             self.overdue = timed_out.map(|wait| (wait.last, wait.epoch)).or(self.overdue);
-            let outcome = Err(doubt.unwrap_or(InDoubt::Unknown));
-            finished.extend(lost.into_iter().map(|wait| (wait, outcome)));
+            lost.into_iter().for_each(|wait| finish(wait, Err(doubt.unwrap_or(InDoubt::Unknown))));
             self.first_deadline = kept.iter().map(|wait| wait.deadline).min();
             self.waits = kept;
-        }
-        finished
-    }
-}
-
-impl Broker {
-    /// Whether a leader can take another batch: its disk must not be full, and no batch whose
-    /// request has timed out may still be waiting to commit.
-    pub(crate) fn takes_records(&self, replica_id: ReplicaId) -> Result<(), ErrorCode> {
-        let hosted = self.replicas.get(replica_id).expect("it was just seen to lead");
-        if self.disks.is_full(hosted.slot) {
-            Err(ErrorCode::KafkaStorageError)
-        } else if hosted.waits.has_overdue_batch(&hosted.replica.log) {
-            // Clients take this error to mean "not written", and retry after a pause.
-            Err(ErrorCode::NotEnoughReplicas)
-        } else {
-            Ok(())
-        }
-    }
-
-    /// Calls `then` when the batch that ends at offset `last` is committed, or is in doubt. The
-    /// replica's log must contain that batch.
-    pub(crate) fn when_committed(
-        &mut self,
-        replica_id: ReplicaId,
-        last: Offset,
-        timeout: Duration,
-        then: impl FnOnce(&mut Self, Outcome) + Send + 'static,
-    ) {
-        let now = self.clock.now();
-        let hosted =
-            self.replicas.edit(replica_id).expect("the batch was just found in this replica");
-        if last < hosted.replica.log.committed() {
-            return then(self, Ok(()));
-        }
-        let epoch = hosted.replica.log.epochs().at(last);
-        let then = Box::new(then);
-        hosted.waits.push(Wait { last, epoch, since: now, deadline: now + timeout, then });
-    }
-
-    pub(crate) fn settle_commit_waits(&mut self, replica_id: ReplicaId) {
-        let now = self.clock.now();
-        let Some(hosted) = self.replicas.get_mut(replica_id) else { return };
-        for (wait, outcome) in hosted.waits.take_finished(&hosted.replica, now) {
-            self.backfills.pacer.observe(now - wait.since);
-            self.counters.commit_waits.observe(now - wait.since);
-            (wait.then)(self, outcome);
         }
     }
 }

@@ -6,7 +6,7 @@ use hawser_model::metadata::Address;
 use hawser_model::{NodeId, Nonce};
 use hawser_replication::Limits;
 
-use crate::ProducerIdKey;
+use crate::producer_ids::ProducerIdKey;
 
 #[derive(Clone, Debug)]
 pub struct Config {

@@ -8,6 +8,7 @@
 //! of those is still following *after* the request. If one of them does not answer, the controller
 //! is asked instead. No clock is trusted.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -15,22 +16,25 @@ use hawser_model::{Instant, LeaderEpoch, ReplicaId};
 use hawser_protocol::peer::admin;
 use hawser_replication::{Leader, Peer};
 
-use crate::Broker;
-use crate::broker::Then;
-use crate::stream::Probe;
+use crate::env::Env;
+use crate::replicas::Replicas;
+use crate::stream::{Feeds, Probe};
+use crate::waiter::{Outcome, ReplicaTask, Waiter};
 
 const WAIT_FOR_FOLLOWERS: Duration = Duration::from_millis(200);
 const WAIT_IN_ALL: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct Confirmations {
-    waiting: BTreeMap<u64, Waiter>,
+    waiting: BTreeMap<u64, Pending>,
     last_serial: u64,
     needs_recheck: bool,
     is_asking_controller: bool,
+    /// When a request was last refused because a leader could not confirm that it leads.
+    last_failure: Option<Instant>,
 }
 
-struct Waiter {
+struct Pending {
     replica_id: ReplicaId,
     epoch: LeaderEpoch,
     since: Instant,
@@ -39,97 +43,113 @@ struct Waiter {
     probes: Option<Vec<Probe>>,
     /// Whether the controller has shown, since the request, that this broker's metadata is current.
     is_confirmed_by_controller: bool,
-    then: Then<bool>,
+    waiter: Waiter,
 }
 
 impl Confirmations {
+    /// The wait ends with `Outcome::Confirmed(true)` only if the replica leads, and has done so
+    /// since before this call.
+    pub fn request(
+        &mut self,
+        env: &mut Env,
+        replicas: &Replicas,
+        feeds: &mut Feeds,
+        replica_id: ReplicaId,
+        waiter: Waiter,
+    ) {
+        let Some(leader) = leader(replicas, replica_id) else {
+            return env.out.wake(waiter, Outcome::Confirmed(false));
+        };
+        let probe = |peer: &Peer| feeds.probe(peer.replica.node).filter(|_| peer.is_following());
+        let pending = Pending {
+            replica_id,
+            epoch: leader.epoch(),
+            since: env.view.now(),
+            probes: electable(leader).map(probe).collect(),
+            is_confirmed_by_controller: false,
+            waiter,
+        };
+        self.last_serial += 1;
+        self.waiting.insert(self.last_serial, pending);
+        self.recheck();
+    }
+
     pub fn recheck(&mut self) {
         self.needs_recheck = true;
     }
+
+    pub fn needs_recheck(&self) -> bool {
+        self.needs_recheck
+    }
+
+    pub fn note_failure(&mut self, now: Instant) {
+        self.last_failure = Some(now);
+    }
+
+    pub fn last_failure(&self) -> Option<Instant> {
+        self.last_failure
+    }
+
+    /// Ends the waits that can be decided. Returns false if nothing has changed since the last call.
+    pub fn settle(&mut self, env: &mut Env, replicas: &Replicas, feeds: &Feeds) -> bool {
+        if !std::mem::take(&mut self.needs_recheck) {
+            return false;
+        }
+        let (now, verdict) = (env.view.now(), Cell::new(None));
+        let is_decided = |_: &u64, pending: &mut Pending| {
+            verdict.set(pending.decide(replicas, feeds, now));
+            verdict.get().is_some()
+        };
+        for (_, pending) in self.waiting.extract_if(.., is_decided) {
+            let confirmed = verdict.get() == Some(true);
+            if !confirmed {
+                self.last_failure = Some(now);
+            }
+            env.out.wake(pending.waiter, Outcome::Confirmed(confirmed));
+        }
+        true
+    }
+
+    pub fn fall_back_on_controller(&mut self, env: &mut Env) {
+        let now = env.view.now();
+        let needs_it = |it: &Pending| it.probes.is_none() || now - it.since > WAIT_FOR_FOLLOWERS;
+        if !self.is_asking_controller && self.waiting.values().any(needs_it) {
+            self.is_asking_controller = true;
+            let task = ReplicaTask::ConfirmLeaders { through: self.last_serial };
+            env.ask(admin::Request::Barrier, WAIT_IN_ALL, task);
+        }
+    }
+
+    /// The controller's answer counts only for the confirmations that were requested before it was
+    /// asked.
+    pub fn take_answer(&mut self, through: u64, has_answered: bool) {
+        (self.is_asking_controller, self.needs_recheck) = (false, true);
+        for (_, pending) in self.waiting.range_mut(..=through) {
+            pending.is_confirmed_by_controller |= has_answered;
+        }
+    }
+}
+
+impl Pending {
+    fn decide(&self, replicas: &Replicas, feeds: &Feeds, now: Instant) -> Option<bool> {
+        let leader = leader(replicas, self.replica_id);
+        let Some(leader) = leader.filter(|it| it.epoch() == self.epoch && !it.is_deposed()) else {
+            return Some(false);
+        };
+        let all_answered = |probes: &Vec<Probe>| probes.iter().all(|&it| feeds.has_answered(it));
+        let followers_agree = self.probes.as_ref().is_some_and(all_answered)
+            && electable(leader).all(Peer::is_following);
+        if self.is_confirmed_by_controller || followers_agree {
+            return Some(true);
+        }
+        (now - self.since > WAIT_IN_ALL).then_some(false)
+    }
+}
+
+fn leader(replicas: &Replicas, replica_id: ReplicaId) -> Option<&Leader> {
+    replicas.get(replica_id)?.replica.leader()
 }
 
 fn electable(leader: &Leader) -> impl Iterator<Item = &Peer> {
     leader.peers().iter().filter(|peer| peer.is_electable())
-}
-
-impl Broker {
-    /// Calls `then` with true only if the replica leads, and has done so since before this call.
-    pub(crate) fn when_confirmed(
-        &mut self,
-        replica_id: ReplicaId,
-        then: impl FnOnce(&mut Self, bool) + Send + 'static,
-    ) {
-        let Some(leader) = self.replicas.get(replica_id).and_then(|hosted| hosted.replica.leader())
-        else {
-            return then(self, false);
-        };
-        let probe =
-            |peer: &Peer| self.feeds.probe(peer.replica.node).filter(|_| peer.is_following());
-        let waiter = Waiter {
-            replica_id,
-            epoch: leader.epoch(),
-            since: self.clock.now(),
-            probes: electable(leader).map(probe).collect(),
-            is_confirmed_by_controller: false,
-            then: Box::new(then),
-        };
-        self.confirmations.last_serial += 1;
-        self.confirmations.waiting.insert(self.confirmations.last_serial, waiter);
-        self.confirmations.recheck();
-    }
-
-    pub(crate) fn are_confirmations_settled(&self) -> bool {
-        !self.confirmations.needs_recheck
-    }
-
-    pub(crate) fn settle_confirmations(&mut self) {
-        if !std::mem::take(&mut self.confirmations.needs_recheck) {
-            return;
-        }
-        let waiting = self.confirmations.waiting.iter();
-        let decided = waiting.filter_map(|(&serial, waiter)| Some((serial, self.decide(waiter)?)));
-        for (serial, confirmed) in decided.collect::<Vec<_>>() {
-            let waiter = self.confirmations.waiting.remove(&serial).expect("it was just seen");
-            if !confirmed {
-                self.connections.note_unconfirmed_leader(self.clock.now());
-            }
-            (waiter.then)(self, confirmed);
-        }
-        self.fall_back_on_controller();
-    }
-
-    fn decide(&self, waiter: &Waiter) -> Option<bool> {
-        let leader =
-            self.replicas.get(waiter.replica_id).and_then(|hosted| hosted.replica.leader());
-        let Some(leader) = leader.filter(|it| it.epoch() == waiter.epoch && !it.is_deposed())
-        else {
-            return Some(false);
-        };
-        let all_answered = |probes: &Vec<Probe>| probes.iter().all(|&p| self.feeds.has_answered(p));
-        let followers_agree = waiter.probes.as_ref().is_some_and(all_answered)
-            && electable(leader).all(Peer::is_following);
-        if waiter.is_confirmed_by_controller || followers_agree {
-            return Some(true);
-        }
-        (self.clock.now() - waiter.since > WAIT_IN_ALL).then_some(false)
-    }
-
-    fn fall_back_on_controller(&mut self) {
-        let now = self.clock.now();
-        let confirmations = &mut self.confirmations;
-        let needs_it = |it: &Waiter| it.probes.is_none() || now - it.since > WAIT_FOR_FOLLOWERS;
-        if confirmations.is_asking_controller || !confirmations.waiting.values().any(needs_it) {
-            return;
-        }
-        confirmations.is_asking_controller = true;
-        let asked_for = ..=confirmations.last_serial;
-        self.ask(admin::Request::Barrier, WAIT_IN_ALL, move |broker, reply| {
-            let confirmations = &mut broker.confirmations;
-            confirmations.is_asking_controller = false;
-            confirmations.recheck();
-            for (_, waiter) in confirmations.waiting.range_mut(asked_for) {
-                waiter.is_confirmed_by_controller |= reply.is_some();
-            }
-        });
-    }
 }

@@ -6,23 +6,22 @@
 //! metadata reflects it. So nothing depends on any one message arriving.
 
 mod asks;
-mod replica_stats;
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 use std::time::Duration;
 
-use hawser_model::{BrokerEpoch, Instant, NodeId, ReplicaId};
+use hawser_model::metadata::{Controller, Position};
+use hawser_model::{BrokerEpoch, Instant, NodeId};
 use hawser_protocol::peer::Message;
-use hawser_protocol::peer::control::{
-    Candidate, FromBroker, FromController, Heartbeat, Proposal, Registration, WitnessReport,
-};
+use hawser_protocol::peer::admin::{Reply, Request};
+use hawser_protocol::peer::control::{AskId, FromBroker, Heartbeat, Registration, WitnessReport};
 
 use crate::clock::{Every, TICK};
-use crate::lifecycle::Phase;
-use crate::{Broker, Effect};
+use crate::event::Effect;
+use crate::outbox::Outbox;
+use crate::view::View;
+use crate::waiter::Waiter;
 use asks::Asks;
-use replica_stats::{ReplicaStats, reported_gaps};
 
 /// After this many unanswered heartbeats, the broker sends them to all the controllers.
 const MAX_UNANSWERED_HEARTBEATS: u32 = 2;
@@ -30,6 +29,16 @@ const MAX_UNANSWERED_HEARTBEATS: u32 = 2;
 /// After this long without an answer from a controller, the broker assumes that its metadata may be
 /// stale.
 const UNREACHABLE_AFTER: Duration = Duration::from_millis(1500);
+
+const REPEAT_ASKS_AFTER: Duration = Duration::from_secs(1);
+
+/// Why the broker reports to the controller.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Occasion {
+    /// Everything that the controller has yet to act on must be repeated.
+    Periodic,
+    Requested,
+}
 
 #[derive(Default)]
 pub struct ControllerLink {
@@ -48,9 +57,7 @@ pub struct ControllerLink {
     term: u64,
     periodic: Every,
     wants_heartbeat: bool,
-    new_proposals: Vec<Proposal>,
     asks: Asks,
-    pub replica_stats: ReplicaStats,
 }
 
 impl ControllerLink {
@@ -68,14 +75,11 @@ impl ControllerLink {
         self.wants_heartbeat = true;
     }
 
-    pub fn propose(&mut self, proposal: Proposal) {
-        self.new_proposals.push(proposal);
-        self.request_heartbeat();
-    }
-
-    /// Logs when the controllers become unreachable, and when one answers again.
-    pub fn tick(&mut self, now: Instant) {
-        let is_unreachable = self.is_unreachable(now);
+    /// Repeats unanswered requests. Logs when the controllers become unreachable, and when one
+    /// answers again.
+    pub fn tick(&mut self, view: &View, out: &mut Outbox) {
+        self.repeat_asks(view, out, REPEAT_ASKS_AFTER);
+        let is_unreachable = self.is_unreachable(view.now());
         match (std::mem::replace(&mut self.was_unreachable, is_unreachable), is_unreachable) {
             (false, true) if self.broker_epoch.is_none() => {
                 tracing::warn!(
@@ -97,181 +101,154 @@ impl ControllerLink {
     pub fn lose(&mut self, node: NodeId) {
         self.active.take_if(|active| *active == node);
     }
-}
 
-impl Broker {
-    pub(crate) fn hear_from_controller(&mut self, from: NodeId, message: FromController) {
-        match message {
-            FromController::Alive { committed, time } if committed >= self.cluster.position => {
-                if let Some(time) = time.filter(|it| it.asked.boot == self.config.boot) {
-                    self.clock.hear(time);
-                }
-                self.controller.last_heard = self.clock.now();
-                self.turn_to_controller(from);
-            }
-            // The active controller sends metadata changes before it answers a heartbeat. So a
-            // controller that has committed less than this broker has applied is a deposed one.
-            FromController::Alive { .. } => {}
-            FromController::Standby => self.controller.lose(from),
-            FromController::Referral(controllers) => {
-                for controller in controllers {
-                    if self.controller.referrals.insert(controller.id) {
-                        let (node, address) = (controller.id, controller.peer);
-                        self.effects.push(Effect::Locate { node, address });
-                    }
-                }
-            }
-            FromController::Challenge { boot, latest } if boot == self.config.boot => {
-                if self.controller.replaces.replace(latest) != Some(latest) {
-                    self.controller.request_heartbeat();
-                }
-            }
-            FromController::Refused { boot, reason } if boot == self.config.boot => {
-                self.exit(Err(reason));
-            }
-            FromController::Challenge { .. } | FromController::Refused { .. } => {}
-            // With metadata the broker could become a leader, and it would have no cluster time
-            // with which to stamp what it appends.
-            FromController::Snapshot(_) if !self.clock.knows_cluster_time() => {}
-            FromController::Snapshot(cluster) => self.take_snapshot(cluster),
-            FromController::Changes { after, changes } => self.take_changes(after, &changes),
-            FromController::Answer { id, position, reply } => self.take_answer(id, position, reply),
-            FromController::RequestMetadata => {
-                let recalled = FromBroker::Metadata(Arc::new(self.cluster.clone()));
-                self.send(from, Message::ToController(recalled));
+    /// Notes an answer from the active controller. Returns true if it is a different one than before.
+    pub fn hear_from_active(&mut self, view: &View, out: &mut Outbox, active: NodeId) -> bool {
+        self.last_heard = view.now();
+        let is_new = self.active.replace(active) != Some(active);
+        if is_new {
+            self.periodic = Every::default();
+            self.repeat_asks(view, out, Duration::ZERO);
+        }
+        is_new
+    }
+
+    pub fn take_referral(&mut self, out: &mut Outbox, controllers: Vec<Controller>) {
+        for Controller { id: node, peer: address, .. } in controllers {
+            if self.referrals.insert(node) {
+                out.push(Effect::Locate { node, address });
             }
         }
     }
 
-    fn turn_to_controller(&mut self, active: NodeId) {
-        if self.controller.active.replace(active) != Some(active) {
-            self.controller.periodic = Every::default();
-            self.controller.replica_stats.all_changed(self.replicas.ids());
-            self.repeat_asks();
-        }
+    pub fn take_challenge(&mut self, latest: BrokerEpoch) {
+        self.wants_heartbeat |= self.replaces.replace(latest) != Some(latest);
     }
 
-    /// Whether the metadata shows this process as registered. Exits if the broker has been removed,
-    /// or another process has registered with its id.
-    pub(crate) fn check_registration(&mut self) -> bool {
-        let shown = self.registered().map(|own| own.broker_epoch);
-        match (self.controller.broker_epoch, shown) {
+    /// Whether the metadata shows this process as registered. An error means that the broker must
+    /// exit, because it has been removed, or another process has registered with its id.
+    pub fn check_registration(&mut self, view: &View) -> Result<bool, String> {
+        let shown = view.registered().map(|own| own.broker_epoch);
+        match (self.broker_epoch, shown) {
             (None, Some(broker_epoch)) => {
                 tracing::info!(%broker_epoch, "registered with the controller");
-                self.controller.broker_epoch = shown;
-                self.controller.last_heard = self.clock.now();
-                self.controller.request_heartbeat();
+                (self.broker_epoch, self.last_heard) = (shown, view.now());
+                self.request_heartbeat();
             }
-            (Some(_), _) if self.controller.broker_epoch != shown => {
-                let id = self.config.id;
-                self.exit(Err(format!(
-                    "broker {id} was removed from the cluster, or another process registered with \
-                     its id; give each node an id of its own"
-                )));
+            (Some(_), _) if self.broker_epoch != shown => {
+                return Err(format!(
+                    "broker {} was removed from the cluster, or another process registered with \
+                     its id; give each node an id of its own",
+                    view.config.id
+                ));
             }
             _ => {}
         }
-        shown.is_some()
+        Ok(shown.is_some())
     }
 
-    pub(crate) fn report_to_controller(&mut self) {
-        let period = match self.controller.broker_epoch {
-            Some(_) => self.config.settings.heartbeat_interval,
-            None => TICK,
-        };
+    pub fn take_occasion(&mut self, view: &View) -> Option<Occasion> {
+        let period = self.broker_epoch.map_or(TICK, |_| view.config.settings.heartbeat_interval);
         // A new controller ignores what a broker reported before that broker's metadata showed the
         // new term, so everything is reported again at once.
-        let term = self.cluster.position.term;
-        let is_new_term = std::mem::replace(&mut self.controller.term, term) != term;
-        let is_periodic = self.controller.periodic.is_due(period, self.clock.now()) || is_new_term;
-        let wants_heartbeat = std::mem::take(&mut self.controller.wants_heartbeat);
-        if !(is_periodic || wants_heartbeat) || self.phase == Phase::Stopped {
-            return;
-        }
-        let message = match self.controller.broker_epoch {
-            Some(own) => FromBroker::Heartbeat(Box::new(self.heartbeat(own, is_periodic))),
-            None => FromBroker::Register(Box::new(self.registration())),
-        };
-        self.tell_controller(message);
+        let term = view.cluster.position.term;
+        let is_new_term = std::mem::replace(&mut self.term, term) != term;
+        let is_periodic = self.periodic.is_due(period, view.now()) || is_new_term;
+        let requested = std::mem::take(&mut self.wants_heartbeat).then_some(Occasion::Requested);
+        is_periodic.then_some(Occasion::Periodic).or(requested)
     }
 
-    fn tell_controller(&mut self, message: FromBroker) {
-        let timeout = self.config.settings.heartbeat_interval * MAX_UNANSWERED_HEARTBEATS + TICK;
-        let is_answering = self.clock.now() - self.controller.last_heard <= timeout;
-        if let Some(active) = self.controller.active.filter(|_| is_answering) {
-            return self.send(active, Message::ToController(message));
+    /// A registration, or else a heartbeat to which the disks and replicas have yet to be added.
+    pub fn begin_report(
+        &mut self,
+        view: &View,
+        witness_report: WitnessReport,
+        stopping: bool,
+    ) -> FromBroker {
+        let (config, clock) = (&view.config, view.clock.reading(view.config.boot));
+        let Some(broker_epoch) = self.broker_epoch else {
+            return FromBroker::Register(Box::new(Registration {
+                boot: config.boot,
+                replaces: self.replaces,
+                rack: config.rack.clone(),
+                kafka: config.kafka.clone(),
+                peer: config.peer.clone(),
+                witness_report,
+                clock,
+            }));
+        };
+        self.serial += 1;
+        FromBroker::Heartbeat(Box::new(Heartbeat {
+            broker_epoch,
+            serial: self.serial,
+            applied: view.cluster.position,
+            unanswered_for: view.now() - self.last_heard,
+            witness_report,
+            clock,
+            stopping,
+            opened_disks: Vec::new(),
+            disks: Vec::new(),
+            unreadable: Vec::new(),
+            final_commits: Vec::new(),
+            proposals: Vec::new(),
+            candidates: Vec::new(),
+            replicas: Vec::new(),
+        }))
+    }
+
+    /// Sends a message to the active controller, or to all of them if that one is not answering.
+    pub fn send(&self, view: &View, out: &mut Outbox, message: FromBroker) {
+        let timeout = view.config.settings.heartbeat_interval * MAX_UNANSWERED_HEARTBEATS + TICK;
+        let is_answering = view.now() - self.last_heard <= timeout;
+        if let Some(active) = self.active.filter(|_| is_answering) {
+            return out.send(active, Message::ToController(message));
         }
-        let mut controllers = self.controller.referrals.clone();
-        match self.cluster.controllers() {
-            [] => controllers.extend(&self.config.controllers),
+        let mut controllers = self.referrals.clone();
+        match view.cluster.controllers() {
+            [] => controllers.extend(&view.config.controllers),
             listed => controllers.extend(listed.iter().map(|controller| controller.id)),
         }
         for controller in controllers {
-            self.send(controller, Message::ToController(message.clone()));
+            out.send(controller, Message::ToController(message.clone()));
         }
     }
 
-    fn registration(&self) -> Registration {
-        Registration {
-            boot: self.config.boot,
-            replaces: self.controller.replaces,
-            rack: self.config.rack.clone(),
-            kafka: self.config.kafka.clone(),
-            peer: self.config.peer.clone(),
-            witness_report: self.witness_report(),
-            clock: self.clock.reading(self.config.boot),
+    pub fn ask(
+        &mut self,
+        view: &View,
+        out: &mut Outbox,
+        request: Request,
+        timeout: Duration,
+        waiter: Waiter,
+    ) {
+        let serial = self.asks.add(request.clone(), view.now(), timeout, waiter);
+        self.send_ask(view, out, serial, request);
+    }
+
+    pub fn take_answer(
+        &mut self,
+        view: &View,
+        out: &mut Outbox,
+        id: AskId,
+        answer: (Position, Reply),
+    ) {
+        if id.boot == view.config.boot {
+            self.asks.take_answer(out, id.serial, answer, view.cluster.position);
         }
     }
 
-    fn heartbeat(&mut self, broker_epoch: BrokerEpoch, is_periodic: bool) -> Heartbeat {
-        let mut proposals = std::mem::take(&mut self.controller.new_proposals);
-        if is_periodic {
-            proposals = self.replicas.open_proposals().cloned().collect();
-        }
-        self.controller.serial += 1;
-        Heartbeat {
-            broker_epoch,
-            serial: self.controller.serial,
-            applied: self.cluster.position,
-            unanswered_for: self.clock.now() - self.controller.last_heard,
-            witness_report: self.witness_report(),
-            clock: self.clock.reading(self.config.boot),
-            stopping: self.phase.is_stopping(),
-            opened_disks: self.disks.arrivals(&self.cluster),
-            disks: self.disks.reports(self.registered()),
-            unreadable: self.disks.unreadable(),
-            final_commits: self.disks.final_commits.still_due(self.cluster.broker(self.config.id)),
-            proposals,
-            candidates: self
-                .replicas
-                .offline()
-                .filter_map(|replica_id| self.candidate(replica_id))
-                .collect(),
-            replicas: self.take_replica_reports(),
+    pub fn release_answers(&mut self, view: &View, out: &mut Outbox) {
+        self.asks.release(out, view.cluster.position, view.now());
+    }
+
+    fn repeat_asks(&mut self, view: &View, out: &mut Outbox, age: Duration) {
+        for (serial, request) in self.asks.take_repeats(age, view.now()) {
+            self.send_ask(view, out, serial, request);
         }
     }
 
-    fn witness_report(&self) -> WitnessReport {
-        // An unregistered broker must first learn what metadata its disks have seen. A registered
-        // one has later metadata than any of its disks.
-        if self.controller.broker_epoch.is_none() && self.disks.any_opening() {
-            return WitnessReport::NotYet;
-        }
-        let seen = self.disks.witnesses().chain(self.cluster.witness());
-        WitnessReport::Seen(seen.max_by_key(|witness| witness.position))
-    }
-
-    fn candidate(&self, replica_id: ReplicaId) -> Option<Candidate> {
-        let replica = &self.replicas.get(replica_id)?.replica;
-        Some(Candidate {
-            partition: replica.partition,
-            replica_id,
-            epoch: self.cluster.partition(replica.partition)?.epoch,
-            position: replica.log.position(),
-            committed: replica.log.committed_position(),
-            complete: replica.log.is_complete(),
-            gaps: reported_gaps(&replica.log),
-            producer_state_condition: replica.log.producer_state_condition(),
-        })
+    fn send_ask(&self, view: &View, out: &mut Outbox, serial: u64, request: Request) {
+        let id = AskId { boot: view.config.boot, serial };
+        self.send(view, out, FromBroker::Ask { id, request });
     }
 }

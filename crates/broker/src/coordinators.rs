@@ -1,287 +1,265 @@
 //! Runs a group or transaction coordinator for each partition of the two internal topics that this
-//! broker leads.
+//! broker leads, and carries the messages between transaction coordinators and partitions.
 //!
 //! A *shard* is the coordinator of one partition during one leader epoch. Most requests get their
-//! result from the shard at once. Others, such as JoinGroup, are *deferred*: the shard keeps a
-//! ticket for them and replies later.
-//!
-//! # Invariant
-//!
-//! No reply or marker leaves this broker until everything that its shard had written by then is
-//! committed, and the shard is known to have still led its partition when it produced that output.
-//! A write that commits proves both. If either fails, the client is told to find its coordinator
-//! again.
+//! result from the shard at once, and wait only until it is safe to send. Others, such as JoinGroup,
+//! are *deferred*: the shard keeps a ticket for them and replies later.
 
 mod add_partitions;
 mod markers;
+mod outputs;
 mod shard;
 mod topics;
 
-use std::collections::BTreeMap;
-use std::time::Duration;
-
-use hawser_coordinator::{Context, Groups, Machine, Output, Reply, Ticket, Transactions};
-use hawser_model::metadata::Topic;
-use hawser_model::{NodeId, Offset};
+use hawser_coordinator::transactions::Call;
+use hawser_coordinator::{Context, Groups, Reply, Ticket, Transactions};
+use hawser_model::{NodeId, PartitionId, ProducerId};
 use hawser_protocol::kafka::ErrorCode;
-use hawser_protocol::peer::transaction::Message;
+use hawser_protocol::peer::transaction::{AddPartitions, Marker, Message, Protocol};
 
-use crate::Broker;
-use crate::broker::Then;
-use crate::gather::Part;
+use crate::env::Env;
+use crate::producer_ids::{ProducerIdKey, ProducerIds};
+use crate::replica_manager::ReplicaManager;
+use crate::waiter::{CoordinatorTask, InternalTopic, Outcome, RequestItem, Waiter};
 use add_partitions::PartitionAdds;
 pub use add_partitions::Writer;
-use shard::{Shard, ShardId};
+use markers::Markers;
+use outputs::Outputs;
+pub use shard::Intent;
+use shard::{Host, Shards};
+pub use topics::{Kind, coordinating_partition, coordinator_of, partitions_led};
 
-/// How long a response waits for a commit. Stock clients wait far longer for the response.
-const COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
-
-#[derive(Default)]
 pub struct Coordinators {
-    groups: ShardSet<Groups>,
-    transactions: ShardSet<Transactions>,
+    shards: AllShards,
+    outputs: Outputs,
+    producer_ids: ProducerIds,
     partition_adds: PartitionAdds,
-    /// Whether this broker may have gained or lost the leadership of an internal topic's partition.
+    markers: Markers,
     needs_review: bool,
     last_ticket: u64,
 }
 
-/// This broker's shards of one kind: those for groups, or those for transactions.
 #[derive(Default)]
-pub struct ShardSet<M> {
-    /// By partition index.
-    shards: BTreeMap<u32, Shard<M>>,
-    /// The requests that wait for the controller to create the internal topic.
-    awaiting_topic: Vec<Then<()>>,
+pub struct AllShards {
+    groups: Shards<Groups>,
+    transactions: Shards<Transactions>,
 }
 
-/// A kind of coordinator (for groups or for transactions), with its internal topic.
-pub trait Kind: Machine + 'static {
-    const TOPIC: &str;
-
-    fn shard_set(coordinators: &mut Coordinators) -> &mut ShardSet<Self>;
+/// A kind of coordinator that can be called.
+pub trait Coordinator: Kind {
+    fn shards(all: &mut AllShards) -> &mut Shards<Self>;
 }
 
-impl Kind for Groups {
-    const TOPIC: &str = Topic::GROUPS;
-
-    fn shard_set(coordinators: &mut Coordinators) -> &mut ShardSet<Self> {
-        &mut coordinators.groups
+impl Coordinator for Groups {
+    fn shards(all: &mut AllShards) -> &mut Shards<Self> {
+        &mut all.groups
     }
 }
 
-impl Kind for Transactions {
-    const TOPIC: &str = Topic::TRANSACTIONS;
-
-    fn shard_set(coordinators: &mut Coordinators) -> &mut ShardSet<Self> {
-        &mut coordinators.transactions
+impl Coordinator for Transactions {
+    fn shards(all: &mut AllShards) -> &mut Shards<Self> {
+        &mut all.transactions
     }
-}
-
-/// Whether a request needs to write to its coordinator's partition.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Intent {
-    /// The request seldom or never writes, so it is served even while nothing can be committed.
-    Read,
-    Write,
 }
 
 impl Coordinators {
-    pub fn review(&mut self) {
-        self.needs_review = true;
+    pub fn new(key: ProducerIdKey) -> Self {
+        let (shards, outputs, partition_adds, markers) = Default::default();
+        let producer_ids = ProducerIds::new(key);
+        Self {
+            shards,
+            outputs,
+            producer_ids,
+            partition_adds,
+            markers,
+            needs_review: false,
+            last_ticket: 0,
+        }
     }
 
     /// The group coordinators that have finished loading.
     pub fn groups(&self) -> impl Iterator<Item = &Groups> {
-        self.groups.shards.values().filter(|shard| shard.is_loaded).map(|shard| &shard.machine)
+        self.shards.groups.loaded()
+    }
+
+    pub fn can_issue_producer_id(&self, env: &Env) -> bool {
+        env.controller.broker_epoch().is_some() && self.producer_ids.has_ids_left()
+    }
+
+    pub fn issue_producer_id(&mut self, env: &Env) -> Option<ProducerId> {
+        Some(self.producer_ids.issue(env.controller.broker_epoch()?, &env.view.cluster))
+    }
+
+    /// Waits for an attempt to create the internal topic, which must be missing.
+    pub fn create_topic<M: Coordinator>(&mut self, env: &mut Env, waiter: RequestItem) {
+        M::shards(&mut self.shards).creation.request::<M>(env, waiter);
+    }
+
+    /// Runs `act` on the shard of one partition. Unless that fails, `caller` waits for
+    /// `Outcome::Released`, and must not send the result before.
+    pub fn call<M: Coordinator, T>(
+        &mut self,
+        env: &mut Env,
+        replicas: &mut ReplicaManager,
+        (index, intent): (u32, Intent),
+        caller: Option<RequestItem>,
+        act: impl FnOnce(&mut M, &mut Context) -> T,
+    ) -> Result<T, ErrorCode> {
+        let (shards, host) = &mut self.split(replicas);
+        Ok(M::shards(shards)
+            .serving(env.view, host.replicas, index, intent)?
+            .run(env, host, caller, act))
+    }
+
+    /// Gives the coordinator of `key` a request that it may reply to later, by its ticket. The wait
+    /// ends with `Outcome::Replied`.
+    pub fn call_deferred<M: Coordinator>(
+        &mut self,
+        env: &mut Env,
+        replicas: &mut ReplicaManager,
+        key: &str,
+        waiter: Waiter,
+        act: impl FnOnce(&mut M, &mut Context, Ticket),
+    ) {
+        let ticket = Ticket(self.last_ticket + 1);
+        let (shards, host) = &mut self.split(replicas);
+        let shard = coordinating_partition::<M>(env.view, key).and_then(|partition| {
+            M::shards(shards).serving(env.view, host.replicas, partition.index, Intent::Write)
+        });
+        match shard {
+            Ok(shard) => shard.run_deferred(env, host, ticket, waiter, act),
+            Err(code) => {
+                return env.out.wake(waiter, Outcome::Replied(Reply::Refused(code).into()));
+            }
+        }
+        self.last_ticket += 1;
+    }
+
+    pub fn call_transactions(
+        &mut self,
+        env: &mut Env,
+        replicas: &mut ReplicaManager,
+        id: &str,
+        call: Call,
+        waiter: Waiter,
+    ) {
+        self.call_deferred(env, replicas, id, waiter, |it: &mut Transactions, context, ticket| {
+            it.call(context, id, ticket, call);
+        });
+    }
+
+    /// See [`PartitionAdds::request`].
+    pub fn add_to_transaction(
+        &mut self,
+        env: &mut Env,
+        replicas: &ReplicaManager,
+        writer: Writer,
+        partition: PartitionId,
+        waiter: RequestItem,
+    ) {
+        self.partition_adds.request(env, replicas.replicas(), writer, partition, waiter);
+    }
+
+    /// See [`markers::append`].
+    pub fn append_marker(
+        &mut self,
+        env: &mut Env,
+        replicas: &mut ReplicaManager,
+        partition: PartitionId,
+        marker: Marker,
+        waiter: Waiter,
+    ) {
+        markers::append(env, replicas, &mut self.shards.groups, partition, marker, waiter);
+    }
+
+    pub fn receive(
+        &mut self,
+        env: &mut Env,
+        replicas: &mut ReplicaManager,
+        from: NodeId,
+        message: Message,
+    ) {
+        match message {
+            Message::AddPartitions(id, request) => {
+                let AddPartitions { transactional_id, producer, protocol, partitions } = request;
+                let call = match protocol {
+                    Protocol::V1 => Call::Verify { producer, partitions },
+                    Protocol::V2 => Call::Add { producer, partitions },
+                };
+                let task = CoordinatorTask::AnswerAdd { to: from, id };
+                self.call_transactions(env, replicas, &transactional_id, call, task.into());
+            }
+            Message::PartitionsAdded(id, result) => {
+                self.partition_adds.take_answer(env, id, result)
+            }
+            Message::WriteMarker(delivery) => {
+                self.markers.take_delivery(env, replicas, &mut self.shards.groups, from, delivery);
+            }
+            Message::MarkerWritten(receipt) => {
+                // If this broker no longer coordinates the transaction, its successor starts over.
+                let partition =
+                    coordinating_partition::<Transactions>(env.view, &receipt.transactional_id);
+                _ = partition.and_then(|partition| {
+                    let note = |it: &mut Transactions, context: &mut Context| {
+                        it.delivered(context, &receipt)
+                    };
+                    self.call(env, replicas, (partition.index, Intent::Read), None, note)
+                });
+            }
+        }
+    }
+
+    pub fn resume(
+        &mut self,
+        env: &mut Env,
+        replicas: &mut ReplicaManager,
+        task: CoordinatorTask,
+        outcome: Outcome,
+    ) {
+        match task {
+            CoordinatorTask::Shard(topic, task) => {
+                let (shards, host) = &mut self.split(replicas);
+                match topic {
+                    InternalTopic::Groups => shards.groups.resume(env, host, task, outcome),
+                    InternalTopic::Transactions => {
+                        shards.transactions.resume(env, host, task, outcome)
+                    }
+                }
+            }
+            CoordinatorTask::Release { key } => self.outputs.resume(env, replicas, key, outcome),
+            CoordinatorTask::Deliver(delivery) => markers::deliver(env, delivery),
+            CoordinatorTask::NoteMarker { key, place } => {
+                self.markers.note(env.out, key, place, outcome)
+            }
+            CoordinatorTask::RepeatAdd { serial } => self.partition_adds.repeat(env, serial),
+            CoordinatorTask::AdmitWrite => self.partition_adds.admit_next(env, replicas.replicas()),
+            CoordinatorTask::AnswerAdd { to, id } => {
+                add_partitions::answer(env.out, to, id, outcome)
+            }
+        }
     }
 
     /// Has the shards reviewed on every tick, because a leader can be deposed, or lose its disk,
     /// without any change in the metadata.
     pub fn tick(&mut self) {
-        self.needs_review |= !self.groups.shards.is_empty() || !self.transactions.shards.is_empty();
+        self.needs_review |= !self.shards.groups.is_empty() || !self.shards.transactions.is_empty();
     }
-}
 
-impl Broker {
-    /// Runs `act` on the coordinator of `key`, a group id or a transactional id. `then` gets the
-    /// result once it is safe to send.
-    pub(crate) fn call_coordinator<M: Kind, T: Send + 'static>(
-        &mut self,
-        key: &str,
-        intent: Intent,
-        act: impl FnOnce(&mut M, &mut Context) -> Result<T, ErrorCode>,
-        then: impl FnOnce(&mut Self, Result<T, ErrorCode>) + Send + 'static,
-    ) {
-        match self.shard_for::<M>(key, intent) {
-            Ok(shard_id) => self.call_shard(shard_id, act, then),
-            Err(code) => then(self, Err(code)),
+    /// Unloads the shards whose leader epoch has ended, and starts to load the new ones.
+    pub fn review_shards(&mut self, env: &mut Env, replicas: &mut ReplicaManager) {
+        if std::mem::take(&mut self.needs_review) | replicas.take_internal_topic_change() {
+            let (shards, host) = &mut self.split(replicas);
+            shards.groups.review(env, host);
+            shards.transactions.review(env, host);
         }
     }
 
-    /// Runs `act` on each of this broker's shards of one kind, and joins the results.
-    pub(crate) fn call_all_coordinators<M: Kind, T: Send + 'static>(
-        &mut self,
-        mut act: impl FnMut(&mut M, &mut Context) -> Vec<T>,
-        then: impl FnOnce(&mut Self, Result<Vec<T>, ErrorCode>) + Send + 'static,
-    ) {
-        let begin = |broker: &mut Self, index, part: Part<Result<Vec<T>, ErrorCode>>| {
-            let ask = |machine: &mut M, context: &mut Context| Ok(act(machine, context));
-            match broker.loaded_shard::<M>(index, Intent::Read) {
-                Ok(shard_id) => {
-                    broker.call_shard(shard_id, ask, |broker, it| part.fill(broker, it))
-                }
-                Err(code) => part.fill(broker, Err(code)),
-            }
-        };
-        self.gather(self.partitions_led::<M>(), begin, |broker, parts| {
-            let all = parts.into_iter().collect::<Result<Vec<_>, _>>();
-            // This is the only error after which every client retries on the same broker.
-            let all = all.or(Err(ErrorCode::CoordinatorLoadInProgress));
-            then(broker, all.map(|parts| parts.into_iter().flatten().collect()));
-        });
+    pub fn send_partition_adds(&mut self, env: &mut Env) {
+        self.partition_adds.send(env);
     }
 
-    /// Gives the coordinator of `key` a request that it may reply to later, by its ticket.
-    pub(crate) fn call_coordinator_deferred<M: Kind>(
-        &mut self,
-        key: &str,
-        act: impl FnOnce(&mut M, &mut Context, Ticket),
-        then: impl FnOnce(&mut Self, Reply) + Send + 'static,
-    ) {
-        let shard_id = match self.shard_for::<M>(key, Intent::Write) {
-            Ok(shard_id) => shard_id,
-            Err(code) => return then(self, Reply::Refused(code)),
-        };
-        self.coordinators.last_ticket += 1;
-        let ticket = Ticket(self.coordinators.last_ticket);
-        self.shard::<M>(shard_id)
-            .expect("it was just found")
-            .tickets
-            .insert(ticket, Box::new(then));
-        self.run_and_publish(shard_id, |machine, context| act(machine, context, ticket));
+    fn split<'a>(&'a mut self, replicas: &'a mut ReplicaManager) -> (&'a mut AllShards, Host<'a>) {
+        let Self { shards, outputs, producer_ids, .. } = self;
+        (shards, Host { replicas, outputs, producer_ids })
     }
-
-    fn call_shard<M: Kind, T: Send + 'static>(
-        &mut self,
-        shard_id: ShardId,
-        act: impl FnOnce(&mut M, &mut Context) -> Result<T, ErrorCode>,
-        then: impl FnOnce(&mut Self, Result<T, ErrorCode>) + Send + 'static,
-    ) {
-        let (result, out) = self.run(shard_id, act);
-        let then = move |broker: &mut Self, safety: Result<(), _>| then(broker, safety.and(result));
-        self.publish::<M>(shard_id, out, Some(Box::new(then)));
-    }
-
-    /// Runs `act` on a loaded shard and publishes its output, when no request waits for a result.
-    fn run_and_publish<M: Kind>(
-        &mut self,
-        shard_id: ShardId,
-        act: impl FnOnce(&mut M, &mut Context),
-    ) {
-        let ((), out) = self.run(shard_id, act);
-        self.publish::<M>(shard_id, out, None);
-    }
-
-    fn run<M: Kind, T>(
-        &mut self,
-        shard_id: ShardId,
-        act: impl FnOnce(&mut M, &mut Context) -> T,
-    ) -> (T, Output) {
-        let mut out = Output::default();
-        let broker_epoch = self.controller.broker_epoch().expect("only a registered broker leads");
-        let mut context = Context {
-            now: self.clock.cluster_now(),
-            epoch: shard_id.epoch,
-            settings: &self.config.settings.coordinator,
-            cluster: &self.cluster,
-            new_producer_id: &mut || self.producer_ids.issue(broker_epoch, &self.cluster),
-            out: &mut out,
-        };
-        let shard = M::shard_set(&mut self.coordinators).shards.get_mut(&shard_id.index);
-        let result = act(&mut shard.expect("the shard is loaded").machine, &mut context);
-        self.set_wake_timer::<M>(shard_id);
-        (result, out)
-    }
-
-    /// Appends a shard's entries to its log, and sends its replies and markers once they are safe.
-    fn publish<M: Kind>(
-        &mut self,
-        shard_id: ShardId,
-        Output { entries, replies, deliveries }: Output,
-        then: Option<Then<Result<(), ErrorCode>>>,
-    ) {
-        for entry in &entries {
-            self.append_entry(shard_id.replica_id, entry);
-        }
-        if replies.is_empty() && deliveries.is_empty() && then.is_none() {
-            return;
-        }
-        let tickets = &mut self.shard::<M>(shard_id).expect("the shard is loaded").tickets;
-        let claim = |(ticket, reply)| (tickets.remove(&ticket).expect("it has one reply"), reply);
-        let replies: Vec<_> = replies.into_iter().map(claim).collect();
-        self.when_safe(shard_id, !entries.is_empty(), move |broker, safety| {
-            for (then, reply) in replies {
-                then(broker, safety.map_or_else(Reply::Refused, |()| reply));
-            }
-            if safety.is_ok() {
-                deliveries.into_iter().for_each(|delivery| broker.deliver(delivery));
-            }
-            if let Some(then) = then {
-                then(broker, safety);
-            }
-        });
-    }
-
-    /// Calls `then` once the shard's whole log is committed. If the shard has not just written, its
-    /// leadership is confirmed first.
-    fn when_safe(
-        &mut self,
-        shard_id: ShardId,
-        has_written: bool,
-        then: impl FnOnce(&mut Self, Result<(), ErrorCode>) + Send + 'static,
-    ) {
-        let end = self.as_leading(shard_id.replica_id).expect("the shard is loaded").log.end();
-        let await_commit = move |broker: &mut Self, leads: bool| match end {
-            _ if !leads => then(broker, Err(ErrorCode::NotCoordinator)),
-            Offset::ZERO => then(broker, Ok(())),
-            _ => broker.when_committed(
-                shard_id.replica_id,
-                last(end),
-                COMMIT_TIMEOUT,
-                |broker, outcome| {
-                    then(broker, outcome.or(Err(ErrorCode::CoordinatorNotAvailable)));
-                },
-            ),
-        };
-        if has_written {
-            await_commit(self, true);
-        } else {
-            self.when_confirmed(shard_id.replica_id, await_commit);
-        }
-    }
-
-    pub(crate) fn settle_coordinators(&mut self) {
-        if std::mem::take(&mut self.coordinators.needs_review) {
-            self.review_shards::<Groups>();
-            self.review_shards::<Transactions>();
-        }
-        self.send_partition_adds();
-    }
-
-    pub(crate) fn take_transaction_message(&mut self, from: NodeId, message: Message) {
-        match message {
-            Message::AddPartitions(id, add_partitions) => {
-                self.take_add_partitions(from, id, add_partitions)
-            }
-            Message::PartitionsAdded(id, result) => self.take_partitions_added(id, result),
-            Message::WriteMarker(delivery) => self.take_marker(from, delivery),
-            Message::MarkerWritten(delivery) => self.take_marker_written(&delivery),
-        }
-    }
-}
-
-/// The last offset of a non-empty log whose end offset is `end`.
-fn last(end: Offset) -> Offset {
-    Offset::new(end.get() - 1)
 }

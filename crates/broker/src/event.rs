@@ -10,7 +10,7 @@ use hawser_protocol::kafka::{Request, Response};
 use hawser_protocol::peer::{Message, admin};
 use hawser_storage::{Command, Completion};
 
-use crate::RecoveredDisk;
+use crate::recovered_disk::RecoveredDisk;
 
 /// Identifies a client's connection. A process never reuses an id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

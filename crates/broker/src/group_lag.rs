@@ -8,10 +8,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_coordinator::Groups;
 use hawser_coordinator::groups::Progress;
+use hawser_model::metadata::Cluster;
 use hawser_model::{Map, NodeId, Offset, PartitionId, TopicId};
 use hawser_protocol::peer::status_query::{Extent, GroupLag, TopicLag};
 
-use crate::Broker;
+use crate::replicas::Replicas;
+use crate::view::View;
 
 /// A snapshot of the committed offsets of the groups that one broker coordinates.
 pub struct GroupOffsets {
@@ -25,32 +27,25 @@ struct ReadTopic {
     leaders: Vec<Option<NodeId>>,
 }
 
-impl Broker {
-    /// Copies the offsets of every group on this broker, so call it only on demand. The rest of the
-    /// work is left to [`GroupOffsets`], so that it can run on another thread.
-    pub fn group_offsets(&self) -> GroupOffsets {
-        let groups: Vec<_> = self.coordinators.groups().flat_map(Groups::progress).collect();
-        let ids: BTreeSet<_> = groups.iter().flat_map(by_topic).map(|it| it[0].0.topic).collect();
-        let topics = ids.into_iter().filter_map(|id| self.cluster.topic(id)).map(|topic| {
-            let leaders = topic.partitions.iter().map(|it| Some(it.leading_replica()?.node));
-            (topic.id, ReadTopic { name: topic.name.clone(), leaders: leaders.collect() })
-        });
-        GroupOffsets { topics: topics.collect(), groups }
-    }
-
-    /// The log start offset and high watermark of each of these partitions that this broker leads.
-    pub fn extents(&self, partitions: &[PartitionId]) -> Vec<Extent> {
-        let extent = |&partition: &PartitionId| {
-            let leading = self.leading(self.cluster.partition(partition)?).ok()?;
-            let bounds = leading.log.bounds();
-            let extent = Extent { partition, start: bounds.start, end: bounds.high_watermark };
-            leading.leader.knows_high_watermark(leading.log).then_some(extent)
-        };
-        partitions.iter().filter_map(extent).collect()
-    }
+/// The log start offset and high watermark of a partition, if this broker leads it and knows them.
+pub fn extent(view: &View, replicas: &Replicas, partition: PartitionId) -> Option<Extent> {
+    let leading = replicas.leading(view.config.id, view.cluster.partition(partition)?).ok()?;
+    let bounds = leading.log.bounds();
+    let extent = Extent { partition, start: bounds.start, end: bounds.high_watermark };
+    leading.leader.knows_high_watermark(leading.log).then_some(extent)
 }
 
 impl GroupOffsets {
+    pub(crate) fn of<'a>(shards: impl Iterator<Item = &'a Groups>, cluster: &Cluster) -> Self {
+        let groups: Vec<_> = shards.flat_map(Groups::progress).collect();
+        let ids: BTreeSet<_> = groups.iter().flat_map(by_topic).map(|it| it[0].0.topic).collect();
+        let topics = ids.into_iter().filter_map(|id| cluster.topic(id)).map(|topic| {
+            let leaders = topic.partitions.iter().map(|it| Some(it.leading_replica()?.node));
+            (topic.id, ReadTopic { name: topic.name.clone(), leaders: leaders.collect() })
+        });
+        Self { topics: topics.collect(), groups }
+    }
+
     /// The partitions that the groups read, by the broker that leads them.
     pub fn leaders(&self) -> BTreeMap<NodeId, BTreeSet<PartitionId>> {
         let mut led = BTreeMap::<_, BTreeSet<_>>::new();

@@ -1,20 +1,20 @@
 //! A broker: serves Kafka clients from the replicas that it hosts, and replicates their logs.
 //!
-//! The broker is one state machine, [`Broker::step`], and does no I/O. Each module keeps one piece
-//! of its state, and adds the methods that work on that piece. A request that has to wait for a
-//! commit, a confirmation, a read, a timer or the controller leaves a callback, named `then`.
+//! The broker is one state machine, [`Broker::step`], and does no I/O. It is made of parts that
+//! each own their state. A part calls only those in the rows below its own. Results travel back up
+//! as data: whatever has to wait leaves a `Waiter`, which the broker resumes when the wait is over.
 //!
-//! | for | see |
-//! |---|---|
-//! | the step | `broker`, `event`, `clock`, `lifecycle` |
-//! | clients | `requests`, `connections`, `authorization`, `lookup`, `coordinators` |
-//! | waiting | `commit_waits`, `confirmation`, `timers`, `gather` |
-//! | replicas | `replicas`, `disks`, `compaction`, `tail_budget`, `tick_budget` |
-//! | other brokers | `stream`, `backfills`, `overload_detector` |
-//! | the controller | `controller_link`, `metadata` |
-//! | monitoring | `metrics`, `group_lag` |
+//! | layer | modules | in Kafka |
+//! |---|---|---|
+//! | the step | `broker`, `lifecycle`, `metadata`, `operator`, `group_lag` | `BrokerServer` |
+//! | client requests | `requests` | `KafkaApis`, and the purgatories |
+//! | groups and transactions | `coordinators`, `producer_ids` | the coordinator runtime |
+//! | the replica manager | `replica_manager` | `ReplicaManager` |
+//! | its parts | `backfills`, `confirmation`, `stream`, `disks`, `log_start`, `tail_budget`, `overload_detector` | the replica fetchers, `LogManager` |
+//! | the replicas | `replicas`, `commit_waits`, `compaction` | `Partition` |
+//! | lent to all | `env`: the `view`, the `outbox` and the `controller_link` | `MetadataCache`, `BrokerLifecycleManager` |
+//! | plain data | `waiter`, `event`, `config`, `metrics` | |
 
-mod authorization;
 mod backfills;
 mod broker;
 mod clock;
@@ -23,31 +23,34 @@ mod commit_waits;
 mod compaction;
 mod config;
 mod confirmation;
-mod connections;
 mod controller_link;
 mod coordinators;
 mod disks;
+mod env;
 mod event;
-mod gather;
 mod group_lag;
 mod lifecycle;
 mod log_start;
-mod lookup;
 mod metadata;
 mod metrics;
+mod operator;
+mod outbox;
 mod overload_detector;
 mod producer_ids;
+mod recovered_disk;
+mod replica_manager;
 mod replicas;
 mod requests;
 mod stream;
 mod tail_budget;
 mod tick_budget;
-mod timers;
+mod view;
+mod waiter;
 
 pub use broker::Broker;
 pub use config::{Config, Security, Settings};
-pub use disks::RecoveredDisk;
 pub use event::{ConnectionId, DiskEvent, DiskSlot, Effect, Event, RequestId};
 pub use group_lag::GroupOffsets;
-pub use metrics::{BrokerMetrics, Counters, DiskMetrics, WaitHistogram};
+pub use metrics::{BrokerMetrics, Counters, DiskMetrics, WaitHistogram, WaitingRequests};
 pub use producer_ids::ProducerIdKey;
+pub use recovered_disk::RecoveredDisk;

@@ -9,12 +9,14 @@
 
 use std::time::Duration;
 
+use hawser_model::Offset;
 use hawser_model::metadata::LogStart;
-use hawser_model::{Offset, ReplicaId};
 use hawser_protocol::peer::admin::{DeletionReason, Request, StartProposal};
 
-use crate::Broker;
-use crate::broker::Then;
+use crate::env::Env;
+use crate::outbox::Outbox;
+use crate::replicas::Hosted;
+use crate::waiter::{Outcome, ReplicaTask, Waiter};
 
 const WAIT_FOR_CONTROLLER: Duration = Duration::from_secs(2);
 
@@ -22,40 +24,44 @@ const WAIT_FOR_CONTROLLER: Duration = Duration::from_secs(2);
 /// have been queued in the meantime.
 #[derive(Default)]
 pub struct StartProposals {
-    queued: Vec<(StartProposal, Then<()>)>,
-    is_asking: bool,
+    queued: Vec<(StartProposal, Waiter)>,
+    /// Who waits for the request in flight. Empty if there is none.
+    asking: Vec<Waiter>,
 }
 
-impl Broker {
-    /// Proposes to delete the committed records before `offset`, if the replica leads. When `then`
-    /// is called, the log start offset shows whether the controller agreed.
-    pub(crate) fn propose_log_start(
+impl StartProposals {
+    /// Proposes to delete the committed records before `offset`, if the replica leads. When the
+    /// wait ends, the log start offset shows whether the controller agreed.
+    pub fn propose(
         &mut self,
-        replica_id: ReplicaId,
+        out: &mut Outbox,
+        hosted: Option<&Hosted>,
         offset: Offset,
         reason: DeletionReason,
-        then: impl FnOnce(&mut Self) + Send + 'static,
+        waiter: Waiter,
     ) {
-        let proposal = self.replicas.get(replica_id).and_then(|hosted| {
-            let (epoch, log) = (hosted.replica.leader()?.epoch(), &hosted.replica.log);
+        let proposal = hosted.and_then(|Hosted { replica, .. }| {
+            let (epoch, log) = (replica.leader()?.epoch(), &replica.log);
             let start = LogStart { epoch, offset: offset.min(log.committed()) };
-            let partition = hosted.replica.partition;
+            let partition = replica.partition;
             (start.offset > log.start()).then_some(StartProposal { partition, start, reason })
         });
-        let Some(proposal) = proposal else { return then(self) };
-        self.start_proposals.queued.push((proposal, Box::new(|broker, ()| then(broker))));
+        match proposal {
+            Some(proposal) => self.queued.push((proposal, waiter)),
+            None => out.wake(waiter, Outcome::Due),
+        }
     }
 
-    pub(crate) fn send_start_proposals(&mut self) {
-        let proposals = &mut self.start_proposals;
-        if proposals.is_asking || proposals.queued.is_empty() {
-            return;
+    pub fn send(&mut self, env: &mut Env) {
+        if self.asking.is_empty() && !self.queued.is_empty() {
+            let proposals;
+            (proposals, self.asking) = self.queued.drain(..).unzip();
+            let request = Request::AdvanceLogStarts(proposals);
+            env.ask(request, WAIT_FOR_CONTROLLER, ReplicaTask::AdvanceLogStarts);
         }
-        proposals.is_asking = true;
-        let (proposals, waiters): (_, Vec<_>) = proposals.queued.drain(..).unzip();
-        self.ask(Request::AdvanceLogStarts(proposals), WAIT_FOR_CONTROLLER, |broker, _| {
-            broker.start_proposals.is_asking = false;
-            waiters.into_iter().for_each(|then| then(broker, ()));
-        });
+    }
+
+    pub fn finish(&mut self, out: &mut Outbox) {
+        self.asking.drain(..).for_each(|waiter| out.wake(waiter, Outcome::Due));
     }
 }

@@ -4,17 +4,19 @@ mod wait_histogram;
 
 use std::time::Duration;
 
-use hawser_model::metadata::Partition;
+use hawser_model::metadata::{Cluster, Partition};
 use hawser_protocol::peer::control::DiskReport;
+use hawser_replication::LocalReplica;
 use hawser_storage::ScrubProgress;
 
 pub use self::wait_histogram::WaitHistogram;
-use crate::Broker;
 
 /// A snapshot of the broker's metrics.
 #[derive(Clone, Debug, Default)]
 pub struct BrokerMetrics {
     pub counters: Counters,
+    /// How long each batch waited for its commit, since the broker started.
+    pub commit_waits: WaitHistogram,
     pub replicas: u64,
     /// Replicas that have gaps, and are backfilling them.
     pub backfilling: u64,
@@ -28,6 +30,7 @@ pub struct BrokerMetrics {
     /// Partitions led by this broker that are being moved.
     pub moving: u64,
     pub disks: Vec<DiskMetrics>,
+    pub waiting: WaitingRequests,
 }
 
 #[derive(Clone, Debug)]
@@ -51,38 +54,38 @@ pub struct Counters {
     pub batches_fenced: u64,
     /// Batches that were answered with any error, including one that leaves the write in doubt.
     pub batches_refused: u64,
-    pub commit_waits: WaitHistogram,
+}
+
+/// How many client requests of each kind are waiting, like the sizes of Kafka's purgatories.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct WaitingRequests {
+    pub produce: u64,
+    pub fetch: u64,
+    /// ListOffsets and OffsetForLeaderEpoch.
+    pub offsets: u64,
+    /// Metadata and FindCoordinator, which wait only for a topic to be created.
+    pub metadata: u64,
+    /// The requests about groups, transactions and producers.
+    pub coordinator: u64,
+    pub admin: u64,
 }
 
 impl BrokerMetrics {
+    pub(crate) fn count(&mut self, cluster: &Cluster, replica: &LocalReplica) {
+        self.replicas += 1;
+        self.backfilling += u64::from(!replica.log.is_complete());
+        match cluster.partition(replica.partition) {
+            Some(partition) if replica.leader().is_some() => self.count_led(partition),
+            Some(partition) if partition.leader.is_none() => self.offline += 1,
+            _ => {}
+        }
+    }
+
     fn count_led(&mut self, partition: &Partition) {
         self.leading += 1;
         self.under_replicated +=
             u64::from(partition.in_sync().count() < partition.replication_factor());
         self.under_min_isr += u64::from(!partition.meets_min_isr());
         self.moving += u64::from(partition.moving.is_some());
-    }
-}
-
-impl Broker {
-    /// The metrics without the counts of replicas and partitions, which makes this call cheap.
-    pub fn traffic(&self) -> BrokerMetrics {
-        let disks = self.disks.metrics(self.clock.now());
-        BrokerMetrics { counters: self.counters.clone(), disks, ..BrokerMetrics::default() }
-    }
-
-    /// All the metrics. This walks every replica on the broker, so call it only on demand.
-    pub fn metrics(&self) -> BrokerMetrics {
-        let mut metrics = self.traffic();
-        for replica in self.replicas.ids().filter_map(|id| Some(&self.replicas.get(id)?.replica)) {
-            metrics.replicas += 1;
-            metrics.backfilling += u64::from(!replica.log.is_complete());
-            match self.cluster.partition(replica.partition) {
-                Some(partition) if replica.leader().is_some() => metrics.count_led(partition),
-                Some(partition) if partition.leader.is_none() => metrics.offline += 1,
-                _ => {}
-            }
-        }
-        metrics
     }
 }

@@ -16,10 +16,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use hawser_model::{Instant, NodeId};
-use hawser_protocol::peer::Message;
 use hawser_protocol::peer::pull::BacklogReport;
 
-use crate::Broker;
 use crate::clock::Every;
 
 /// A disk's timeout is always at least as long as this many of its peers' group commits.
@@ -37,10 +35,8 @@ const REPORT_VALID_FOR: Duration = Duration::from_millis(300);
 
 #[derive(Default)]
 pub struct OverloadDetector {
-    /// The clock on which disk timeouts are measured.
-    time: Instant,
     advanced_at: Instant,
-    /// The factor by which that clock runs slow.
+    /// The factor by which the clock of the disk timeouts runs slow.
     slowness: f64,
     /// For each peer with a backlog: how long its group commits take, and when it reported that.
     commit_times: BTreeMap<NodeId, (Duration, Instant)>,
@@ -49,10 +45,6 @@ pub struct OverloadDetector {
 }
 
 impl OverloadDetector {
-    pub fn time(&self) -> Instant {
-        self.time
-    }
-
     /// How much of its debt a disk pays off for each piece of work that it completes. An overloaded
     /// device that several disks share serves them unevenly, so the allowance grows with the peers'
     /// slowness.
@@ -65,7 +57,14 @@ impl OverloadDetector {
         self.excused_at.get(&node).copied().unwrap_or_default()
     }
 
-    fn advance(&mut self, peers: &BTreeSet<NodeId>, timeout: Duration, now: Instant) -> Duration {
+    /// Advances the clock on which disk timeouts are measured, and returns by how much.
+    pub fn advance(
+        &mut self,
+        peers: impl FnOnce() -> BTreeSet<NodeId>,
+        timeout: Duration,
+        now: Instant,
+    ) -> Duration {
+        let peers = if self.commit_times.is_empty() { BTreeSet::new() } else { peers() };
         self.commit_times.retain(|_, (_, at)| now - *at < REPORT_VALID_FOR);
         let commit_time_of = |peer| self.commit_times.get(peer).map_or(Duration::ZERO, |it| it.0);
         let mut commit_times: Vec<_> = peers.iter().map(commit_time_of).collect();
@@ -78,48 +77,31 @@ impl OverloadDetector {
         let elapsed = now - std::mem::replace(&mut self.advanced_at, now);
         let remembered = self.slowness * 0.5f64.powf(elapsed.div_duration_f64(HALF_LIFE));
         self.slowness = slowness.max(remembered).max(1.0);
-        let counted = elapsed.div_f64(self.slowness);
-        self.time = self.time + counted;
-        counted
-    }
-}
-
-impl Broker {
-    /// Advances the clock on which disk timeouts are measured, and returns by how much.
-    pub(crate) fn advance_disk_clock(&mut self) -> Duration {
-        let peers = if self.overload_detector.commit_times.is_empty() {
-            BTreeSet::new()
-        } else {
-            self.peers()
-        };
-        self.overload_detector.advance(&peers, self.config.settings.disk_timeout, self.clock.now())
+        elapsed.div_f64(self.slowness)
     }
 
-    pub(crate) fn report_backlog(&mut self) {
-        let now = self.clock.now();
-        let backlog_report = self.disks.backlog_report(now);
-        if backlog_report.backlog >= MIN_REPORTED_BACKLOG
-            && self.overload_detector.reporting.is_due(REPORT_INTERVAL, now)
-        {
-            self.peers()
-                .into_iter()
-                .for_each(|peer| self.send(peer, Message::BacklogReport(backlog_report)));
+    /// Whether this broker's own backlog must be reported to its peers now.
+    pub fn is_report_due(&mut self, own: NodeId, report: BacklogReport, now: Instant) -> bool {
+        let is_due =
+            report.backlog >= MIN_REPORTED_BACKLOG && self.reporting.is_due(REPORT_INTERVAL, now);
+        if is_due {
             // In a move between two disks of this broker, the follower is on this broker too.
-            self.overload_detector.excused_at.insert(self.config.id, now);
+            self.excused_at.insert(own, now);
         }
+        is_due
     }
 
-    pub(crate) fn take_backlog_report(&mut self, from: NodeId, backlog_report: BacklogReport) {
-        let now = self.clock.now();
-        self.overload_detector.commit_times.insert(from, (backlog_report.group_commit_time, now));
-        // A disk backlog does not excuse a broker that has not even received what it was sent.
-        if self.feeds.unanswered_for(from, now) < self.config.settings.replica_lag_time / 4 {
-            self.overload_detector.excused_at.insert(from, now);
+    /// A disk backlog excuses a broker only if it `is_receiving` what it is sent.
+    pub fn take_report(
+        &mut self,
+        from: NodeId,
+        report: BacklogReport,
+        is_receiving: bool,
+        now: Instant,
+    ) {
+        self.commit_times.insert(from, (report.group_commit_time, now));
+        if is_receiving {
+            self.excused_at.insert(from, now);
         }
-    }
-
-    fn peers(&self) -> BTreeSet<NodeId> {
-        let linked = self.feeds.followers().chain(self.pulls.leaders());
-        linked.filter(|&node| node != self.config.id && self.cluster.is_up(node)).collect()
     }
 }

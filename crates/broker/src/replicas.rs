@@ -1,31 +1,21 @@
-//! The replicas that this broker hosts, and the tracking of which ones have changed.
+//! The table of the replicas that this broker hosts, which tracks the ones that have changed.
 //!
 //! # Invariant
 //!
-//! The broker hosts exactly the replicas that its metadata places on its working disks, each in the
-//! role that the metadata gives it. Edits go through [`Replicas::edit`], which marks the replica as
-//! touched. By the end of the step, [`settling`] has acted on every touched replica.
+//! No edit goes unsettled. A `&mut Hosted` comes only from [`Replicas::edit`], which *touches* the
+//! replica (marks it as dirty), and from [`Replicas::settle_touched`], which is where it is settled.
+//! The few changes that have no consequences to settle each have a method of their own.
 
-mod assigning;
-mod scanning;
-mod settling;
-
-use std::collections::BTreeSet;
-
-use hawser_model::{Instant, Map, PartitionId, ReplicaId, Retention, Set};
+use hawser_model::metadata::Partition;
+use hawser_model::{Instant, Map, NodeId, Nonce, Offset, PartitionId, ReplicaId, Retention};
+use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::fetch::Bounds;
-use hawser_protocol::peer::control::Proposal;
+use hawser_protocol::peer::pull::{Follow, Step};
 use hawser_replication::{Leader, LocalReplica, Log};
 
-use crate::DiskSlot;
-use crate::clock::Every;
 use crate::commit_waits::CommitWaits;
 use crate::compaction::Compacting;
-use crate::tick_budget::TickBudget;
-
-/// Limits how fast producer state is saved, since replicas with many producers tend to be due at
-/// the same time. Saving this much takes about a twentieth of the broker thread's time.
-const SAVED_BYTES_PER_TICK: usize = 512 << 10;
+use crate::event::DiskSlot;
 
 pub struct Hosted {
     pub replica: LocalReplica,
@@ -35,34 +25,85 @@ pub struct Hosted {
     /// The replica's size on disk.
     pub bytes: u64,
     pub compacting: Compacting,
-    pub reported_weight: u64,
-    retention: Option<Retention>,
+    pub retention: Option<Retention>,
     /// The log's bounds and committed weight when the replica was last settled. A change wakes the
     /// waiting fetches, and is charged to the tail budget.
-    settled_bounds: Bounds,
-    settled_weight: u64,
-    /// Whether a read for [`scanning`] is in flight, or waits to be retried.
-    is_scanning: bool,
+    pub settled_bounds: Bounds,
+    pub settled_weight: u64,
+    /// Whether a read of its batch headers is in flight, or waits to be retried.
+    pub is_scanning: bool,
+    disk_session: Nonce,
+    reported_weight: u64,
     is_touched: bool,
+}
+
+/// A replica that leads, as far as this broker knows.
+#[derive(Clone, Copy)]
+pub struct Leading<'a> {
+    pub replica_id: ReplicaId,
+    pub hosted: &'a Hosted,
+    pub leader: &'a Leader,
+    pub log: &'a Log,
+}
+
+/// A leader that is lent to the replication stream, which may only take its followers' next steps.
+pub struct Feeder<'a> {
+    leader: &'a mut Leader,
+    log: &'a mut Log,
 }
 
 #[derive(Default)]
 pub struct Replicas {
     hosted: Map<ReplicaId, Box<Hosted>>,
     touched: Vec<ReplicaId>,
-    /// The replicas to touch at the next tick, since the passing of time alone may change them.
-    watched: Set<ReplicaId>,
-    proposing: BTreeSet<ReplicaId>,
-    offline: BTreeSet<ReplicaId>,
-    /// The replicas whose latest high watermark has not been written to disk yet.
-    unnoted: Set<ReplicaId>,
-    note_commits: Every,
-    saving: TickBudget<SAVED_BYTES_PER_TICK>,
+}
+
+impl Hosted {
+    pub fn new(replica: LocalReplica, slot: DiskSlot, disk_session: Nonce, bytes: u64) -> Self {
+        let weight = replica.log.committed_weight();
+        Self {
+            slot,
+            waits: CommitWaits::default(),
+            leading_since: Instant::default(),
+            bytes,
+            compacting: Compacting::default(),
+            retention: None,
+            settled_bounds: replica.log.bounds(),
+            settled_weight: weight,
+            is_scanning: false,
+            disk_session,
+            reported_weight: weight,
+            is_touched: false,
+            replica,
+        }
+    }
+
+    fn touch(&mut self, touched: &mut Vec<ReplicaId>) -> &mut Self {
+        if !std::mem::replace(&mut self.is_touched, true) {
+            touched.push(self.replica.id);
+        }
+        self
+    }
+
+    fn leading(&self) -> Option<Leading<'_>> {
+        let leader = self.replica.leader().filter(|leader| !leader.is_deposed())?;
+        Some(Leading { replica_id: self.replica.id, hosted: self, leader, log: &self.replica.log })
+    }
+}
+
+impl Feeder<'_> {
+    pub fn state(&self) -> (&Leader, &Log) {
+        (self.leader, self.log)
+    }
+
+    pub fn feed(&mut self, follower: ReplicaId, max_bytes: usize) -> Option<(Step, usize)> {
+        self.leader.feed(self.log, follower, max_bytes)
+    }
 }
 
 impl Replicas {
-    pub fn ids(&self) -> impl Iterator<Item = ReplicaId> {
-        self.hosted.keys().copied()
+    pub fn all(&self) -> impl Iterator<Item = &LocalReplica> {
+        self.hosted.values().map(|hosted| &hosted.replica)
     }
 
     pub fn on_disk(&self, slot: DiskSlot) -> Vec<(PartitionId, ReplicaId)> {
@@ -74,18 +115,41 @@ impl Replicas {
         self.hosted.get(&replica_id).map(Box::as_ref)
     }
 
-    /// Does not touch the replica, so it is only for changes that need no settling.
-    pub fn get_mut(&mut self, replica_id: ReplicaId) -> Option<&mut Hosted> {
-        self.hosted.get_mut(&replica_id).map(Box::as_mut)
+    pub fn log(&self, replica_id: ReplicaId) -> Option<&Log> {
+        Some(&self.get(replica_id)?.replica.log)
+    }
+
+    pub fn as_leading(&self, replica_id: ReplicaId) -> Option<Leading<'_>> {
+        self.get(replica_id)?.leading()
+    }
+
+    /// The partition's leader if it is on the broker `own`, or else the error for a client.
+    pub fn leading(&self, own: NodeId, partition: &Partition) -> Result<Leading<'_>, ErrorCode> {
+        let replica = partition.leading_replica().filter(|leader| leader.node == own);
+        let replica_id = replica.ok_or(ErrorCode::NotLeaderOrFollower)?.id;
+        let hosted = self.get(replica_id).ok_or(ErrorCode::KafkaStorageError)?;
+        hosted.leading().ok_or(ErrorCode::NotLeaderOrFollower)
+    }
+
+    pub fn add(&mut self, hosted: Hosted) {
+        self.hosted.insert(hosted.replica.id, Box::new(hosted));
+    }
+
+    pub fn remove(&mut self, replica_id: ReplicaId) -> Option<Box<Hosted>> {
+        self.hosted.remove(&replica_id)
     }
 
     /// Returns a replica for editing, and touches it so that this step settles it.
     pub fn edit(&mut self, replica_id: ReplicaId) -> Option<&mut Hosted> {
-        let hosted = self.hosted.get_mut(&replica_id)?;
-        if !std::mem::replace(&mut hosted.is_touched, true) {
-            self.touched.push(replica_id);
-        }
-        Some(hosted)
+        Some(self.hosted.get_mut(&replica_id)?.touch(&mut self.touched))
+    }
+
+    pub fn edit_or_add(
+        &mut self,
+        replica_id: ReplicaId,
+        new: impl FnOnce() -> Hosted,
+    ) -> &mut Hosted {
+        self.hosted.entry(replica_id).or_insert_with(|| Box::new(new())).touch(&mut self.touched)
     }
 
     pub fn edit_leader(&mut self, replica_id: ReplicaId) -> Option<(&mut Leader, &mut Log)> {
@@ -100,33 +164,46 @@ impl Replicas {
         !self.touched.is_empty()
     }
 
-    pub fn offline(&self) -> impl Iterator<Item = ReplicaId> {
-        self.offline.iter().copied()
+    /// Calls `settle` on each touched replica, in the order in which they were touched.
+    pub fn settle_touched(&mut self, mut settle: impl FnMut(&mut Hosted)) {
+        for replica_id in self.touched.drain(..) {
+            if let Some(hosted) = self.hosted.get_mut(&replica_id) {
+                hosted.is_touched = false;
+                settle(hosted);
+            }
+        }
     }
 
-    pub fn open_proposals(&mut self) -> impl Iterator<Item = &Proposal> {
-        let proposal =
-            |replica_id: &ReplicaId| self.hosted.get(replica_id)?.replica.leader()?.proposal();
-        self.proposing.retain(|replica_id| proposal(replica_id).is_some());
-        self.proposing.iter().filter_map(proposal)
+    pub fn feeder(&mut self, replica_id: ReplicaId) -> Option<Feeder<'_>> {
+        let (leader, log) = self.hosted.get_mut(&replica_id)?.replica.as_leader()?;
+        Some(Feeder { leader, log })
     }
 
-    pub fn add(&mut self, replica: LocalReplica, slot: DiskSlot, bytes: u64) {
-        let weight = replica.log.committed_weight();
-        let hosted = Hosted {
-            slot,
-            waits: CommitWaits::default(),
-            leading_since: Instant::default(),
-            bytes,
-            compacting: Compacting::default(),
-            reported_weight: weight,
-            retention: None,
-            settled_bounds: replica.log.bounds(),
-            settled_weight: weight,
-            is_scanning: false,
-            is_touched: false,
-            replica,
-        };
-        self.hosted.insert(hosted.replica.id, Box::new(hosted));
+    /// A follower's request to follow its leader, and the broker to send that to.
+    pub fn ask_to_follow(&mut self, replica_id: ReplicaId) -> Option<(NodeId, Follow)> {
+        let hosted = self.hosted.get_mut(&replica_id)?;
+        let partition = hosted.replica.partition;
+        let (follower, log) = hosted.replica.as_follower()?;
+        Some((follower.leader, follower.ask(log, partition, hosted.disk_session)))
+    }
+
+    /// Frees the memory of a replica's committed batches before `end`.
+    pub fn evict(&mut self, replica_id: ReplicaId, end: Offset) {
+        if let Some(hosted) = self.hosted.get_mut(&replica_id) {
+            hosted.replica.log.forget_before(end);
+        }
+    }
+
+    /// Returns false if the replica is not hosted here.
+    pub fn set_size(&mut self, replica_id: ReplicaId, bytes: u64) -> bool {
+        self.hosted.get_mut(&replica_id).map(|hosted| hosted.bytes = bytes).is_some()
+    }
+
+    /// A replica, and how many bytes it has committed since the last call.
+    pub fn take_traffic(&mut self, replica_id: ReplicaId) -> Option<(&Hosted, u64)> {
+        let hosted = self.hosted.get_mut(&replica_id)?;
+        let weight = hosted.replica.log.committed_weight();
+        let traffic = weight - std::mem::replace(&mut hosted.reported_weight, weight);
+        Some((hosted, traffic))
     }
 }

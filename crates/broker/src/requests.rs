@@ -1,14 +1,17 @@
-//! The handlers of Kafka's requests, with a file for each request or close family. Handlers only
+//! Serves Kafka's requests, with a handler for each request or close family. Handlers only
 //! translate; the replicas, the coordinators and the controller make the decisions.
 //!
-//! Each handler authorizes its request before it looks at anything else.
+//! Each handler authorizes its request before it looks at anything else. It reaches the rest of the
+//! broker through a [`Context`]. If it cannot respond yet, it returns its state, which waits in the
+//! [`Purgatory`].
 
 mod admin;
+mod connections;
+mod context;
 mod describe_producers;
 mod fetch;
 mod find_coordinator;
 mod group_admin;
-mod init_producer_id;
 mod list_offsets;
 mod membership;
 mod metadata;
@@ -16,116 +19,247 @@ mod offset_commit;
 mod offset_fetch;
 mod offset_for_leader_epoch;
 mod produce;
+mod purgatory;
 mod sasl;
 mod transaction_admin;
 mod transactions;
 mod wire;
 mod write_txn_markers;
 
+use std::net::IpAddr;
+use std::time::Duration;
+
+use hawser_access::{Rights, User};
+use hawser_model::{Instant, Nonce, PartitionId};
 use hawser_protocol::kafka::{Request, RequestBody, Response, api_versions};
 
-use self::admin::{
-    acls, alter_configs, alter_partition_reassignments, alter_replica_log_dirs, client_quotas,
-    create_partitions, create_topics, delete_records, delete_topics, describe_cluster,
-    describe_configs, describe_log_dirs, elect_leaders, list_partition_reassignments,
-    scram_credentials,
-};
-use crate::{Broker, RequestId};
-pub use fetch::Fetches;
-pub use metadata::MetadataCache;
-pub use produce::ResumePoints;
+use self::admin::{delete_records, describe_cluster, describe_log_dirs};
+use crate::event::{ConnectionId, RequestId};
+use crate::metrics::{Counters, WaitingRequests};
+use crate::outbox::Outbox;
+use crate::waiter::{Outcome, RequestItem, SessionKey};
+use connections::{Connection, Connections};
+pub use context::Context;
+use context::{Progress, respond};
+use fetch::Fetches;
+use purgatory::{Purgatory, Waiting};
 
-impl Broker {
-    pub(crate) fn serve(&mut self, id: RequestId, Request { header, body }: Request) {
-        if !self.review_rights(id.connection) {
-            return self.respond(id, Response::HangUp);
-        }
-        let version = header.version;
-        match body {
-            RequestBody::Produce(request) => produce::handle(self, id, version, request),
-            RequestBody::Fetch(request) => fetch::handle(self, id, version, request),
-            RequestBody::ListOffsets(request) => list_offsets::handle(self, id, version, request),
-            RequestBody::Metadata(request) => metadata::handle(self, id, version, request),
-            RequestBody::ApiVersions(_) => self.respond(id, api_versions(version)),
-            RequestBody::CreateTopics(request) => create_topics::handle(self, id, request),
-            RequestBody::DeleteTopics(request) => delete_topics::handle(self, id, request),
-            RequestBody::InitProducerId(request) => {
-                init_producer_id::handle(self, id, version, request)
+/// A client whose connection is younger than this has only just chosen this broker, perhaps because
+/// it can reach no other. It is not sent elsewhere.
+const NEW_CONNECTION_AGE: Duration = Duration::from_secs(1);
+const REDIRECT_FOR: Duration = Duration::from_secs(5);
+
+pub struct Requests {
+    connections: Connections,
+    purgatory: Purgatory,
+    producers: produce::Producers,
+    fetches: Fetches,
+    metadata: metadata::Responder,
+}
+
+impl Requests {
+    pub fn new(boot: Nonce) -> Self {
+        let (connections, purgatory, producers, metadata) = Default::default();
+        Self { connections, purgatory, producers, fetches: Fetches::new(boot), metadata }
+    }
+
+    pub fn connect(&mut self, connection: ConnectionId, client: IpAddr, user: User, now: Instant) {
+        self.connections.open(connection, client, user, now);
+        self.producers.connect(connection);
+    }
+
+    pub fn disconnect(&mut self, out: &mut Outbox, connection: ConnectionId) {
+        self.connections.close(connection);
+        self.producers.disconnect(connection);
+        fetch::close_sessions(out, &mut self.fetches, connection);
+    }
+
+    pub fn serve(&mut self, cx: &mut Context, id: RequestId, request: Request) {
+        let reviewed = self.connections.review(id.connection, cx.view.cluster.access());
+        let Some((sender, rights)) = reviewed else {
+            return self.purgatory.begin(cx, id, |_| respond(Response::HangUp));
+        };
+        let version = request.header.version;
+        match request.body {
+            RequestBody::Produce(request) => self.purgatory.begin(cx, id, |cx| {
+                self.producers
+                    .handle(cx, id.connection, &rights, version, request)
+                    .map(Waiting::Produce)
+            }),
+            RequestBody::Fetch(request) => {
+                // A session has one request at a time, so an earlier one is answered first.
+                if let Some(key) = self.fetches.find(id.connection, request.session_id) {
+                    self.answer_fetch(cx, key, false);
+                }
+                match fetch::handle(cx, &mut self.fetches, id, rights, version, request) {
+                    Ok(Some(ready)) => self.answer_fetch(cx, ready, false),
+                    Ok(None) => {}
+                    Err(refusal) => self.purgatory.begin(cx, id, |_| respond(refusal)),
+                }
             }
-            RequestBody::OffsetForLeaderEpoch(request) => {
-                offset_for_leader_epoch::handle(self, id, request);
-            }
-            RequestBody::CreatePartitions(request) => create_partitions::handle(self, id, request),
-            RequestBody::DeleteRecords(request) => delete_records::handle(self, id, request),
-            RequestBody::DescribeConfigs(request) => describe_configs::handle(self, id, request),
-            RequestBody::AlterConfigs(request) => alter_configs::replace(self, id, request),
-            RequestBody::IncrementalAlterConfigs(request) => alter_configs::edit(self, id, request),
-            RequestBody::AlterReplicaLogDirs(request) => {
-                alter_replica_log_dirs::handle(self, id, request)
-            }
-            RequestBody::DescribeLogDirs(request) => describe_log_dirs::handle(self, id, request),
-            RequestBody::ElectLeaders(request) => elect_leaders::handle(self, id, version, request),
-            RequestBody::AlterPartitionReassignments(request) => {
-                alter_partition_reassignments::handle(self, id, request)
-            }
-            RequestBody::ListPartitionReassignments(request) => {
-                list_partition_reassignments::handle(self, id, request)
-            }
-            RequestBody::DescribeCluster(request) => describe_cluster::handle(self, id, request),
-            RequestBody::FindCoordinator(request) => {
-                find_coordinator::handle(self, id, version, request)
-            }
-            RequestBody::JoinGroup(request) => membership::join(self, id, &header, request),
-            RequestBody::SyncGroup(request) => membership::sync(self, id, request),
-            RequestBody::Heartbeat(request) => membership::heartbeat(self, id, request),
-            RequestBody::LeaveGroup(request) => membership::leave(self, id, version, request),
-            RequestBody::ConsumerGroupHeartbeat(request) => {
-                membership::consumer_heartbeat(self, id, &header, request)
-            }
-            RequestBody::OffsetCommit(request) => offset_commit::handle(self, id, version, request),
-            RequestBody::OffsetFetch(request) => offset_fetch::handle(self, id, version, request),
-            RequestBody::OffsetDelete(request) => group_admin::delete_offsets(self, id, request),
-            RequestBody::ListGroups(request) => group_admin::list(self, id, request),
-            RequestBody::DescribeGroups(request) => {
-                group_admin::describe(self, id, version, request)
-            }
-            RequestBody::ConsumerGroupDescribe(request) => {
-                group_admin::describe_consumers(self, id, request)
-            }
-            RequestBody::DeleteGroups(request) => group_admin::delete(self, id, request),
-            RequestBody::AddPartitionsToTxn(request) => {
-                transactions::add_partitions(self, id, version, request)
-            }
-            RequestBody::AddOffsetsToTxn(request) => {
-                transactions::add_offsets(self, id, version, request)
-            }
-            RequestBody::TxnOffsetCommit(request) => {
-                offset_commit::in_transaction(self, id, version, request)
-            }
-            RequestBody::EndTxn(request) => transactions::end(self, id, version, request),
-            RequestBody::WriteTxnMarkers(request) => write_txn_markers::handle(self, id, request),
-            RequestBody::ListTransactions(request) => transaction_admin::list(self, id, request),
-            RequestBody::DescribeTransactions(request) => {
-                transaction_admin::describe(self, id, request)
-            }
-            RequestBody::SaslHandshake(_) => sasl::handshake(self, id),
-            RequestBody::SaslAuthenticate(_) => sasl::authenticate(self, id),
-            RequestBody::DescribeAcls(request) => acls::describe(self, id, request),
-            RequestBody::CreateAcls(request) => acls::create(self, id, request),
-            RequestBody::DeleteAcls(request) => acls::delete(self, id, request),
-            RequestBody::DescribeUserScramCredentials(request) => {
-                scram_credentials::describe(self, id, request)
-            }
-            RequestBody::AlterUserScramCredentials(request) => {
-                scram_credentials::alter(self, id, request)
-            }
-            RequestBody::DescribeClientQuotas(request) => {
-                client_quotas::describe(self, id, request)
-            }
-            RequestBody::AlterClientQuotas(request) => client_quotas::alter(self, id, request),
-            RequestBody::DescribeProducers(request) => {
-                describe_producers::handle(self, id, request)
-            }
+            _ => self
+                .purgatory
+                .begin(cx, id, |cx| handle(cx, &mut self.metadata, sender, rights, request)),
         }
     }
+
+    pub fn resume(&mut self, cx: &mut Context, item: RequestItem, outcome: Outcome) {
+        use Waiting::*;
+        let place = item.place;
+        self.purgatory.resume(cx, item, |cx, waiting| match waiting {
+            Produce(it) => self.producers.resume(cx, it, place, outcome).map(Produce),
+            Fetch(it) => it.resume(cx, place, outcome).map(Fetch),
+            ListOffsets(it) => it.resume(cx, place, outcome).map(ListOffsets),
+            OffsetForLeaderEpoch(it) => it.resume(cx, place, outcome).map(OffsetForLeaderEpoch),
+            Metadata(it) => respond(self.metadata.resume(cx.view, it, outcome.answer())),
+            FindCoordinator(it) => respond(it.answer(cx.view)),
+            Member(it) => it.resume(cx, outcome).map(Member),
+            OffsetCommit(it) => it.resume(cx, outcome).map(OffsetCommit),
+            OffsetFetch(it) => it.resume(cx, place, outcome).map(OffsetFetch),
+            Transaction(it) => it.resume(cx, outcome).map(Transaction),
+            DeleteRecords(it) => it.resume(cx, place, outcome).map(DeleteRecords),
+            Admin(it) => it.resume(cx, place, outcome.answer()).map(Admin),
+            Held(mut response) => {
+                purgatory::withdraw_if_unsafe(&mut response, place, outcome);
+                cx.complete(response, |response| *response).map(Held)
+            }
+        });
+    }
+
+    pub fn wake_fetches(&mut self, partition: PartitionId) {
+        self.fetches.wake(partition);
+    }
+
+    /// Answers the next woken fetch if it now finds enough records. Returns false if there is none.
+    pub fn retry_woken_fetch(&mut self, cx: &mut Context) -> bool {
+        let Some(key) = self.fetches.pop_woken() else { return false };
+        if fetch::is_ready(cx, &mut self.fetches, key) {
+            self.answer_fetch(cx, key, false);
+        }
+        true
+    }
+
+    pub fn time_out_fetch(&mut self, cx: &mut Context, key: SessionKey) {
+        // A deposed leader that is cut off from the controller would otherwise return empty
+        // responses for ever, and its consumers would never look for the new leader.
+        self.answer_fetch(cx, key, cx.is_controller_unreachable());
+    }
+
+    fn answer_fetch(&mut self, cx: &mut Context, key: SessionKey, in_doubt: bool) {
+        let Some(open) = self.fetches.session(key).open.take() else { return };
+        self.purgatory.begin(cx, open.id, |cx| {
+            fetch::Answer::begin(cx, &mut self.fetches, key, open, in_doubt).map(Waiting::Fetch)
+        });
+    }
+
+    pub fn forget_metadata_responses(&mut self) {
+        self.metadata.forget_responses();
+    }
+
+    pub fn counters(&self) -> &Counters {
+        self.producers.counters()
+    }
+
+    pub fn waiting(&self) -> WaitingRequests {
+        let counts = self.purgatory.count();
+        WaitingRequests { fetch: counts.fetch + self.fetches.open_requests(), ..counts }
+    }
+}
+
+/// Handles any request but Produce and Fetch.
+fn handle(
+    cx: &mut Context,
+    metadata: &mut metadata::Responder,
+    sender: &Connection,
+    rights: Rights,
+    request: Request,
+) -> Progress<Waiting> {
+    use RequestBody::*;
+    let (header, version) = (&request.header, request.header.version);
+    match request.body {
+        Produce(_) | Fetch(_) => unreachable!("these two have handlers with state of their own"),
+        Metadata(_) | FindCoordinator(_) if should_send_elsewhere(cx, sender) => {
+            respond(Response::HangUp)
+        }
+        Metadata(it) => metadata.handle(cx, rights, version, it).map(Waiting::Metadata),
+        FindCoordinator(it) => {
+            find_coordinator::handle(cx, rights, version, it).map(Waiting::FindCoordinator)
+        }
+        ApiVersions(_) => respond(api_versions(version)),
+        SaslHandshake(_) => respond(sasl::handshake()),
+        SaslAuthenticate(_) => respond(sasl::authenticate()),
+        ListOffsets(it) => list_offsets::handle(cx, &rights, version, it).map(Waiting::ListOffsets),
+        OffsetForLeaderEpoch(it) => {
+            offset_for_leader_epoch::handle(cx, &rights, it).map(Waiting::OffsetForLeaderEpoch)
+        }
+
+        JoinGroup(it) => {
+            membership::join(cx, &rights, sender.client, header, it).map(Waiting::Member)
+        }
+        SyncGroup(it) => membership::sync(cx, &rights, it).map(Waiting::Member),
+        Heartbeat(it) => membership::heartbeat(cx, &rights, it).map(Waiting::Member),
+        LeaveGroup(it) => respond(membership::leave(cx, &rights, version, it)),
+        ConsumerGroupHeartbeat(it) => {
+            respond(membership::consumer_heartbeat(cx, &rights, sender.client, header, it))
+        }
+        OffsetCommit(it) => {
+            offset_commit::handle(cx, &rights, version, it).map(Waiting::OffsetCommit)
+        }
+        OffsetFetch(it) => offset_fetch::handle(cx, &rights, version, it).map(Waiting::OffsetFetch),
+        OffsetDelete(it) => respond(group_admin::delete_offsets(cx, &rights, it)),
+        ListGroups(it) => respond(group_admin::list(cx, &rights, it)),
+        DescribeGroups(it) => respond(group_admin::describe(cx, &rights, version, it)),
+        ConsumerGroupDescribe(it) => respond(group_admin::describe_consumers(cx, &rights, it)),
+        DeleteGroups(it) => respond(group_admin::delete(cx, &rights, it)),
+
+        InitProducerId(it) => {
+            transactions::init_producer_id(cx, &rights, version, it).map(Waiting::Transaction)
+        }
+        AddPartitionsToTxn(it) => {
+            transactions::add_partitions(cx, &rights, version, it).map(Waiting::Transaction)
+        }
+        AddOffsetsToTxn(it) => {
+            transactions::add_offsets(cx, &rights, version, it).map(Waiting::Transaction)
+        }
+        TxnOffsetCommit(it) => {
+            offset_commit::in_transaction(cx, &rights, version, it).map(Waiting::OffsetCommit)
+        }
+        EndTxn(it) => transactions::end(cx, &rights, version, it).map(Waiting::Transaction),
+        WriteTxnMarkers(it) => respond(write_txn_markers::handle(cx, &rights, it)),
+        ListTransactions(it) => respond(transaction_admin::list(cx, &rights, it)),
+        DescribeTransactions(it) => respond(transaction_admin::describe(cx, &rights, it)),
+        DescribeProducers(it) => respond(describe_producers::handle(cx, &rights, it)),
+
+        DescribeCluster(it) => respond(describe_cluster::handle(cx.view, &rights, it)),
+        DescribeLogDirs(it) => respond(describe_log_dirs::handle(cx, &rights, it)),
+        DeleteRecords(it) => delete_records::handle(cx, &rights, it).map(Waiting::DeleteRecords),
+        body @ (CreateTopics(_)
+        | DeleteTopics(_)
+        | CreatePartitions(_)
+        | DescribeConfigs(_)
+        | AlterConfigs(_)
+        | IncrementalAlterConfigs(_)
+        | AlterReplicaLogDirs(_)
+        | ElectLeaders(_)
+        | AlterPartitionReassignments(_)
+        | ListPartitionReassignments(_)
+        | DescribeAcls(_)
+        | CreateAcls(_)
+        | DeleteAcls(_)
+        | DescribeUserScramCredentials(_)
+        | AlterUserScramCredentials(_)
+        | DescribeClientQuotas(_)
+        | AlterClientQuotas(_)) => {
+            admin::handle(cx, sender.user.name.clone(), rights, version, body).map(Waiting::Admin)
+        }
+    }
+}
+
+/// Whether this broker may be giving the client outdated leaders, so that the client should get its
+/// metadata from another broker. No error code makes a client do that, but closing its connection
+/// does.
+fn should_send_elsewhere(cx: &Context, connection: &Connection) -> bool {
+    cx.is_controller_unreachable()
+        && cx.had_unconfirmed_leader_within(REDIRECT_FOR)
+        && cx.view.now() - connection.since > NEW_CONNECTION_AGE
 }

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use hawser_model::{Instant, Offset, ReplicaId};
 
-use crate::Broker;
+use crate::replicas::Replicas;
 
 /// A batch is evicted after this long even within the budget, so that an idle broker frees the
 /// memory.
@@ -36,23 +36,14 @@ impl TailBudget {
         self.total_bytes += bytes;
     }
 
-    fn pop_excess(&mut self, limit_bytes: u64, now: Instant) -> Option<Charge> {
-        let is_over = self.total_bytes > limit_bytes;
-        let oldest = self.charges.pop_front_if(|it| is_over || now - it.at > LONGEST_STAY)?;
-        self.total_bytes -= oldest.bytes;
-        if self.charges.is_empty() {
-            self.charges.shrink_to_fit();
-        }
-        Some(oldest)
-    }
-}
-
-impl Broker {
-    pub(crate) fn enforce_tail_budget(&mut self) {
-        let limit_bytes = self.config.settings.tail_bytes as u64;
-        while let Some(excess) = self.tails.pop_excess(limit_bytes, self.clock.now()) {
-            if let Some(hosted) = self.replicas.get_mut(excess.replica_id) {
-                hosted.replica.log.forget_before(excess.end);
+    pub fn enforce(&mut self, replicas: &mut Replicas, limit_bytes: usize, now: Instant) {
+        while let Some(oldest) = (self.charges)
+            .pop_front_if(|it| self.total_bytes > limit_bytes as u64 || now - it.at > LONGEST_STAY)
+        {
+            self.total_bytes -= oldest.bytes;
+            replicas.evict(oldest.replica_id, oldest.end);
+            if self.charges.is_empty() {
+                self.charges.shrink_to_fit();
             }
         }
     }

@@ -25,7 +25,6 @@ use source::{Crate, ModuleId};
 
 /// The crates that still have circles. Remove a crate to see its circles, and add no other.
 const EXEMPT: &[&str] = &[
-    "crates/broker",
     "crates/hawser",
     "crates/model",
     "crates/node",

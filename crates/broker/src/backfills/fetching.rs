@@ -4,161 +4,251 @@ use std::ops::Range;
 use std::time::Duration;
 
 use hawser_model::metadata::Replica;
-use hawser_model::{Offset, PartitionId, ReplicaId};
+use hawser_model::{Instant, NodeId, Offset, PartitionId, ReplicaId};
 use hawser_protocol::peer::Message;
 use hawser_protocol::peer::backfill::{Chunk, RangeReply, RangeRequest};
+use hawser_protocol::peer::control::BackfillReport;
+use hawser_replication::{Backfill, Log};
 use hawser_storage::Command;
 
 use super::pacer::Direction;
-use super::{Backfills, Stage, throttle};
-use crate::Broker;
+use super::rates::Rates;
+use super::throttle;
+use crate::disks::Disks;
+use crate::env::Env;
+use crate::event::DiskSlot;
+use crate::replicas::Replicas;
+use crate::view::View;
 
 const RETRY_AFTER: Duration = Duration::from_millis(250);
+const REPLY_TIMEOUT: Duration = Duration::from_secs(5);
 
-impl Broker {
-    /// Requests a replica's next chunk. Returns false if there is nothing to request just now, or
-    /// no replica to request it from.
-    pub(super) fn ask_for_chunk(&mut self, replica_id: ReplicaId) -> bool {
-        if self.write_off_gap(replica_id) {
-            return true;
+/// The backfill of one replica. A method that returns true has made the job ready for its next
+/// chunk, so that it must be queued.
+pub struct Job {
+    replica_id: ReplicaId,
+    pub slot: DiskSlot,
+    plan: Backfill,
+    /// The progress of the next chunk.
+    stage: Stage,
+    /// When the previous chunk was handed to the disk, if it is not yet stored.
+    storing: Option<Instant>,
+    lacks_source: bool,
+    reported_bytes: u64,
+}
+
+enum Stage {
+    Queued,
+    Asked {
+        node: NodeId,
+        request: RangeRequest,
+        at: Instant,
+    },
+    /// Waits until the previous chunk is stored. Holds the reply with the next chunk, or `None` if
+    /// the next chunk has not been requested yet.
+    AwaitingStore(Option<Box<RangeReply>>),
+    Paused {
+        until: Instant,
+    },
+}
+
+pub enum Turn {
+    ChunkUnderWay,
+    /// There is nothing to request just now, no replica to request it from, or a throttle.
+    Waiting,
+    Finished,
+}
+
+impl Job {
+    pub fn new(replica_id: ReplicaId, slot: DiskSlot) -> Self {
+        let (plan, stage) = (Backfill::default(), Stage::Queued);
+        Self {
+            replica_id,
+            slot,
+            plan,
+            stage,
+            storing: None,
+            lacks_source: false,
+            reported_bytes: 0,
         }
-        self.note_urgency_of(replica_id);
-        let now = self.clock.now();
-        let hosted = self.replicas.get(replica_id).expect("a job ends with its replica");
-        let (id, log) = (hosted.replica.partition, &hosted.replica.log);
+    }
+
+    pub fn is_queued(&self) -> bool {
+        matches!(self.stage, Stage::Queued)
+    }
+
+    pub fn has_chunk_under_way(&self) -> bool {
+        self.storing.is_some() || matches!(self.stage, Stage::Asked { .. })
+    }
+
+    pub fn report(&mut self, log: &Log, elapsed: Duration) -> BackfillReport {
+        let done_bytes = self.plan.done_bytes();
+        let lately = done_bytes - std::mem::replace(&mut self.reported_bytes, done_bytes);
+        BackfillReport {
+            done_bytes,
+            remaining_bytes: self.plan.remaining_bytes(log),
+            bytes_per_second: (lately as f64 / elapsed.as_secs_f64()) as u64,
+            lacks_source: self.lacks_source,
+        }
+    }
+
+    pub fn tick(&mut self, view: &View) -> bool {
+        match &self.stage {
+            Stage::Paused { until } if *until <= view.now() => {}
+            Stage::Asked { node, request, at }
+                if view.now() - *at > REPLY_TIMEOUT || !view.cluster.is_up(*node) =>
+            {
+                self.plan.failed_by(request.source);
+            }
+            _ => return false,
+        }
+        self.stage = Stage::Queued;
+        true
+    }
+
+    /// Requests the replica's next chunk.
+    pub fn take_turn(
+        &mut self,
+        env: &mut Env,
+        replicas: &mut Replicas,
+        disks: &mut Disks,
+        rates: &mut Rates,
+    ) -> Turn {
+        let (view, now) = (env.view, env.view.now());
+        if let Some(chunk) = self.write_off_gap(view, replicas) {
+            self.stage = Stage::AwaitingStore(None);
+            self.store(disks, chunk, now);
+            return Turn::ChunkUnderWay;
+        }
+        let replica = &replicas.get(self.replica_id).expect("a job ends with its replica").replica;
+        let (id, log) = (replica.partition, &replica.log);
+        rates.note_urgency_of(view, id);
         if log.gaps().is_empty() {
-            self.backfills.forget(replica_id);
-            return false;
+            return Turn::Finished;
         }
-        let job = self.backfills.jobs.get_mut(&replica_id).expect("it was just found");
-        let topic = self.cluster.topic(id.topic).expect("a hosted replica has a topic");
-        let range = match job.storing.is_some() {
-            true => job.plan.rest_of_window(log),
-            false => job.plan.next_range(log, topic.settings.retention.segment_bytes),
+        let topic = view.cluster.topic(id.topic).expect("a hosted replica has a topic");
+        let range = match self.storing {
+            Some(_) => self.plan.rest_of_window(log),
+            None => self.plan.next_range(log, topic.settings.retention.segment_bytes),
         };
         let Some(range) = range else {
             // The job waits for the disk, which has yet to store either the last chunk of the
             // current window or the jump that left the gap.
-            job.stage = if job.storing.is_some() {
-                Stage::AwaitingStore(None)
-            } else {
-                Stage::Paused { until: now }
-            };
-            return false;
+            self.stage =
+                self.storing.map_or(Stage::Paused { until: now }, |_| Stage::AwaitingStore(None));
+            return Turn::Waiting;
         };
-        let source =
-            job.plan.next_source(replica_id, &topic.partitions[id.index as usize], &self.cluster);
-        job.lacks_source |= source.is_none();
-        let Some(source) = source.filter(|_| !self.disks.is_full(hosted.slot)) else {
-            job.stage = Stage::Paused { until: now + RETRY_AFTER };
-            return false;
+        let partition = &topic.partitions[id.index as usize];
+        let source = self.plan.next_source(self.replica_id, partition, &view.cluster);
+        self.lacks_source |= source.is_none();
+        let Some(source) = source.filter(|_| !disks.get(self.slot).is_full()) else {
+            self.stage = Stage::Paused { until: now + RETRY_AFTER };
+            return Turn::Waiting;
         };
-        self.ask_within_caps(id, replica_id, source, range)
+        self.ask_within_caps(env, rates, id, source, range)
     }
 
     /// After an unclean election no replica has the records that the leader lacks, so the leader
-    /// fills such a gap with an empty chunk. Returns false if there is no such gap.
-    fn write_off_gap(&mut self, replica_id: ReplicaId) -> bool {
-        let hosted = self.replicas.get(replica_id).expect("a job ends with its replica");
-        let job = self.backfills.jobs.get_mut(&replica_id).expect("it was just found");
-        let led = self
-            .cluster
-            .partition(hosted.replica.partition)
-            .filter(|it| it.leader == Some(replica_id));
-        let given_up = led.and_then(|it| it.written_off.as_ref());
-        let Some(given_up) = given_up.filter(|_| job.storing.is_none()) else {
-            return false;
-        };
-        let log = &mut self.replicas.edit(replica_id).expect("it was just found").replica.log;
-        let Some(chunk) = log.write_off(&given_up.gaps) else { return false };
+    /// fills such a gap with an empty chunk.
+    fn write_off_gap(&self, view: &View, replicas: &mut Replicas) -> Option<Chunk> {
+        let replica_id = self.replica_id;
+        let partition = view.cluster.partition(replicas.get(replica_id)?.replica.partition)?;
+        let may_write_off = partition.leader == Some(replica_id) && self.storing.is_none();
+        let given_up = partition.written_off.as_ref().filter(|_| may_write_off)?;
+        let chunk = replicas.edit(replica_id)?.replica.log.write_off(&given_up.gaps)?;
         tracing::warn!(%replica_id, range = ?chunk.range, "giving up records after an unclean election");
-        (job.storing, job.stage) = (Some(self.clock.now()), Stage::AwaitingStore(None));
-        job.lacks_source = false;
-        self.disks.command(job.slot, Command::Fill { replica_id, chunk });
-        true
+        Some(chunk)
     }
 
-    /// Sends the request for a chunk. Returns false if an operator's throttle makes the job wait.
+    /// Sends the request for a chunk, unless an operator's throttle makes the job wait.
     fn ask_within_caps(
         &mut self,
+        env: &mut Env,
+        rates: &mut Rates,
         id: PartitionId,
-        replica_id: ReplicaId,
         source: Replica,
         range: Range<Offset>,
+    ) -> Turn {
+        let (own, now, target) = (env.view.config.id, env.view.now(), self.replica_id);
+        let caps = throttle::caps(&env.view.cluster, id, source.node, (own, target));
+        if let Some(until) = rates.meters.blocked_until(&caps, own).filter(|&at| at > now) {
+            self.stage = Stage::Paused { until };
+            return Turn::Waiting;
+        }
+        let paced_bytes = rates.pacer.chunk_bytes(env.view.config.settings.backfill_chunk_bytes);
+        let max_bytes = throttle::chunk_bytes(&caps, paced_bytes);
+        rates.meters.spend(&caps, own, max_bytes, now);
+        let request = RangeRequest { source: source.id, target, range, max_bytes };
+        self.stage = Stage::Asked { node: source.node, request: request.clone(), at: now };
+        env.out.send(source.node, Message::RangeRequest(request));
+        Turn::ChunkUnderWay
+    }
+
+    pub fn take_reply(
+        &mut self,
+        replicas: &mut Replicas,
+        disks: &mut Disks,
+        rates: &mut Rates,
+        reply: RangeReply,
+        now: Instant,
     ) -> bool {
-        let (own, now) = (self.config.id, self.clock.now());
-        let Backfills { jobs, meters, pacer, .. } = &mut self.backfills;
-        let job = jobs.get_mut(&replica_id).expect("it was just found");
-        let caps = throttle::caps(&self.cluster, id, source.node, (own, replica_id));
-        if let Some(until) = meters.blocked_until(&caps, own).filter(|&at| at > now) {
-            job.stage = Stage::Paused { until };
+        let asked_at = match &self.stage {
+            Stage::Asked { request, at, .. } if *request == reply.request => *at,
+            _ => return false,
+        };
+        let bytes = reply.chunk.as_ref().map_or(0, Chunk::size);
+        rates.pacer.charge(Direction::Fetching, bytes, asked_at);
+        if self.storing.is_some() {
+            self.stage = Stage::AwaitingStore(Some(Box::new(reply)));
             return false;
         }
-        let paced_bytes = pacer.chunk_bytes(self.config.settings.backfill_chunk_bytes);
-        let max_bytes = throttle::chunk_bytes(&caps, paced_bytes);
-        meters.spend(&caps, own, max_bytes, now);
-        let request = RangeRequest { source: source.id, target: replica_id, range, max_bytes };
-        job.stage = Stage::Asked { node: source.node, request: request.clone(), at: now };
-        self.send(source.node, Message::RangeRequest(request));
+        self.admit(self.log(replicas), disks, reply, now);
         true
     }
 
-    pub(crate) fn take_range_reply(&mut self, reply: RangeReply) {
-        let Some(job) = self.backfills.jobs.get_mut(&reply.request.target) else { return };
-        let asked_at = match &job.stage {
-            Stage::Asked { request, at, .. } if *request == reply.request => *at,
-            _ => return,
-        };
-        let bytes = reply.chunk.as_ref().map_or(0, Chunk::size);
-        self.backfills.pacer.charge(Direction::Fetching, bytes, asked_at);
-        if job.storing.is_some() {
-            job.stage = Stage::AwaitingStore(Some(Box::new(reply)));
-        } else {
-            self.store_chunk(reply);
-        }
-    }
-
-    fn store_chunk(&mut self, RangeReply { request, chunk, provenance }: RangeReply) {
-        let replica_id = request.target;
-        let job = self.backfills.jobs.get_mut(&replica_id).expect("it was just found");
-        let log =
-            &mut self.replicas.edit(replica_id).expect("a job ends with its replica").replica.log;
-        if let Some(chunk) = chunk.filter(|chunk| log.admit(chunk, &provenance)) {
-            job.plan.received(request.source, &chunk);
-            (job.storing, job.lacks_source) = (Some(self.clock.now()), false);
-            self.disks.command(job.slot, Command::Fill { replica_id, chunk });
-        } else {
-            job.plan.failed_by(request.source);
-        }
-        self.backfills.enqueue(replica_id);
-    }
-
-    pub(crate) fn finish_fill(
+    pub fn finish_fill(
         &mut self,
-        replica_id: ReplicaId,
-        range: Range<Offset>,
-        stored: bool,
-    ) {
-        let Some(job) = self.backfills.jobs.get_mut(&replica_id) else { return };
-        if let Some(since) = job.storing.take() {
-            self.backfills.pacer.stored_after(self.clock.now() - since);
+        replicas: &mut Replicas,
+        disks: &mut Disks,
+        rates: &mut Rates,
+        stored: Option<Range<Offset>>,
+        now: Instant,
+    ) -> bool {
+        if let Some(since) = self.storing.take() {
+            rates.pacer.stored_after(now - since);
         }
-        self.backfills.may_proceed = true;
-        if !stored {
-            job.stage = Stage::Paused { until: self.clock.now() + RETRY_AFTER };
-            return;
+        let Some(range) = stored else {
+            self.stage = Stage::Paused { until: now + RETRY_AFTER };
+            return false;
+        };
+        let log = self.log(replicas);
+        log.filled(range);
+        let Stage::AwaitingStore(reply) = &mut self.stage else { return false };
+        match reply.take() {
+            Some(reply) => self.admit(log, disks, *reply, now),
+            None => self.stage = Stage::Queued,
         }
-        self.replicas
-            .edit(replica_id)
-            .expect("a job ends with its replica")
-            .replica
-            .log
-            .filled(range);
-        if let Stage::AwaitingStore(reply) = &mut job.stage {
-            match reply.take() {
-                Some(reply) => self.store_chunk(*reply),
-                None => self.backfills.enqueue(replica_id),
-            }
+        true
+    }
+
+    fn admit(&mut self, log: &mut Log, disks: &mut Disks, reply: RangeReply, now: Instant) {
+        let RangeReply { request, chunk, provenance } = reply;
+        if let Some(chunk) = chunk.filter(|chunk| log.admit(chunk, &provenance)) {
+            self.plan.received(request.source, &chunk);
+            self.store(disks, chunk, now);
+        } else {
+            self.plan.failed_by(request.source);
         }
+        self.stage = Stage::Queued;
+    }
+
+    fn store(&mut self, disks: &mut Disks, chunk: Chunk, now: Instant) {
+        assert!(self.storing.is_none(), "a replica stores one chunk at a time");
+        (self.storing, self.lacks_source) = (Some(now), false);
+        disks.command(self.slot, Command::Fill { replica_id: self.replica_id, chunk });
+    }
+
+    fn log<'a>(&self, replicas: &'a mut Replicas) -> &'a mut Log {
+        &mut replicas.edit(self.replica_id).expect("a job ends with its replica").replica.log
     }
 }

@@ -1,93 +1,130 @@
 //! The sending side of backfill: serves chunks to other replicas, as fast as the latency of this
 //! broker's own live writes allows.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
-use hawser_model::NodeId;
+use hawser_model::{CompactionMarks, Instant, NodeId};
 use hawser_protocol::peer::Message;
 use hawser_protocol::peer::backfill::{Chunk, Provenance, RangeReply, RangeRequest};
 use hawser_storage::Priority;
+use slab::Slab;
 
 use super::pacer::Direction;
-use super::{Backfills, throttle};
-use crate::Broker;
+use super::rates::Rates;
+use super::throttle;
+use crate::disks::{Disks, Query};
+use crate::env::Env;
+use crate::outbox::Outbox;
+use crate::replicas::Replicas;
+use crate::view::View;
+use crate::waiter::ReplicaTask;
 
 const READS_AT_ONCE: usize = 8;
 /// A request that has been queued for this long is refused, and its sender tries another replica.
 const LONGEST_QUEUE: Duration = Duration::from_secs(2);
 
-impl Broker {
-    pub(crate) fn take_range_request(&mut self, from: NodeId, request: RangeRequest) {
-        self.backfills.requests.push_back((from, request, self.clock.now()));
-        self.backfills.may_proceed = true;
+#[derive(Default)]
+pub struct Server {
+    queue: VecDeque<Asked>,
+    /// The requests whose chunks are being read, each with the log's marks from before the read.
+    reading: Slab<(Asked, CompactionMarks)>,
+}
+
+struct Asked {
+    by: NodeId,
+    request: RangeRequest,
+    /// When the request arrived, and later when its read began.
+    since: Instant,
+}
+
+impl Server {
+    pub fn enqueue(&mut self, by: NodeId, request: RangeRequest, since: Instant) {
+        self.queue.push_back(Asked { by, request, since });
     }
 
-    pub(super) fn serve_ranges(&mut self) {
-        let now = self.clock.now();
-        while let Some((node, request, _)) =
-            self.backfills.requests.pop_front_if(|(_, _, since)| now - *since > LONGEST_QUEUE)
-        {
-            self.reply_with_range(node, request, None);
+    /// Begins as many reads as the limits allow. Returns true if any could not be begun.
+    pub fn serve(
+        &mut self,
+        env: &mut Env,
+        replicas: &Replicas,
+        disks: &mut Disks,
+        rates: &mut Rates,
+    ) -> bool {
+        let (view, now, mut any_failed) = (env.view, env.view.now(), false);
+        while let Some(asked) = self.queue.pop_front_if(|it| now - it.since > LONGEST_QUEUE) {
+            asked.reply(env.out, None);
         }
-        while self.backfills.reading < READS_AT_ONCE
-            && !self.backfills.requests.is_empty()
-            && self.is_turn_for(Direction::Serving)
-            && let Some((node, request)) = self.next_to_serve()
+        while self.reading.len() < READS_AT_ONCE
+            && !self.queue.is_empty()
+            && rates.is_turn_for(env, Direction::Serving)
+            && let Some(asked) = self.next_to_serve(view, replicas, rates)
         {
-            self.serve_range(node, request);
+            let Some(hosted) = replicas.get(asked.request.source) else {
+                asked.reply(env.out, None);
+                continue;
+            };
+            rates.note_urgency_of(view, hosted.replica.partition);
+            let log = &hosted.replica.log;
+            let range = log.up_to_gap(asked.request.range.clone());
+            // The requester chooses the chunk's size, since it knows what its disk needs. This
+            // broker chooses the pace.
+            let query =
+                Query::Batches { max_bytes: asked.request.max_bytes, priority: Priority::Bulk };
+            let key = self.reading.insert((Asked { since: now, ..asked }, log.marks()));
+            if disks.readable(view, Some(hosted), range.clone()).is_ok() {
+                disks.read(env, Some(hosted), range, query, ReplicaTask::ServeChunk { key }.into());
+            } else {
+                self.finish_read(env.out, replicas, rates, key, None);
+                any_failed = true;
+            }
         }
+        any_failed
     }
 
-    fn serve_range(&mut self, to: NodeId, request: RangeRequest) {
-        let RangeRequest { source, range, max_bytes, .. } = request.clone();
-        let Some(log) = self.replicas.get(source).map(|hosted| &hosted.replica.log) else {
-            return self.reply_with_range(to, request, None);
-        };
-        let (range, earlier) = (log.up_to_gap(range), log.marks());
-        // The requester chooses the chunk's size, since it knows what its disk needs. This broker
-        // chooses the pace.
-        self.note_urgency_of(source);
-        let began = self.clock.now();
-        self.backfills.reading += 1;
-        self.read_from_disk(source, range, max_bytes, Priority::Bulk, move |broker, read| {
-            broker.backfills.reading -= 1;
-            broker.backfills.may_proceed = true;
-            let bytes = read.as_ref().map_or(0, Chunk::size);
-            broker.backfills.pacer.charge(Direction::Serving, bytes, began);
-            let provenance =
-                broker.replicas.get(source).map(|it| it.replica.log.provenance(earlier));
-            broker.reply_with_range(to, request, read.ok().zip(provenance));
-        });
+    pub fn finish_read(
+        &mut self,
+        out: &mut Outbox,
+        replicas: &Replicas,
+        rates: &mut Rates,
+        key: usize,
+        chunk: Option<Chunk>,
+    ) {
+        let (asked, earlier) = self.reading.remove(key);
+        rates.pacer.charge(Direction::Serving, chunk.as_ref().map_or(0, Chunk::size), asked.since);
+        let provenance = replicas.log(asked.request.source).map(|log| log.provenance(earlier));
+        asked.reply(out, chunk.zip(provenance));
     }
 
     /// Takes the oldest queued request that no throttle holds back.
-    fn next_to_serve(&mut self) -> Option<(NodeId, RangeRequest)> {
-        let (own, now) = (self.config.id, self.clock.now());
-        let Backfills { requests, meters, .. } = &mut self.backfills;
-        let place = requests.iter().position(|(node, request, _)| {
+    fn next_to_serve(
+        &mut self,
+        view: &View,
+        replicas: &Replicas,
+        rates: &mut Rates,
+    ) -> Option<Asked> {
+        let (own, now) = (view.config.id, view.now());
+        let place = self.queue.iter().position(|Asked { by, request, .. }| {
             // A move between two disks of this broker was already throttled on the requesting side.
-            let hosted = self.replicas.get(request.source).filter(|_| *node != own);
-            let Some(partition) = hosted.map(|hosted| hosted.replica.partition) else {
+            let Some(hosted) = replicas.get(request.source).filter(|_| *by != own) else {
                 return true;
             };
-            let caps = throttle::caps(&self.cluster, partition, own, (*node, request.target));
-            let may_go = meters.blocked_until(&caps, own) <= Some(now);
+            let partition = hosted.replica.partition;
+            let caps = throttle::caps(&view.cluster, partition, own, (*by, request.target));
+            let may_go = rates.meters.blocked_until(&caps, own) <= Some(now);
             if may_go {
-                meters.spend(&caps, own, request.max_bytes, now);
+                rates.meters.spend(&caps, own, request.max_bytes, now);
             }
             may_go
         });
-        requests.remove(place?).map(|(node, request, _)| (node, request))
+        self.queue.remove(place?)
     }
+}
 
-    fn reply_with_range(
-        &mut self,
-        to: NodeId,
-        request: RangeRequest,
-        read: Option<(Chunk, Provenance)>,
-    ) {
-        let (chunk, provenance) = read.unzip();
+impl Asked {
+    fn reply(self, out: &mut Outbox, read: Option<(Chunk, Provenance)>) {
+        let (request, (chunk, provenance)) = (self.request, read.unzip());
         let provenance = provenance.unwrap_or_default();
-        self.send(to, Message::RangeReply(RangeReply { request, chunk, provenance }));
+        out.send(self.by, Message::RangeReply(RangeReply { request, chunk, provenance }));
     }
 }

@@ -9,112 +9,116 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use hawser_coordinator::{Entry, Groups, Machine, Transactions};
+use hawser_coordinator::{Entry, Groups};
 use hawser_model::metadata::Topic;
-use hawser_model::{NodeId, PartitionId, ReplicaId};
+use hawser_model::{NodeId, PartitionId};
 use hawser_protocol::peer::transaction::{Delivery, Marker, Message};
+use slab::Slab;
 
-use super::{Intent, last};
-use crate::Broker;
-use crate::gather::Part;
-use crate::lookup::Leading;
+use super::outputs::last;
+use super::shard::{self, Intent, Shards};
+use crate::env::Env;
+use crate::outbox::Outbox;
+use crate::replica_manager::ReplicaManager;
+use crate::replicas::Leading;
+use crate::view::View;
+use crate::waiter::{CoordinatorTask, InDoubt, Outcome, Waiter};
 
 /// How long a marker waits to commit. The coordinator resends the marker long before this.
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(1);
 
-impl Broker {
-    pub(super) fn deliver(&mut self, Delivery { transactional_id, marker, partitions }: Delivery) {
-        let mut by_leader = BTreeMap::<_, Vec<_>>::new();
-        for partition in partitions {
-            if let Some(leader) = self.leader_of(partition) {
-                by_leader.entry(leader).or_default().push(partition);
+/// The deliveries that this broker has received and not yet acknowledged.
+#[derive(Default)]
+pub struct Markers(Slab<Received>);
+
+struct Received {
+    from: NodeId,
+    delivery: Delivery,
+    /// For each of the delivery's partitions, whether its marker is committed.
+    is_committed: Vec<bool>,
+    undecided: usize,
+}
+
+/// Sends a coordinator's marker to the leaders of its partitions.
+pub fn deliver(env: &mut Env, Delivery { transactional_id, marker, partitions }: Delivery) {
+    let mut by_leader = BTreeMap::<_, Vec<_>>::new();
+    for partition in partitions {
+        if let Some(leader) = env.view.leader_of(partition) {
+            by_leader.entry(leader).or_default().push(partition);
+        }
+    }
+    for (leader, partitions) in by_leader {
+        let delivery = Delivery { transactional_id: transactional_id.clone(), marker, partitions };
+        env.out.send(leader, Message::WriteMarker(delivery).into());
+    }
+}
+
+impl Markers {
+    /// Appends the marker in each partition whose log does not have it yet.
+    pub fn take_delivery(
+        &mut self,
+        env: &mut Env,
+        replicas: &mut ReplicaManager,
+        groups: &mut Shards<Groups>,
+        from: NodeId,
+        delivery: Delivery,
+    ) {
+        let (key, marker, undecided) =
+            (self.0.vacant_key(), delivery.marker, delivery.partitions.len());
+        for (place, &partition) in delivery.partitions.iter().enumerate() {
+            let waiter = CoordinatorTask::NoteMarker { key, place }.into();
+            match leading(env.view, replicas, partition) {
+                Some(Leading { replica_id, log, .. })
+                    if !log.awaits_marker(marker.producer.id, marker.serial) =>
+                {
+                    replicas.await_commit(env, replica_id, last(log.end()), COMMIT_TIMEOUT, waiter);
+                }
+                _ => append(env, replicas, groups, partition, marker, waiter),
             }
         }
-        for (leader, partitions) in by_leader {
-            let transactional_id = transactional_id.clone();
-            self.send(
-                leader,
-                Message::WriteMarker(Delivery { transactional_id, marker, partitions }).into(),
-            );
+        self.0.insert(Received { from, delivery, is_committed: vec![false; undecided], undecided });
+        self.acknowledge_if_decided(env.out, key);
+    }
+
+    pub fn note(&mut self, out: &mut Outbox, key: usize, place: usize, outcome: Outcome) {
+        self.0[key].is_committed[place] = matches!(outcome, Outcome::Committed(Ok(())));
+        self.0[key].undecided -= 1;
+        self.acknowledge_if_decided(out, key);
+    }
+
+    fn acknowledge_if_decided(&mut self, out: &mut Outbox, key: usize) {
+        if self.0[key].undecided == 0 {
+            let Received { from, mut delivery, is_committed, .. } = self.0.remove(key);
+            let mut is_committed = is_committed.into_iter();
+            delivery.partitions.retain(|_| is_committed.next() == Some(true));
+            out.send(from, Message::MarkerWritten(delivery).into());
         }
     }
+}
 
-    pub(super) fn take_marker(&mut self, from: NodeId, delivery: Delivery) {
-        let Delivery { transactional_id, marker, partitions } = delivery;
-        let begin = |broker: &mut Self, partition, part: Part<_>| {
-            broker.write_marker(partition, marker, move |broker, done| {
-                part.fill(broker, done.then_some(partition));
-            });
-        };
-        self.gather(partitions, begin, move |broker, marked| {
-            let partitions = marked.into_iter().flatten().collect();
-            let receipt = Message::MarkerWritten(Delivery { transactional_id, marker, partitions });
-            broker.send(from, receipt.into());
-        });
-    }
-
-    pub(super) fn take_marker_written(&mut self, receipt: &Delivery) {
-        if let Ok(shard_id) =
-            self.shard_for::<Transactions>(&receipt.transactional_id, Intent::Read)
-        {
-            self.run_and_publish(shard_id, |transactions: &mut Transactions, context| {
-                transactions.delivered(context, receipt);
-            });
+/// Appends the marker without checking for a duplicate. The wait ends with `Outcome::Committed`.
+pub fn append(
+    env: &mut Env,
+    replicas: &mut ReplicaManager,
+    groups: &mut Shards<Groups>,
+    partition: PartitionId,
+    marker: Marker,
+    waiter: Waiter,
+) {
+    let (view, entry, failure) =
+        (env.view, Entry::Marker(marker), Outcome::Committed(Err(InDoubt::Unknown)));
+    let leading = leading(view, replicas, partition).filter(|it| shard::can_commit(replicas, *it));
+    let Some(Leading { replica_id, .. }) = leading else { return env.out.wake(waiter, failure) };
+    if view.cluster.topic(partition.topic).is_some_and(|topic| topic.name == Topic::GROUPS) {
+        match groups.serving(view, replicas, partition.index, Intent::Write) {
+            Ok(shard) => shard.apply_marker(&entry),
+            Err(_) => return env.out.wake(waiter, failure),
         }
     }
+    let end = shard::append(view, replicas, replica_id, &entry);
+    replicas.await_commit(env, replica_id, last(end), COMMIT_TIMEOUT, waiter);
+}
 
-    /// Appends the marker unless the log already has it. `then` learns whether it is committed.
-    fn write_marker(
-        &mut self,
-        partition: PartitionId,
-        marker: Marker,
-        then: impl FnOnce(&mut Self, bool) + Send + 'static,
-    ) {
-        let Some(Leading { replica_id, log, .. }) = self.leading_partition(partition) else {
-            return then(self, false);
-        };
-        if log.awaits_marker(marker.producer.id, marker.serial) {
-            self.append_marker(partition, marker, then);
-        } else {
-            self.when_marked(replica_id, then);
-        }
-    }
-
-    /// Appends the marker without checking for a duplicate. `then` learns whether it is committed.
-    pub(crate) fn append_marker(
-        &mut self,
-        partition: PartitionId,
-        marker: Marker,
-        then: impl FnOnce(&mut Self, bool) + Send + 'static,
-    ) {
-        let replica_id = self.leading_partition(partition).map(|leading| leading.replica_id);
-        let Some(replica_id) = replica_id.filter(|replica_id| self.can_commit(*replica_id)) else {
-            return then(self, false);
-        };
-        let entry = Entry::Marker(marker);
-        if self.cluster.topic(partition.topic).is_some_and(|topic| topic.name == Topic::GROUPS) {
-            let Ok(shard_id) = self.loaded_shard::<Groups>(partition.index, Intent::Write) else {
-                return then(self, false);
-            };
-            let shard = self.shard::<Groups>(shard_id).expect("it was just found");
-            shard.machine.replay(&entry).expect("groups understand markers");
-        }
-        self.append_entry(replica_id, &entry);
-        self.when_marked(replica_id, then);
-    }
-
-    fn when_marked(
-        &mut self,
-        replica_id: ReplicaId,
-        then: impl FnOnce(&mut Self, bool) + Send + 'static,
-    ) {
-        let end = self.as_leading(replica_id).expect("it was just found").log.end();
-        self.when_committed(replica_id, last(end), COMMIT_TIMEOUT, |broker, outcome| {
-            then(broker, outcome.is_ok())
-        });
-    }
-
-    fn leading_partition(&self, partition: PartitionId) -> Option<Leading<'_>> {
-        self.leading(self.cluster.partition(partition)?).ok()
-    }
+fn leading<'a>(view: &View, replicas: &'a ReplicaManager, id: PartitionId) -> Option<Leading<'a>> {
+    replicas.replicas().leading(view.config.id, view.cluster.partition(id)?).ok()
 }

@@ -8,216 +8,254 @@
 //! appends to the log, so the shard's state always equals a replay of the log up to its end.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::time::Duration;
 
-use hawser_coordinator::{Entry, Reply, Ticket, Unreadable};
-use hawser_model::{Instant, LeaderEpoch, Offset, ReplicaId};
-use hawser_protocol::batch::{Batch, Outcome, up_to_bytes};
+use hawser_coordinator::{Context, Entry, Output, Reply, Ticket, Unreadable};
+use hawser_model::{Offset, ReplicaId};
+use hawser_protocol::batch::{self, Batch, up_to_bytes};
 use hawser_protocol::kafka::ErrorCode;
-use hawser_protocol::peer::backfill::Chunk;
+use hawser_replication::Log;
 use hawser_storage::Priority;
 
-use super::{Intent, Kind};
-use crate::Broker;
-use crate::broker::Then;
-use crate::lookup::Leading;
-use crate::timers::Timer;
+use super::outputs::{Held, Outputs};
+use super::topics::{Creation, Kind, partition_at, partitions_led};
+use crate::disks::Query;
+use crate::env::Env;
+use crate::outbox::Timer;
+use crate::producer_ids::ProducerIds;
+use crate::replica_manager::ReplicaManager;
+use crate::replicas::Leading;
+use crate::view::View;
+use crate::waiter::{CoordinatorTask, Outcome, RequestItem, ShardId, ShardTask, Waiter};
 
 const LOAD_CHUNK_BYTES: u32 = 1 << 20;
 /// Ends the step between two chunks, so that a long load does not delay the broker's other work.
 const PAUSE_BETWEEN_CHUNKS: Duration = Duration::from_millis(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(10);
 
-/// Identifies a shard: one leader epoch of one partition of an internal topic.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct ShardId {
-    pub index: u32,
-    pub replica_id: ReplicaId,
-    pub epoch: LeaderEpoch,
+/// This broker's shards of one kind: those for groups, or those for transactions.
+#[derive(Default)]
+pub struct Shards<M> {
+    /// By partition index.
+    shards: BTreeMap<u32, Shard<M>>,
+    pub creation: Creation,
 }
 
 pub struct Shard<M> {
-    shard_id: ShardId,
-    pub is_loaded: bool,
-    pub machine: M,
+    id: ShardId,
+    is_loaded: bool,
+    machine: M,
     /// The deferred requests that the coordinator has yet to reply to.
-    pub tickets: BTreeMap<Ticket, Then<Reply>>,
-    wake_timer: Option<(Instant, Timer)>,
+    tickets: BTreeMap<Ticket, Waiter>,
+    wake_timer: Option<Timer>,
 }
 
-impl Broker {
-    /// The indexes of the internal topic's partitions that this broker leads, according to its
-    /// metadata.
-    pub(super) fn partitions_led<M: Kind>(&self) -> Vec<u32> {
-        let all = self.cluster.topic_named(M::TOPIC).into_iter().flat_map(|it| it.partitions());
-        let led = all.filter(|(_, partition)| {
-            partition.leading_replica().is_some_and(|leader| leader.node == self.config.id)
-        });
-        led.map(|(id, _)| id.index).collect()
+/// What a shard needs in order to run: its log, somewhere to hold its output, and producer ids.
+pub struct Host<'a> {
+    pub replicas: &'a mut ReplicaManager,
+    pub outputs: &'a mut Outputs,
+    pub producer_ids: &'a mut ProducerIds,
+}
+
+/// Whether a request needs to write to its coordinator's partition.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Intent {
+    /// The request seldom or never writes, so it is served even while nothing can be committed.
+    Read,
+    Write,
+}
+
+impl<M: Kind> Shards<M> {
+    pub fn is_empty(&self) -> bool {
+        self.shards.is_empty()
     }
 
-    fn current_shard_id<M: Kind>(&self, index: u32) -> Option<ShardId> {
-        let partition = self.cluster.topic_named(M::TOPIC)?.partitions.get(index as usize)?;
-        let leading = self.leading(partition).ok()?;
-        Some(ShardId { index, replica_id: leading.replica_id, epoch: leading.leader.epoch() })
-    }
-
-    /// The shard with this id, loaded or not. `None` once its leader epoch has ended.
-    pub(super) fn shard<M: Kind>(&mut self, shard_id: ShardId) -> Option<&mut Shard<M>> {
-        self.as_leading(shard_id.replica_id)
-            .filter(|leading| leading.leader.epoch() == shard_id.epoch)?;
-        let shard = M::shard_set(&mut self.coordinators).shards.get_mut(&shard_id.index);
-        shard.filter(|shard| shard.shard_id == shard_id)
-    }
-
-    pub(crate) fn shard_for<M: Kind>(
-        &mut self,
-        key: &str,
-        intent: Intent,
-    ) -> Result<ShardId, ErrorCode> {
-        let partition = self.coordinating_partition::<M>(key).ok_or(ErrorCode::NotCoordinator)?;
-        self.loaded_shard::<M>(partition.index, intent)
+    pub fn loaded(&self) -> impl Iterator<Item = &M> {
+        self.shards.values().filter(|shard| shard.is_loaded).map(|shard| &shard.machine)
     }
 
     /// The shard of a partition if it can serve the request now, or else the error for the client.
-    pub(super) fn loaded_shard<M: Kind>(
+    pub fn serving(
         &mut self,
+        view: &View,
+        replicas: &ReplicaManager,
         index: u32,
         intent: Intent,
-    ) -> Result<ShardId, ErrorCode> {
-        let shard_id = self.current_shard_id::<M>(index).ok_or(ErrorCode::NotCoordinator)?;
-        if !self.shard::<M>(shard_id).is_some_and(|shard| shard.is_loaded) {
-            return Err(ErrorCode::CoordinatorLoadInProgress);
-        }
-        if intent == Intent::Write && !self.can_commit(shard_id.replica_id) {
-            return Err(ErrorCode::CoordinatorNotAvailable);
-        }
-        Ok(shard_id)
+    ) -> Result<&mut Shard<M>, ErrorCode> {
+        let (id, leading) =
+            Self::current(view, replicas, index).ok_or(ErrorCode::NotCoordinator)?;
+        let shard = self.shards.get_mut(&index).filter(|shard| shard.id == id && shard.is_loaded);
+        let shard = shard.ok_or(ErrorCode::CoordinatorLoadInProgress)?;
+        let may_serve = intent == Intent::Read || can_commit(replicas, leading);
+        may_serve.then_some(shard).ok_or(ErrorCode::CoordinatorNotAvailable)
     }
 
-    /// Whether the replica leads, and a batch that is appended now can be expected to commit.
-    pub(super) fn can_commit(&self, replica_id: ReplicaId) -> bool {
-        self.as_leading(replica_id).is_some_and(|leading| {
-            !leading.leader.is_cut_off()
-                && leading.leader.meets_min_isr()
-                && self.takes_records(replica_id).is_ok()
-        })
+    fn current<'a>(
+        view: &View,
+        replicas: &'a ReplicaManager,
+        index: u32,
+    ) -> Option<(ShardId, Leading<'a>)> {
+        let partition = partition_at::<M>(view, index)?;
+        let leading = replicas.replicas().leading(view.config.id, partition).ok()?;
+        let (replica_id, epoch) = (leading.replica_id, leading.leader.epoch());
+        Some((ShardId { index, replica_id, epoch }, leading))
     }
 
-    pub(super) fn append_entry(&mut self, replica_id: ReplicaId, entry: &Entry) {
-        let now = self.clock.cluster_now().latest;
-        let (leader, log) =
-            self.replicas.edit_leader(replica_id).expect("it was just seen to lead");
-        leader.append(log, entry.to_batch(now), now);
-    }
-
-    /// Unloads the shards whose leader epoch has ended, and starts to load the new ones.
-    pub(super) fn review_shards<M: Kind>(&mut self) {
-        let shards = M::shard_set(&mut self.coordinators).shards.values();
-        for shard_id in shards.map(|shard| shard.shard_id).collect::<Vec<_>>() {
-            if self.shard::<M>(shard_id).is_none() {
-                self.unload::<M>(shard_id);
+    pub fn review(&mut self, env: &mut Env, host: &mut Host) {
+        for (_, ended) in self.shards.extract_if(.., |_, it| it.leading(host.replicas).is_none()) {
+            env.out.cancel(ended.wake_timer);
+            for waiter in ended.tickets.into_values() {
+                env.out.wake(
+                    waiter,
+                    Outcome::Replied(Reply::Refused(ErrorCode::NotCoordinator).into()),
+                );
             }
         }
-        for index in self.partitions_led::<M>() {
-            if let Some(shard_id) = self.current_shard_id::<M>(index)
-                && self.shard::<M>(shard_id).is_none()
+        for index in partitions_led::<M>(env.view) {
+            if let Some((id, _)) = Self::current(env.view, host.replicas, index)
+                && !self.shards.contains_key(&index)
             {
                 let (machine, tickets) = Default::default();
-                let shard =
-                    Shard::<M> { shard_id, is_loaded: false, machine, tickets, wake_timer: None };
-                M::shard_set(&mut self.coordinators).shards.insert(index, shard);
-                self.load::<M>(shard_id, Offset::ZERO);
+                let shard = Shard { id, is_loaded: false, machine, tickets, wake_timer: None };
+                self.shards.entry(index).or_insert(shard).load(env, host, Offset::ZERO);
             }
         }
     }
 
-    fn unload<M: Kind>(&mut self, shard_id: ShardId) {
-        let shards = &mut M::shard_set(&mut self.coordinators).shards;
-        let shard = shards.remove(&shard_id.index).expect("it was just listed");
-        if let Some((_, timer)) = shard.wake_timer {
-            self.timers.cancel(timer);
+    pub fn resume(&mut self, env: &mut Env, host: &mut Host, task: ShardTask, outcome: Outcome) {
+        let id = match task {
+            ShardTask::CreateTopic => return self.creation.finish::<M>(env, outcome),
+            ShardTask::Load(id, _) | ShardTask::Wake(id) => id,
+        };
+        let Some(shard) = self.shards.get_mut(&id.index).filter(|it| it.id == id) else { return };
+        let Some(Leading { log, .. }) = shard.leading(host.replicas) else { return };
+        match (task, outcome) {
+            (ShardTask::Load(..), Outcome::Read(chunk)) => {
+                if shard.replay(log, &chunk.batches) {
+                    shard.load(env, host, chunk.range.end);
+                }
+            }
+            // The range may be in a gap, which backfill is filling.
+            (ShardTask::Load(_, next), Outcome::ReadFailed(_)) => {
+                shard.load_after(env, RETRY_PAUSE, next)
+            }
+            (ShardTask::Load(_, next), _) => shard.load(env, host, next),
+            _ => {
+                shard.wake_timer = None;
+                shard.run(env, host, None, M::wake);
+            }
         }
-        for then in shard.tickets.into_values() {
-            then(self, Reply::Refused(ErrorCode::NotCoordinator));
+    }
+}
+
+impl<M: Kind> Shard<M> {
+    /// The shard's replica. `None` once its leader epoch has ended.
+    fn leading<'a>(&self, replicas: &'a ReplicaManager) -> Option<Leading<'a>> {
+        let leading = replicas.replicas().as_leading(self.id.replica_id);
+        leading.filter(|leading| leading.leader.epoch() == self.id.epoch)
+    }
+
+    pub fn run_deferred(
+        &mut self,
+        env: &mut Env,
+        host: &mut Host,
+        ticket: Ticket,
+        waiter: Waiter,
+        act: impl FnOnce(&mut M, &mut Context, Ticket),
+    ) {
+        self.tickets.insert(ticket, waiter);
+        self.run(env, host, None, |machine, context| act(machine, context, ticket));
+    }
+
+    /// Runs `act`, appends the entries that it writes, and holds the rest of its output until that
+    /// is safe to send.
+    pub fn run<T>(
+        &mut self,
+        env: &mut Env,
+        host: &mut Host,
+        caller: Option<RequestItem>,
+        act: impl FnOnce(&mut M, &mut Context) -> T,
+    ) -> T {
+        let leading = self.leading(host.replicas).filter(|_| self.is_loaded);
+        let mut end = leading.expect("only a loaded shard runs, and only while it leads").log.end();
+        let (view, replica_id, mut out) = (env.view, self.id.replica_id, Output::default());
+        let broker_epoch = env.controller.broker_epoch().expect("only a registered broker leads");
+        let mut context = Context {
+            now: view.clock.cluster_now(),
+            epoch: self.id.epoch,
+            settings: &view.config.settings.coordinator,
+            cluster: &view.cluster,
+            new_producer_id: &mut || host.producer_ids.issue(broker_epoch, &view.cluster),
+            out: &mut out,
+        };
+        let result = act(&mut self.machine, &mut context);
+        self.set_wake_timer(env);
+
+        let Output { entries, replies, deliveries } = out;
+        for entry in &entries {
+            end = append(view, host.replicas, replica_id, entry);
         }
+        if !replies.is_empty() || !deliveries.is_empty() || caller.is_some() {
+            let claim = |(ticket, reply)| {
+                (self.tickets.remove(&ticket).expect("a ticket gets one reply"), reply)
+            };
+            let replies = replies.into_iter().map(claim).collect();
+            let held = Held { replica_id, end, replies, deliveries, caller };
+            host.outputs.hold(env, host.replicas, held, !entries.is_empty());
+        }
+        result
+    }
+
+    /// Applies a transaction's marker, which is about to be appended to the shard's log.
+    pub fn apply_marker(&mut self, marker: &Entry) {
+        self.machine.replay(marker).expect("a coordinator understands markers");
     }
 
     /// Replays the log from offset `next`, a chunk at a time, and then marks the shard as loaded.
-    fn load<M: Kind>(&mut self, shard_id: ShardId, next: Offset) {
-        let cut = self.truncated_at::<M>(shard_id.index);
-        let Some(shard) = self.shard::<M>(shard_id) else { return };
+    fn load(&mut self, env: &mut Env, host: &mut Host, next: Offset) {
+        let Some(Leading { leader, log, .. }) = self.leading(host.replicas) else { return };
+        let cut =
+            partition_at::<M>(env.view, self.id.index).and_then(|it| Some(it.truncation()?.at));
         if cut == Some(next) {
-            shard.machine.replay_truncation();
+            self.machine.replay_truncation();
         }
-        let Leading { leader, log, .. } =
-            self.as_leading(shard_id.replica_id).expect("a shard's replica is hosted here");
         let next = next.max(log.start());
         let rest = next..cut.filter(|&cut| cut > next).map_or(log.end(), |cut| cut.min(log.end()));
         let first_chunk = |batches| up_to_bytes(batches, LOAD_CHUNK_BYTES as usize);
         if !leader.has_taken_over(log) {
-            self.load_after::<M>(RETRY_PAUSE, shard_id, next);
+            self.load_after(env, RETRY_PAUSE, next);
         } else if rest.is_empty() {
-            self.shard::<M>(shard_id).expect("it was just found").is_loaded = true;
-            self.run_and_publish(shard_id, M::resume);
+            self.is_loaded = true;
+            self.run(env, host, None, M::resume);
         } else if let Some(chunk) = log.in_memory(rest.clone()).map(first_chunk) {
             let end = chunk.last().expect("the range is not empty").header.end();
-            if self.replay::<M>(shard_id, &chunk) {
-                self.load_after::<M>(PAUSE_BETWEEN_CHUNKS, shard_id, end);
+            if self.replay(log, &chunk) {
+                self.load_after(env, PAUSE_BETWEEN_CHUNKS, end);
             }
         } else {
-            self.load_from_disk::<M>(shard_id, rest);
+            let query = Query::Batches { max_bytes: LOAD_CHUNK_BYTES, priority: Priority::Client };
+            let task = CoordinatorTask::Shard(M::ID, ShardTask::Load(self.id, next));
+            host.replicas.read(env, self.id.replica_id, rest, query, task.into());
         }
     }
 
-    fn truncated_at<M: Kind>(&self, index: u32) -> Option<Offset> {
-        let partition = self.cluster.topic_named(M::TOPIC)?.partitions.get(index as usize)?;
-        Some(partition.truncation()?.at)
+    fn load_after(&self, env: &mut Env, pause: Duration, next: Offset) {
+        let task = CoordinatorTask::Shard(M::ID, ShardTask::Load(self.id, next));
+        env.out.set_timer(env.view.now() + pause, task);
     }
 
-    fn load_from_disk<M: Kind>(&mut self, shard_id: ShardId, rest: Range<Offset>) {
-        let next = rest.start;
-        let then = move |broker: &mut Self, read: Result<Chunk, _>| {
-            // The range may be in a gap, which backfill is filling.
-            let Ok(chunk) = read else {
-                return broker.load_after::<M>(RETRY_PAUSE, shard_id, next);
-            };
-            if broker.replay::<M>(shard_id, &chunk.batches) {
-                broker.load::<M>(shard_id, chunk.range.end);
-            }
-        };
-        self.read_from_disk(shard_id.replica_id, rest, LOAD_CHUNK_BYTES, Priority::Client, then);
-    }
-
-    fn load_after<M: Kind>(&mut self, pause: Duration, shard_id: ShardId, next: Offset) {
-        self.timers.set(self.clock.now() + pause, move |broker| broker.load::<M>(shard_id, next));
-    }
-
-    /// Applies batches to the shard's state. Returns false if the load must stop, because the
-    /// leader epoch has ended or a batch cannot be decoded.
-    fn replay<M: Kind>(&mut self, shard_id: ShardId, batches: &[Batch]) -> bool {
-        let Some(_) = self.shard::<M>(shard_id) else { return false };
-        let log = &self
-            .replicas
-            .get(shard_id.replica_id)
-            .expect("a shard's replica is hosted here")
-            .replica
-            .log;
-        let shard = M::shard_set(&mut self.coordinators).shards.get_mut(&shard_id.index);
-        let machine = &mut shard.expect("it was just found").machine;
+    /// Applies batches to the shard's state. Returns false if a batch cannot be decoded, which
+    /// stops the load.
+    fn replay(&mut self, log: &Log, batches: &[Batch]) -> bool {
+        let (machine, transactions) = (&mut self.machine, &log.producer_state().transactions);
         let mut replay = |batch: &Batch| -> Result<(), Unreadable> {
             // The producer state knows how a transaction ended, even if an unclean election lost
             // its marker.
             match Entry::from_batch(batch)? {
                 Entry::Transactional(producer, records) => {
-                    match log
-                        .producer_state()
-                        .transactions
-                        .outcome_at(producer.id, batch.header.base)
-                    {
-                        Some(Outcome::Commit) => machine.replay(&Entry::Records(records)),
-                        Some(Outcome::Abort) => Ok(()),
+                    match transactions.outcome_at(producer.id, batch.header.base) {
+                        Some(batch::Outcome::Commit) => machine.replay(&Entry::Records(records)),
+                        Some(batch::Outcome::Abort) => Ok(()),
                         None => machine.replay(&Entry::Transactional(producer, records)),
                     }
                 }
@@ -225,7 +263,7 @@ impl Broker {
             }
         };
         batches.iter().all(|batch| {
-            let (topic, index, offset) = (M::TOPIC, shard_id.index, batch.header.base);
+            let (topic, index, offset) = (M::TOPIC, self.id.index, batch.header.base);
             let complain =
                 |error: &_| tracing::error!(topic, index, %offset, "the coordinator cannot load its partition, because this build cannot read a record in it: {error}. \
                      The record is intact and is left as it is. Run the build that wrote it, or a later one");
@@ -233,21 +271,33 @@ impl Broker {
         })
     }
 
-    pub(super) fn set_wake_timer<M: Kind>(&mut self, shard_id: ShardId) {
-        let shards = &mut M::shard_set(&mut self.coordinators).shards;
-        let shard = shards.get_mut(&shard_id.index).expect("the shard is loaded");
-        let Some(due) = shard.machine.next_wake() else { return };
-        if shard.wake_timer.is_some_and(|(set, _)| set <= due) {
-            return;
-        }
-        let timer = self.timers.set(due, move |broker| {
-            if let Some(shard) = broker.shard::<M>(shard_id) {
-                shard.wake_timer = None;
-                broker.run_and_publish(shard_id, M::wake);
-            }
-        });
-        if let Some((_, later)) = shard.wake_timer.replace((due, timer)) {
-            self.timers.cancel(later);
+    fn set_wake_timer(&mut self, env: &mut Env) {
+        if let Some(due) = self.machine.next_wake()
+            && self.wake_timer.is_none_or(|timer| timer.due > due)
+        {
+            let timer =
+                env.out.set_timer(due, CoordinatorTask::Shard(M::ID, ShardTask::Wake(self.id)));
+            env.out.cancel(self.wake_timer.replace(timer));
         }
     }
+}
+
+/// Whether a batch that is appended now can be expected to commit.
+pub fn can_commit(replicas: &ReplicaManager, leading: Leading) -> bool {
+    !leading.leader.is_cut_off()
+        && leading.leader.meets_min_isr()
+        && replicas.takes_records(leading).is_ok()
+}
+
+/// Appends an entry to a leader's log, and returns the log's new end.
+pub fn append(
+    view: &View,
+    replicas: &mut ReplicaManager,
+    replica_id: ReplicaId,
+    entry: &Entry,
+) -> Offset {
+    let now = view.clock.cluster_now().latest;
+    let batch = entry.to_batch(now);
+    let span = u64::from(batch.contents.span);
+    replicas.append(replica_id, batch, now) + span
 }

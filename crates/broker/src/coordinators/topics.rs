@@ -3,64 +3,84 @@
 
 use std::time::Duration;
 
-use hawser_coordinator::partition_for;
+use hawser_coordinator::{Groups, Machine, Transactions, partition_for};
+use hawser_model::metadata::{Partition, Topic};
 use hawser_model::{NodeId, PartitionId};
+use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::admin::{Layout, NewTopic, Reply, Request};
 
-use super::Kind;
-use crate::Broker;
+use crate::env::Env;
+use crate::view::View;
+use crate::waiter::{CoordinatorTask, InternalTopic, Outcome, RequestItem, ShardTask};
 
 const WAIT_FOR_CREATION: Duration = Duration::from_secs(2);
 
 /// Small segments are compacted sooner, which shortens the next coordinator's load.
 const SETTINGS: [(&str, &str); 2] = [("cleanup.policy", "compact"), ("segment.bytes", "8388608")];
 
-impl Broker {
-    /// Calls `then` once the internal topic exists, or an attempt to create it has failed.
-    pub(crate) fn with_internal_topic<M: Kind>(
-        &mut self,
-        then: impl FnOnce(&mut Self) + Send + 'static,
-    ) {
-        if self.cluster.topic_named(M::TOPIC).is_some() {
-            return then(self);
-        }
-        let waiting = &mut M::shard_set(&mut self.coordinators).awaiting_topic;
-        waiting.push(Box::new(|broker, ()| then(broker)));
-        if waiting.len() > 1 {
+/// A kind of coordinator (for groups or for transactions), with its internal topic.
+pub trait Kind: Machine {
+    const TOPIC: &str;
+    const ID: InternalTopic;
+}
+
+impl Kind for Groups {
+    const TOPIC: &str = Topic::GROUPS;
+    const ID: InternalTopic = InternalTopic::Groups;
+}
+
+impl Kind for Transactions {
+    const TOPIC: &str = Topic::TRANSACTIONS;
+    const ID: InternalTopic = InternalTopic::Transactions;
+}
+
+/// The requests that wait for the controller to create one internal topic.
+#[derive(Default)]
+pub struct Creation(Vec<RequestItem>);
+
+impl Creation {
+    pub fn request<M: Kind>(&mut self, env: &mut Env, waiter: RequestItem) {
+        self.0.push(waiter);
+        if self.0.len() > 1 {
             return;
         }
-        let partitions = Some(self.config.settings.coordinator.partitions);
+        let partitions = Some(env.view.config.settings.coordinator.partitions);
         let topic = NewTopic {
             name: M::TOPIC.to_owned(),
             layout: Layout::Counts { partitions, replicas: None },
             settings: SETTINGS.map(|(name, value)| (name.to_owned(), value.to_owned())).into(),
         };
         let request = Request::CreateTopics { topics: vec![topic], validate_only: false };
-        self.ask(request, WAIT_FOR_CREATION, |broker, reply| {
-            if let Some(Reply::Created(results)) = reply
-                && let [Err(rejection)] = &results[..]
-                && broker.cluster.topic_named(M::TOPIC).is_none()
-            {
-                tracing::warn!("cannot create {} yet: {}", M::TOPIC, rejection.message);
-            }
-            let waiting = &mut M::shard_set(&mut broker.coordinators).awaiting_topic;
-            std::mem::take(waiting).into_iter().for_each(|then| then(broker, ()));
-        });
+        env.ask(request, WAIT_FOR_CREATION, CoordinatorTask::Shard(M::ID, ShardTask::CreateTopic));
     }
 
-    pub(crate) fn coordinating_partition<M: Kind>(&self, key: &str) -> Option<PartitionId> {
-        let topic = self.cluster.topic_named(M::TOPIC)?;
-        Some(PartitionId {
-            topic: topic.id,
-            index: partition_for(key, topic.partitions.len() as u32),
-        })
+    pub fn finish<M: Kind>(&mut self, env: &mut Env, outcome: Outcome) {
+        if let Outcome::Answered(Some(Reply::Created(results))) = outcome
+            && let [Err(rejection)] = &results[..]
+            && env.view.cluster.topic_named(M::TOPIC).is_none()
+        {
+            tracing::warn!("cannot create {} yet: {}", M::TOPIC, rejection.message);
+        }
+        self.0.drain(..).for_each(|waiter| env.out.wake(waiter, Outcome::Due));
     }
+}
 
-    pub(crate) fn coordinator_of<M: Kind>(&self, key: &str) -> Option<NodeId> {
-        self.leader_of(self.coordinating_partition::<M>(key)?)
-    }
+pub fn coordinating_partition<M: Kind>(view: &View, key: &str) -> Result<PartitionId, ErrorCode> {
+    let topic = view.cluster.topic_named(M::TOPIC).ok_or(ErrorCode::NotCoordinator)?;
+    Ok(PartitionId { topic: topic.id, index: partition_for(key, topic.partitions.len() as u32) })
+}
 
-    pub(super) fn leader_of(&self, partition: PartitionId) -> Option<NodeId> {
-        Some(self.cluster.partition(partition)?.leading_replica()?.node)
-    }
+pub fn coordinator_of<M: Kind>(view: &View, key: &str) -> Option<NodeId> {
+    view.leader_of(coordinating_partition::<M>(view, key).ok()?)
+}
+
+pub fn partition_at<M: Kind>(view: &View, index: u32) -> Option<&Partition> {
+    view.cluster.topic_named(M::TOPIC)?.partitions.get(index as usize)
+}
+
+/// The indexes of the internal topic's partitions that this broker leads, according to its
+/// metadata.
+pub fn partitions_led<M: Kind>(view: &View) -> impl Iterator<Item = u32> {
+    let all = view.cluster.topic_named(M::TOPIC).into_iter().flat_map(|it| it.partitions());
+    all.filter(|&(id, _)| view.leader_of(id) == Some(view.config.id)).map(|(id, _)| id.index)
 }

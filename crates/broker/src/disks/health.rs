@@ -12,10 +12,6 @@
 use std::time::Duration;
 
 use hawser_model::Instant;
-use hawser_protocol::peer::pull::BacklogReport;
-
-use super::Disks;
-use crate::Broker;
 
 /// An fsync also pays off the time that its bytes would take at this rate.
 const SLOW_BYTES_PER_S: f64 = 8e6;
@@ -53,18 +49,18 @@ impl Health {
     }
 
     /// How long the disk has had writes to fsync without completing anything.
-    fn silence(&self, backlog: Duration, now: Instant) -> Duration {
+    pub fn silence(&self, backlog: Duration, now: Instant) -> Duration {
         backlog.min(now - self.last_finish)
     }
 
     /// An estimate of how long a group commit takes just now.
-    fn commit_time(&self, backlog: Duration, now: Instant) -> Duration {
+    pub fn commit_time(&self, backlog: Duration, now: Instant) -> Duration {
         self.silence(backlog, now).max(self.usual_commit_time.min(backlog))
     }
 
     /// Adds elapsed time to the debt, or subtracts it if the disk is idle. Returns true if the debt
     /// has reached `timeout`.
-    fn spend(&mut self, time: Duration, backlog: Duration, timeout: Duration) -> bool {
+    pub fn spend(&mut self, time: Duration, backlog: Duration, timeout: Duration) -> bool {
         self.debt = match backlog {
             Duration::ZERO => self.debt.saturating_sub(time),
             _ => timeout.min(self.debt + time.min(backlog)),
@@ -73,55 +69,11 @@ impl Health {
     }
 
     /// Returns true if the disk has become stalled, or has stopped being stalled.
-    fn update(&mut self, looks_bad: bool, now: Instant) -> bool {
+    pub fn update(&mut self, looks_bad: bool, now: Instant) -> bool {
         let was_stalled = self.is_stalled();
         self.stalled =
             looks_bad.then_some(now).or(self.stalled.filter(|&at| now - at < STALL_CLEARS_AFTER));
         self.is_stalled() != was_stalled
-    }
-}
-
-impl Disks {
-    /// The worst backlog and group commit time among the working disks that are neither stalled nor
-    /// full.
-    pub fn backlog_report(&self, now: Instant) -> BacklogReport {
-        let mut worst = BacklogReport::default();
-        for disk in self.disks.values().filter(|it| it.is_monitored() && !it.health.is_stalled()) {
-            let backlog = disk.writes.backlog(now);
-            worst.backlog = worst.backlog.max(backlog);
-            worst.group_commit_time =
-                worst.group_commit_time.max(disk.health.commit_time(backlog, now));
-        }
-        worst
-    }
-}
-
-impl Broker {
-    pub(crate) fn tick_disks(&mut self) {
-        let (now, timeout) = (self.clock.now(), self.config.settings.disk_timeout);
-        let time = self.advance_disk_clock();
-        self.disks.tell_time(self.clock.cluster_now());
-        let monitored = self.disks.disks.iter().filter(|(_, disk)| disk.is_monitored());
-        for slot in monitored.map(|(&slot, _)| slot).collect::<Vec<_>>() {
-            let reads_hang = self.are_reads_hung(slot);
-            let disk = self.disks.disk_mut(slot);
-            disk.forget_old_shortage(now);
-            let backlog = disk.writes.backlog(now);
-            let writes_hang = disk.health.spend(time, backlog, timeout);
-            if disk.health.update(writes_hang || reads_hang, now) {
-                let status = match disk.health.is_stalled() {
-                    true if disk.is_starved() => "is waiting for file descriptors or memory",
-                    true => "has stalled",
-                    false => "is no longer stalled",
-                };
-                let silence = disk.health.silence(backlog, now);
-                tracing::warn!(path = disk.path, ?silence, ?backlog, reads_hang, "a disk {status}");
-                self.controller.request_heartbeat();
-            }
-            if reads_hang {
-                self.abandon_reads(slot);
-            }
-        }
     }
 }
 

@@ -10,11 +10,10 @@ use std::time::Duration;
 
 use hawser_model::{Instant, ReplicaId};
 use hawser_protocol::batch::Batch;
-use hawser_replication::Log;
-use hawser_storage::{Change, Command, Ticket};
+use hawser_replication::LocalReplica;
+use hawser_storage::{Change, Ticket};
 
-use super::Disks;
-use crate::{Broker, DiskMetrics, DiskSlot, Effect, WaitHistogram};
+use crate::metrics::WaitHistogram;
 
 #[derive(Default)]
 pub struct Writes {
@@ -46,81 +45,53 @@ impl Writes {
     fn next_ticket(&self) -> Ticket {
         Ticket(self.last_ticket.0 + 1)
     }
-}
-
-impl Disks {
-    pub fn metrics(&self, now: Instant) -> Vec<DiskMetrics> {
-        let metrics = self.disks.values().map(|disk| DiskMetrics {
-            path: disk.path.clone(),
-            report: disk.report(),
-            backlog: disk.writes.backlog(now),
-            deferred_bytes: disk.deferred_bytes,
-            scrub: disk.scrub,
-            fsync_waits: disk.writes.fsync_waits.clone(),
-        });
-        metrics.collect()
-    }
 
     pub fn are_fsynced(&self) -> bool {
-        self.disks.values().all(|disk| disk.writes.awaiting_fsync.is_empty())
+        self.awaiting_fsync.is_empty()
     }
 
-    pub fn stage(&mut self, slot: DiskSlot, change: Change) {
-        self.disk_mut(slot).writes.staged.push(change);
+    pub fn fsync_waits(&self) -> &WaitHistogram {
+        &self.fsync_waits
     }
 
-    pub fn stage_changes_of(&mut self, slot: DiskSlot, replica_id: ReplicaId, log: &mut Log) {
-        let writes = &mut self.disk_mut(slot).writes;
-        if log.take_changes(writes.next_ticket(), &mut writes.staged) {
-            writes.staged_replicas.push(replica_id);
+    pub fn stage(&mut self, change: Change) {
+        self.staged.push(change);
+    }
+
+    pub fn stage_changes_of(&mut self, replica: &mut LocalReplica) {
+        if replica.log.take_changes(self.next_ticket(), &mut self.staged) {
+            self.staged_replicas.push(replica.id);
         }
     }
-}
 
-impl Broker {
-    pub(crate) fn submit_to_disks(&mut self) {
-        for (&slot, disk) in &mut self.disks.disks {
-            let writes = &mut disk.writes;
-            if writes.staged.is_empty() {
-                continue;
-            }
-            let ticket = writes.next_ticket();
-            writes.last_ticket = ticket;
-            let replicas = std::mem::take(&mut writes.staged_replicas);
-            let record_bytes = writes.staged.iter().map(record_bytes).sum();
-            writes.awaiting_fsync.push_back(Write {
-                ticket,
-                since: self.clock.now(),
-                record_bytes,
-                replicas,
-            });
-            let witness = self.cluster.witness().expect("only a registered broker writes");
-            let changes = std::mem::take(&mut writes.staged);
-            let command = Command::Write { ticket, witness, changes };
-            self.effects.push(Effect::Disk { slot, command });
+    /// Makes one write of all that is staged, if anything is.
+    pub fn take_staged(&mut self, now: Instant) -> Option<(Ticket, Vec<Change>)> {
+        if self.staged.is_empty() {
+            return None;
         }
-        let commands = self.disks.commands.drain(..);
-        self.effects.extend(commands.map(|(slot, command)| Effect::Disk { slot, command }));
+        let (ticket, replicas) = (self.next_ticket(), std::mem::take(&mut self.staged_replicas));
+        let record_bytes = self.staged.iter().map(record_bytes).sum();
+        self.last_ticket = ticket;
+        self.awaiting_fsync.push_back(Write { ticket, since: now, record_bytes, replicas });
+        Some((ticket, std::mem::take(&mut self.staged)))
     }
 
-    pub(super) fn take_durable(&mut self, slot: DiskSlot, ticket: Ticket) {
-        let disk = self.disks.disk_mut(slot);
-        let waited = disk.writes.backlog(self.clock.now());
+    /// Forgets the writes up to `ticket`, and tells `fsynced` of each replica in them. Returns how
+    /// many bytes of records they had.
+    pub fn take_durable(
+        &mut self,
+        ticket: Ticket,
+        now: Instant,
+        mut fsynced: impl FnMut(ReplicaId),
+    ) -> usize {
+        assert!(ticket <= self.last_ticket, "a disk has fsynced a write that it was never given");
+        self.fsync_waits.observe(self.backlog(now));
         let mut bytes = 0;
-        disk.writes.fsync_waits.observe(waited);
-        self.backfills.pacer.observe(waited);
-        while let Some(write) =
-            disk.writes.awaiting_fsync.pop_front_if(|write| write.ticket <= ticket)
-        {
+        while let Some(write) = self.awaiting_fsync.pop_front_if(|write| write.ticket <= ticket) {
             bytes += write.record_bytes;
-            for replica_id in write.replicas {
-                if let Some(hosted) = self.replicas.edit(replica_id) {
-                    hosted.replica.log.fsynced(ticket);
-                }
-            }
+            write.replicas.into_iter().for_each(&mut fsynced);
         }
-        let allowance = self.overload_detector.allowance(self.config.settings.disk_timeout);
-        disk.health.finished(bytes, waited, allowance, self.clock.now());
+        bytes
     }
 }
 

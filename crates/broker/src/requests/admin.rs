@@ -1,20 +1,105 @@
 //! The admin requests, with which operators inspect and change topics, configs, reassignments,
 //! ACLs, users and quotas.
+//!
+//! Most of them involve the controller. Such a handler is run from the top when its request
+//! arrives, and again each time that the controller has answered all it has asked, like
+//! `tryComplete` in Kafka. It returns `None` until it can build the response.
 
-pub mod acls;
-pub mod alter_configs;
-pub mod alter_partition_reassignments;
-pub mod alter_replica_log_dirs;
+mod acls;
+mod alter_configs;
+mod alter_partition_reassignments;
+mod alter_replica_log_dirs;
 mod broker_settings;
-pub mod client_quotas;
+mod client_quotas;
 mod controller;
-pub mod create_partitions;
-pub mod create_topics;
+mod create_partitions;
+mod create_topics;
 pub mod delete_records;
-pub mod delete_topics;
+mod delete_topics;
 pub mod describe_cluster;
-pub mod describe_configs;
+mod describe_configs;
 pub mod describe_log_dirs;
-pub mod elect_leaders;
-pub mod list_partition_reassignments;
-pub mod scram_credentials;
+mod elect_leaders;
+mod list_partition_reassignments;
+mod scram_credentials;
+
+use std::fmt;
+use std::sync::Arc;
+
+use hawser_access::Rights;
+use hawser_protocol::kafka::{RequestBody, Response};
+use hawser_protocol::peer::admin::Reply;
+
+use super::context::{Context, Progress};
+use controller::{Admin, Exchange};
+
+/// A request that waits for the controller.
+pub struct Forwarded {
+    author: Arc<str>,
+    rights: Rights,
+    version: i16,
+    body: RequestBody,
+    exchange: Exchange,
+}
+
+/// Leaves out the request's body, which may hold the hash of a password.
+impl fmt::Debug for Forwarded {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Forwarded").field("author", &self.author).finish_non_exhaustive()
+    }
+}
+
+pub fn handle(
+    cx: &mut Context,
+    author: Arc<str>,
+    rights: Rights,
+    version: i16,
+    body: RequestBody,
+) -> Progress<Box<Forwarded>> {
+    Box::new(Forwarded { author, rights, version, body, exchange: Exchange::default() }).run(cx)
+}
+
+impl Forwarded {
+    pub fn resume(
+        mut self: Box<Self>,
+        cx: &mut Context,
+        place: usize,
+        reply: Option<Reply>,
+    ) -> Progress<Box<Self>> {
+        self.exchange.take_reply(place, reply);
+        if cx.waits() > 0 { Progress::Wait(self) } else { self.run(cx) }
+    }
+
+    fn run(mut self: Box<Self>, cx: &mut Context) -> Progress<Box<Self>> {
+        self.try_complete(cx).map_or(Progress::Wait(self), Progress::Respond)
+    }
+
+    fn try_complete(&mut self, cx: &mut Context) -> Option<Response> {
+        use RequestBody::*;
+        let admin = &mut Admin::new(cx, &self.author, &self.rights, &mut self.exchange);
+        Some(match &mut self.body {
+            CreateTopics(it) => create_topics::handle(admin, it)?.into(),
+            DeleteTopics(it) => delete_topics::handle(admin, it)?.into(),
+            CreatePartitions(it) => create_partitions::handle(admin, it)?.into(),
+            DescribeConfigs(it) => describe_configs::handle(admin, it)?.into(),
+            AlterConfigs(it) => alter_configs::replace(admin, it)?.into(),
+            IncrementalAlterConfigs(it) => alter_configs::edit(admin, it)?.into(),
+            AlterReplicaLogDirs(it) => alter_replica_log_dirs::handle(admin, it)?.into(),
+            ElectLeaders(it) => elect_leaders::handle(admin, self.version, it)?.into(),
+            AlterPartitionReassignments(it) => {
+                alter_partition_reassignments::handle(admin, it)?.into()
+            }
+            ListPartitionReassignments(it) => {
+                list_partition_reassignments::handle(admin, it)?.into()
+            }
+            DescribeAcls(it) => acls::describe(admin, it)?.into(),
+            CreateAcls(it) => acls::create(admin, it)?.into(),
+            DeleteAcls(it) => acls::delete(admin, it)?.into(),
+            DescribeUserScramCredentials(it) => scram_credentials::describe(admin, it)?.into(),
+            AlterUserScramCredentials(it) => scram_credentials::alter(admin, it)?.into(),
+            DescribeClientQuotas(it) => client_quotas::describe(admin, it)?.into(),
+            AlterClientQuotas(it) => client_quotas::alter(admin, it)?.into(),
+            _ => unreachable!("no other request is forwarded"),
+        })
+    }
+}

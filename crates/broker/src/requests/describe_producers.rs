@@ -7,7 +7,6 @@
 use hawser_access::Operation::Read;
 use hawser_access::Rights;
 use hawser_model::{Offset, ReplicaId, TransactionSerial};
-use hawser_protocol::kafka::messages::describe_producers_request::TopicRequest;
 use hawser_protocol::kafka::messages::describe_producers_response::{
     PartitionResponse, ProducerState, TopicResponse,
 };
@@ -15,88 +14,70 @@ use hawser_protocol::kafka::messages::{DescribeProducersRequest, DescribeProduce
 use hawser_protocol::kafka::{ErrorCode, TopicRef};
 use hawser_replication::{Log, Producer};
 
+use super::context::Context;
 use super::wire::{code_of, distinct};
-use crate::gather::Part;
-use crate::{Broker, RequestId};
+use crate::view::View;
 
 /// The most producers in one response. A partition whose producers no longer fit is refused.
 const MOST_PRODUCERS: usize = 250_000;
 const TOO_MANY: &str = "one answer lists at most 250,000 producers; ask about fewer partitions";
 
-pub fn handle(broker: &mut Broker, id: RequestId, request: DescribeProducersRequest) {
-    let topics = distinct(request.topics, |topic| topic.name.clone());
-    let rights = broker.rights(id);
-    let mut remaining = MOST_PRODUCERS;
-    let begin = |broker: &mut Broker, topic, part| {
-        describe_topic(broker, &rights, &mut remaining, topic, part)
-    };
-    broker.gather(topics, begin, move |broker, topics| {
-        broker.respond(id, DescribeProducersResponse::default().with_topics(topics));
+pub fn handle(
+    cx: &mut Context,
+    rights: &Rights,
+    request: DescribeProducersRequest,
+) -> DescribeProducersResponse {
+    let (mut remaining, mut places) = (MOST_PRODUCERS, 0..);
+    let topics = distinct(request.topics, |topic| topic.name.clone()).into_iter().map(|asked| {
+        let topic = TopicRef::Name(asked.name.0.clone());
+        let indexes = distinct(asked.partition_indexes, i32::clone).into_iter().zip(&mut places);
+        let partitions = indexes.map(|(index, place)| {
+            let permitted = cx.view.check_topic(rights, Read, &topic);
+            let replica_id = permitted.and_then(|()| own_replica(cx.view, &topic, index));
+            row(index, replica_id.and_then(|it| describe(cx, place, it, &mut remaining)))
+        });
+        TopicResponse::default().with_partitions(partitions.collect()).with_name(asked.name)
     });
+    DescribeProducersResponse::default().with_topics(topics.collect())
 }
 
-fn describe_topic(
-    broker: &mut Broker,
-    rights: &Rights,
-    remaining: &mut usize,
-    asked: TopicRequest,
-    part: Part<TopicResponse>,
-) {
-    let topic = TopicRef::Name(asked.name.0.clone());
-    let begin = |broker: &mut Broker, index, part| {
-        describe_partition(broker, rights, remaining, &topic, index, part)
-    };
-    broker.gather(distinct(asked.partition_indexes, i32::clone), begin, |broker, partitions| {
-        part.fill(
-            broker,
-            TopicResponse::default().with_name(asked.name).with_partitions(partitions),
-        );
-    });
-}
-
-fn describe_partition(
-    broker: &mut Broker,
-    rights: &Rights,
-    remaining: &mut usize,
-    topic: &TopicRef,
-    index: i32,
-    part: Part<PartitionResponse>,
-) {
-    let answer = move |broker: &mut Broker, found: Result<Vec<_>, _>| {
-        let response = PartitionResponse::default()
-            .with_partition_index(index)
-            .with_error_code(code_of(&found))
-            .with_error_message(
-                (found == Err(ErrorCode::PolicyViolation)).then(|| TOO_MANY.into()),
-            );
-        part.fill(broker, response.with_active_producers(found.unwrap_or_default()));
-    };
-    let replica_id =
-        broker.check_topic(rights, Read, topic).and_then(|()| own_replica(broker, topic, index));
-    // The producers are listed now and not after the leader is confirmed, because many requests may
-    // be confirmed in the same step.
-    let found = replica_id.and_then(|replica_id| match broker.as_leading(replica_id) {
-        Some(it) if !it.leader.knows_high_watermark(it.log) => Err(ErrorCode::NotLeaderOrFollower),
-        _ => producers(
-            &broker.replicas.get(replica_id).ok_or(ErrorCode::KafkaStorageError)?.replica.log,
-            remaining,
-        ),
-    });
-    match replica_id {
-        Ok(replica_id) if broker.as_leading(replica_id).is_some() => {
-            broker.when_confirmed(replica_id, move |broker, confirmed| {
-                answer(broker, if confirmed { found } else { Err(ErrorCode::NotLeaderOrFollower) });
-            });
-        }
-        _ => answer(broker, found),
+pub fn withdraw(response: &mut DescribeProducersResponse, place: usize, code: ErrorCode) {
+    if let Some(it) = response.topics.iter_mut().flat_map(|it| &mut it.partitions).nth(place) {
+        *it = row(it.partition_index, Err(code));
     }
 }
 
+fn row(index: i32, found: Result<Vec<ProducerState>, ErrorCode>) -> PartitionResponse {
+    PartitionResponse::default()
+        .with_partition_index(index)
+        .with_error_code(code_of(&found))
+        .with_error_message((found == Err(ErrorCode::PolicyViolation)).then(|| TOO_MANY.into()))
+        .with_active_producers(found.unwrap_or_default())
+}
+
+/// The producers are listed now and not after the leader is confirmed, because many requests may be
+/// confirmed in the same step.
+fn describe(
+    cx: &mut Context,
+    place: usize,
+    replica_id: ReplicaId,
+    remaining: &mut usize,
+) -> Result<Vec<ProducerState>, ErrorCode> {
+    if let Some(leading) = cx.replicas().as_leading(replica_id) {
+        let knows_high_watermark = leading.leader.knows_high_watermark(leading.log);
+        cx.confirm_leader(place, replica_id);
+        if !knows_high_watermark {
+            return Err(ErrorCode::NotLeaderOrFollower);
+        }
+    }
+    producers(cx.replicas().log(replica_id).ok_or(ErrorCode::KafkaStorageError)?, remaining)
+}
+
 /// This broker's replica of the partition. If it has two, the leader is preferred.
-fn own_replica(broker: &Broker, topic: &TopicRef, index: i32) -> Result<ReplicaId, ErrorCode> {
-    let partition = broker.find(topic, index)?.partition;
+fn own_replica(view: &View, topic: &TopicRef, index: i32) -> Result<ReplicaId, ErrorCode> {
+    let partition = view.find(topic, index)?.partition;
     let mut replicas = partition.leading_replica().into_iter().chain(&partition.replicas);
-    let own = replicas.find(|replica| replica.node == broker.config.id);
+    let own = replicas.find(|replica| replica.node == view.config.id);
     own.map(|replica| replica.id).ok_or(ErrorCode::NotLeaderOrFollower)
 }
 

@@ -15,12 +15,15 @@ use hawser_protocol::kafka::messages::{BrokerId, FetchRequest};
 use hawser_protocol::kafka::{self, ErrorCode, StrBytes, TopicRef, fetch};
 use uuid::Uuid;
 
+use super::context::Context;
 use super::wire::{READ_COMMITTED, text};
-use crate::timers::Timer;
-use crate::{Broker, ConnectionId, RequestId};
+use crate::event::{ConnectionId, Effect, RequestId};
+use crate::outbox::Outbox;
+use crate::waiter::{SessionKey, Waiter};
+pub use answer::Answer;
 use look::Look;
 pub use session::Fetches;
-use session::{SessionKey, Wanted};
+use session::{Open, Reader, Wanted};
 
 /// From this version on, topics are named by id.
 const TOPIC_ID_VERSION: i16 = 13;
@@ -33,40 +36,21 @@ const MOST_BYTES: usize = 16 << 20;
 const ENOUGH_BATCHES: usize = 1000;
 const LONGEST_WAIT: Duration = Duration::from_secs(60);
 
-/// A request that has not been answered yet.
-pub struct Open {
+/// Puts the request into its fetch session. Returns the session if the request must be answered
+/// now. Otherwise it waits there, for records or for its timer.
+pub fn handle(
+    cx: &mut Context,
+    fetches: &mut Fetches,
     id: RequestId,
-    /// Whether this is a full fetch, whose response lists every partition and not only those that
-    /// changed.
-    is_full: bool,
-    min_bytes: usize,
-    max_bytes: usize,
-    reader: Reader,
-    timer: Option<Timer>,
-}
-
-/// The client's properties that decide what it may read, and from which replica.
-struct Reader {
     rights: Rights,
-    committed_only: bool,
-    rack: StrBytes,
-    /// Whether the client wants this broker's replica, leader or not, to compare it with the
-    /// others.
-    is_debugging_replica: bool,
-}
-
-pub fn handle(broker: &mut Broker, id: RequestId, version: i16, request: FetchRequest) {
-    let opened = open_session(broker, id.connection, version, &request);
-    let key = match opened.and_then(|key| update(&mut broker.fetches, key, version, &request)) {
-        Ok(key) => key,
-        Err(code) => {
-            return broker.respond(id, fetch::Response { error: Some(code), ..Default::default() });
-        }
-    };
-    let rights = broker.rights(id);
-    let session = broker.fetches.session(key);
+    version: i16,
+    request: FetchRequest,
+) -> Result<Option<SessionKey>, fetch::Response> {
+    let opened = open_session(fetches, id.connection, version, &request);
+    let key = opened.and_then(|key| update(fetches, key, version, &request));
+    let key = key.map_err(|code| fetch::Response { error: Some(code), ..Default::default() })?;
     let max_bytes = bytes(request.max_bytes).min(MOST_BYTES);
-    session.open = Some(Open {
+    let mut open = Open {
         id,
         is_full: request.session_epoch <= 0,
         min_bytes: bytes(request.min_bytes).min(max_bytes),
@@ -79,20 +63,16 @@ pub fn handle(broker: &mut Broker, id: RequestId, version: i16, request: FetchRe
                 .contains(&DEBUGGING_REPLICA),
         },
         timer: None,
-    });
-
+    };
     let wait = kafka::timeout(request.max_wait_ms);
-    if wait.is_zero() || request.min_bytes <= 0 || is_ready(broker, key) {
-        return answer::answer(broker, key, false);
+    let is_ready =
+        wait.is_zero() || request.min_bytes <= 0 || finds_enough(cx, fetches, key, &open);
+    if !is_ready {
+        let due = cx.view.now() + wait.min(LONGEST_WAIT);
+        open.timer = Some(cx.out().set_timer(due, Waiter::Fetch(key)));
     }
-    let due = broker.clock.now() + wait.min(LONGEST_WAIT);
-    let timer = broker.timers.set(due, move |broker| {
-        // A deposed leader that is cut off from the controller would otherwise return empty
-        // responses for ever, and its consumers would never look for the new leader.
-        let in_doubt = broker.controller.is_unreachable(broker.clock.now());
-        answer::answer(broker, key, in_doubt);
-    });
-    broker.fetches.session(key).open.as_mut().expect("it was just opened").timer = Some(timer);
+    fetches.session(key).open = Some(open);
+    Ok(is_ready.then_some(key))
 }
 
 fn bytes(claimed: i32) -> usize {
@@ -102,24 +82,21 @@ fn bytes(claimed: i32) -> usize {
 /// Finds or creates the request's fetch session. A sessionless request gets a temporary session,
 /// which ends when the request is answered.
 fn open_session(
-    broker: &mut Broker,
+    fetches: &mut Fetches,
     connection: ConnectionId,
     version: i16,
     request: &FetchRequest,
 ) -> Result<SessionKey, ErrorCode> {
-    let existing = broker.fetches.find(connection, request.session_id);
-    if let Some(key) = existing {
-        answer::answer(broker, key, false);
-    }
+    let existing = fetches.find(connection, request.session_id);
     if request.session_epoch > 0 {
         let key = existing.ok_or(ErrorCode::FetchSessionIdNotFound)?;
         let uses_ids = version >= TOPIC_ID_VERSION;
-        return broker.fetches.resume(key, request.session_epoch, uses_ids);
+        return fetches.resume(key, request.session_epoch, uses_ids);
     }
     if let Some(key) = existing {
-        broker.fetches.close(key);
+        fetches.close(key);
     }
-    Ok(broker.fetches.open(connection, request.session_epoch == 0))
+    Ok(fetches.open(connection, request.session_epoch == 0))
 }
 
 fn update(
@@ -163,16 +140,21 @@ fn edit(fetches: &mut Fetches, key: SessionKey, version: i16, request: &FetchReq
     }
 }
 
-/// Whether the open request can be answered now. If not, its session is woken when one of its
-/// partitions changes.
-fn is_ready(broker: &mut Broker, key: SessionKey) -> bool {
-    let session = broker.fetches.get(key);
-    let Some(open) = &session.open else { return false };
+/// Whether the session has an open request that can be answered now.
+pub fn is_ready(cx: &Context, fetches: &mut Fetches, key: SessionKey) -> bool {
+    let open = fetches.session(key).open.take();
+    let is_ready = open.as_ref().is_some_and(|open| finds_enough(cx, fetches, key, open));
+    fetches.session(key).open = open;
+    is_ready
+}
+
+/// If the request finds too little, its session is woken when one of its partitions changes.
+fn finds_enough(cx: &Context, fetches: &mut Fetches, key: SessionKey, open: &Open) -> bool {
     let (mut found_bytes, mut found_batches, mut idle) = (0, 0, Vec::new());
-    for (place, wanted) in session.due() {
-        match look::look(broker, wanted, &open.reader) {
+    for (place, wanted) in fetches.get(key).due() {
+        match look::look(cx, wanted, &open.reader) {
             Look::Records(records) => {
-                let Some(sizes) = records.sizes(broker) else { return true };
+                let Some(sizes) = records.sizes(cx) else { return true };
                 for size in sizes {
                     (found_bytes, found_batches) = (found_bytes + size, found_batches + 1);
                     if found_bytes >= open.min_bytes || found_batches >= ENOUGH_BATCHES {
@@ -186,27 +168,15 @@ fn is_ready(broker: &mut Broker, key: SessionKey) -> bool {
             Look::Now(_) | Look::PastTheEnd(_) => return true,
         }
     }
-    broker.fetches.watch(key, idle);
+    fetches.watch(key, idle);
     false
 }
 
-impl Broker {
-    pub(crate) fn settle_fetches(&mut self) {
-        while let Some(key) = self.fetches.pop_woken() {
-            if is_ready(self, key) {
-                answer::answer(self, key, false);
-            }
-        }
-    }
-
-    pub(crate) fn close_fetch_sessions(&mut self, connection: ConnectionId) {
-        for key in self.fetches.sessions_of(connection) {
-            if let Some(open) = self.fetches.close(key) {
-                if let Some(timer) = open.timer {
-                    self.timers.cancel(timer);
-                }
-                self.respond(open.id, fetch::Response::default());
-            }
+pub fn close_sessions(out: &mut Outbox, fetches: &mut Fetches, connection: ConnectionId) {
+    for key in fetches.sessions_of(connection) {
+        if let Some(Open { id, timer, .. }) = fetches.close(key) {
+            out.cancel(timer);
+            out.push(Effect::Respond { id, response: fetch::Response::default().into() });
         }
     }
 }

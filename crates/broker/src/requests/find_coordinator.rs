@@ -2,15 +2,17 @@
 //! to.
 
 use hawser_access::Operation::Describe;
-use hawser_access::Resource;
+use hawser_access::{Resource, Rights};
 use hawser_coordinator::{Groups, Transactions};
+use hawser_model::NodeId;
+use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::messages::find_coordinator_response::Coordinator;
 use hawser_protocol::kafka::messages::{BrokerId, FindCoordinatorRequest, FindCoordinatorResponse};
-use hawser_protocol::kafka::{ErrorCode, Response};
 
+use super::context::{Context, Progress};
 use super::wire::{broker_id, text};
-use crate::coordinators::Kind;
-use crate::{Broker, RequestId};
+use crate::coordinators::coordinator_of;
+use crate::view::View;
 
 const GROUP_KEY: i8 = 0;
 const TRANSACTION_KEY: i8 = 1;
@@ -18,38 +20,46 @@ const TRANSACTION_KEY: i8 = 1;
 /// From this version on, a request has a list of keys.
 const BATCH_VERSION: i16 = 4;
 
-pub fn handle(broker: &mut Broker, id: RequestId, version: i16, request: FindCoordinatorRequest) {
-    if broker.should_send_elsewhere(id.connection) {
-        return broker.respond(id, Response::HangUp);
-    }
-    match request.key_type {
-        GROUP_KEY => find::<Groups>(broker, id, version, request),
-        TRANSACTION_KEY => find::<Transactions>(broker, id, version, request),
-        _ => broker.respond(id, answer(version, request, |_| refusal(ErrorCode::InvalidRequest))),
-    }
-}
-
-fn find<M: Kind>(
-    broker: &mut Broker,
-    id: RequestId,
+/// A request that may have to wait for the coordinators' internal topic to be created.
+#[derive(Debug)]
+pub struct AwaitingTopic {
+    rights: Rights,
     version: i16,
     request: FindCoordinatorRequest,
-) {
-    let (rights, kind) = (broker.rights(id), request.key_type);
-    broker.with_internal_topic::<M>(move |broker| {
-        let response = answer(version, request, |key| {
-            let resource =
-                if kind == GROUP_KEY { Resource::Group } else { Resource::TransactionalId };
-            let permitted = rights.check(Describe, resource(key));
-            permitted.map_or_else(refusal, |()| locate::<M>(broker, key))
-        });
-        broker.respond(id, response);
-    });
 }
 
-fn locate<M: Kind>(broker: &Broker, key: &str) -> Coordinator {
-    let node = broker.coordinator_of::<M>(key).filter(|node| broker.cluster.is_up(*node));
-    match node.and_then(|node| broker.cluster.broker(node)) {
+pub fn handle(
+    cx: &mut Context,
+    rights: Rights,
+    version: i16,
+    request: FindCoordinatorRequest,
+) -> Progress<AwaitingTopic> {
+    match request.key_type {
+        GROUP_KEY => cx.create_internal_topic::<Groups>(),
+        TRANSACTION_KEY => cx.create_internal_topic::<Transactions>(),
+        _ => {}
+    }
+    cx.complete(AwaitingTopic { rights, version, request }, |it| it.answer(cx.view))
+}
+
+impl AwaitingTopic {
+    pub fn answer(self, view: &View) -> FindCoordinatorResponse {
+        let key_type = self.request.key_type;
+        answer(self.version, self.request, |key| {
+            let (resource, node) = match key_type {
+                GROUP_KEY => (Resource::Group(key), coordinator_of::<Groups>(view, key)),
+                TRANSACTION_KEY => {
+                    (Resource::TransactionalId(key), coordinator_of::<Transactions>(view, key))
+                }
+                _ => return refusal(ErrorCode::InvalidRequest),
+            };
+            self.rights.check(Describe, resource).map_or_else(refusal, |()| locate(view, node))
+        })
+    }
+}
+
+fn locate(view: &View, node: Option<NodeId>) -> Coordinator {
+    match node.and_then(|node| view.cluster.broker(node)).filter(|found| found.is_up()) {
         Some(found) => Coordinator::default()
             .with_node_id(broker_id(found.id))
             .with_host(text(&found.kafka.host))

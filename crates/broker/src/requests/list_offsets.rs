@@ -3,8 +3,8 @@
 //! Only a confirmed leader answers, and it reports the latest offset only once it knows its high
 //! watermark. So that offset is never lower than one that was acknowledged or reported before.
 
+use hawser_access::Rights;
 use hawser_model::{LeaderEpoch, Offset, ReplicaId, Timestamp};
-use hawser_protocol::kafka::messages::list_offsets_request::ListOffsetsPartition;
 use hawser_protocol::kafka::messages::list_offsets_response::{
     ListOffsetsPartitionResponse, ListOffsetsTopicResponse,
 };
@@ -12,9 +12,10 @@ use hawser_protocol::kafka::messages::{ListOffsetsRequest, ListOffsetsResponse};
 use hawser_protocol::kafka::{ErrorCode, TopicRef};
 use hawser_storage::{TimeMatch, TimeQuery};
 
+use super::context::{Context, Progress};
 use super::wire::{READ_COMMITTED, repeated};
-use crate::gather::Part;
-use crate::{Broker, RequestId};
+use crate::disks::Query;
+use crate::waiter::Outcome;
 
 const LATEST: i64 = -1;
 const EARLIEST: i64 = -2;
@@ -24,6 +25,7 @@ const EARLIEST_LOCAL: i64 = -4;
 const EPOCH_VERSION: i16 = 4;
 const NOT_AVAILABLE_VERSION: i16 = 5;
 
+#[derive(Debug)]
 struct Found {
     offset: Offset,
     timestamp: Option<Timestamp>,
@@ -32,67 +34,84 @@ struct Found {
 
 type Answer = Result<Option<Found>, ErrorCode>;
 
-pub fn handle(broker: &mut Broker, id: RequestId, version: i16, request: ListOffsetsRequest) {
-    let rights = broker.rights(id);
-    let committed_only = request.isolation_level == READ_COMMITTED;
-    let queries = request.topics.iter().flat_map(|topic| {
-        topic.partitions.iter().map(|query| (TopicRef::Name(topic.name.0.clone()), query.clone()))
-    });
-    let repeated = repeated(queries.clone().map(|(topic, query)| (topic, query.partition_index)));
-    let begin =
-        |broker: &mut Broker, (topic, query): (TopicRef, ListOffsetsPartition), part: Part<_>| {
-            let (index, epoch) = (query.partition_index, query.current_leader_epoch);
-            // Kafka refuses a repeated partition too. This keeps one request from starting many
-            // searches of the same log.
-            if repeated.contains(&(topic.clone(), index)) {
-                return part.fill(broker, Err(ErrorCode::InvalidRequest));
-            }
-            let replica_id = match broker.find_leader(&rights, &topic, index, epoch) {
-                Ok(leading) => leading.replica_id,
-                Err(code) => return part.fill(broker, Err(code)),
-            };
-            broker.when_confirmed(replica_id, move |broker, confirmed| match confirmed {
-                true => search(broker, replica_id, query.timestamp, committed_only, part),
-                false => part.fill(broker, Err(ErrorCode::NotLeaderOrFollower)),
-            });
-        };
-    broker.gather(queries.collect(), begin, move |broker, answers| {
-        broker.respond(id, response(request, version, answers));
-    });
+#[derive(Debug)]
+pub struct ListOffsets {
+    request: ListOffsetsRequest,
+    version: i16,
+    /// For each partition, its leader and the timestamp to look for, if the request was valid.
+    searches: Vec<Option<(ReplicaId, i64)>>,
+    answers: Vec<Answer>,
 }
 
+pub fn handle(
+    cx: &mut Context,
+    rights: &Rights,
+    version: i16,
+    request: ListOffsetsRequest,
+) -> Progress<ListOffsets> {
+    let queries = request.topics.iter().flat_map(|topic| {
+        topic.partitions.iter().map(|query| (TopicRef::Name(topic.name.0.clone()), query))
+    });
+    let repeated = repeated(queries.clone().map(|(topic, query)| (topic, query.partition_index)));
+    let begun = queries.enumerate().map(|(place, (topic, query))| {
+        let (index, epoch) = (query.partition_index, query.current_leader_epoch);
+        // Kafka refuses a repeated partition too. This keeps one request from starting many
+        // searches of the same log.
+        let leader = match repeated.contains(&(topic.clone(), index)) {
+            true => Err(ErrorCode::InvalidRequest),
+            false => cx.find_leader(rights, &topic, index, epoch),
+        };
+        let leader = leader.inspect(|&replica_id| cx.confirm_leader(place, replica_id));
+        (leader.ok().map(|replica_id| (replica_id, query.timestamp)), leader.map(|_| None))
+    });
+    let (searches, answers) = begun.unzip();
+    cx.complete(ListOffsets { request, version, searches, answers }, response)
+}
+
+impl ListOffsets {
+    pub fn resume(mut self, cx: &mut Context, place: usize, outcome: Outcome) -> Progress<Self> {
+        self.answers[place] = match (outcome, self.searches[place]) {
+            (Outcome::Confirmed(true), Some((replica_id, what))) => {
+                search(cx, place, replica_id, what, self.request.isolation_level == READ_COMMITTED)
+            }
+            (Outcome::FoundTime(found), _) => Ok(found.map(Found::from)),
+            (Outcome::ReadFailed(_), _) => Err(ErrorCode::OffsetNotAvailable),
+            _ => Err(ErrorCode::NotLeaderOrFollower),
+        };
+        cx.complete(self, response)
+    }
+}
+
+/// Answers from memory, or else begins a search on disk, whose outcome will replace the answer.
 fn search(
-    broker: &mut Broker,
+    cx: &mut Context,
+    place: usize,
     replica_id: ReplicaId,
     what: i64,
     committed_only: bool,
-    part: Part<Answer>,
-) {
-    let Some(leading) = broker.as_leading(replica_id) else {
-        return part.fill(broker, Err(ErrorCode::NotLeaderOrFollower));
-    };
+) -> Answer {
+    let leading = cx.replicas().as_leading(replica_id).ok_or(ErrorCode::NotLeaderOrFollower)?;
     let (log, epoch) = (leading.log, leading.leader.epoch());
     let bounds = log.bounds();
     let end = if committed_only { bounds.last_stable } else { bounds.high_watermark };
     let at = |offset, epoch| Ok(Some(Found { offset, timestamp: None, epoch }));
     let query = match what {
         EARLIEST | EARLIEST_LOCAL => {
-            let epoch = log.epochs().at(bounds.start).unwrap_or(epoch);
-            return part.fill(broker, at(bounds.start, epoch));
+            return at(bounds.start, log.epochs().at(bounds.start).unwrap_or(epoch));
         }
         _ if !leading.leader.knows_high_watermark(log) => {
-            return part.fill(broker, Err(ErrorCode::OffsetNotAvailable));
+            return Err(ErrorCode::OffsetNotAvailable);
         }
-        LATEST => return part.fill(broker, at(end, epoch)),
+        LATEST => return at(end, epoch),
         GREATEST_TIMESTAMP => TimeQuery::Greatest,
         0.. => TimeQuery::AtOrAfter(Timestamp::new(what)),
         // The remaining special timestamps ask about tiered storage, which Hawser does not have.
-        _ => return part.fill(broker, Ok(None)),
+        _ => return Ok(None),
     };
-    broker.search_by_time(replica_id, bounds.start..end, query, |broker, result| {
-        let found = result.map(|found| found.map(Found::from));
-        part.fill(broker, found.or(Err(ErrorCode::OffsetNotAvailable)));
-    });
+    if bounds.start < end {
+        cx.read(place, replica_id, bounds.start..end, Query::Time(query));
+    }
+    Ok(None)
 }
 
 impl From<TimeMatch> for Found {
@@ -101,11 +120,7 @@ impl From<TimeMatch> for Found {
     }
 }
 
-fn response(
-    request: ListOffsetsRequest,
-    version: i16,
-    answers: Vec<Answer>,
-) -> ListOffsetsResponse {
+fn response(ListOffsets { request, version, answers, .. }: ListOffsets) -> ListOffsetsResponse {
     let mut answers = answers.into_iter();
     let topics = request.topics.into_iter().map(|topic| {
         let partitions = topic.partitions.iter().zip(&mut answers);

@@ -1,10 +1,10 @@
 //! JoinGroup, SyncGroup, Heartbeat and LeaveGroup, and ConsumerGroupHeartbeat which replaces them.
 
-use std::net::Ipv4Addr;
+use std::net::IpAddr;
 use std::time::Duration;
 
 use hawser_access::Operation::{Describe, Read};
-use hawser_access::Resource;
+use hawser_access::{Resource, Rights};
 use hawser_coordinator::groups::{Client, Rejection};
 use hawser_coordinator::{Groups, Reply};
 use hawser_model::Instant;
@@ -14,11 +14,12 @@ use hawser_protocol::kafka::messages::{
     HeartbeatResponse, JoinGroupRequest, JoinGroupResponse, LeaveGroupRequest, LeaveGroupResponse,
     SyncGroupRequest, SyncGroupResponse,
 };
-use hawser_protocol::kafka::{ErrorCode, Header, Response};
+use hawser_protocol::kafka::{ErrorCode, Header, StrBytes};
 
+use super::context::{Context, Progress, respond};
 use super::wire::{code_of, text};
 use crate::coordinators::Intent;
-use crate::{Broker, RequestId};
+use crate::waiter::Outcome;
 
 /// From this version on, LeaveGroup has a list of members.
 const LEAVE_BATCH_VERSION: i16 = 3;
@@ -26,173 +27,174 @@ const LEAVE_BATCH_VERSION: i16 = 3;
 const WAIT_FOR_LOAD: Duration = Duration::from_secs(1);
 const RECHECK_AFTER: Duration = Duration::from_millis(50);
 
-pub fn join(broker: &mut Broker, id: RequestId, header: &Header, request: JoinGroupRequest) {
-    let (client, member) = (client(broker, id, header), request.member_id.clone());
-    let refusal = |code| JoinGroupResponse::default().with_member_id(member).with_error_code(code);
-    if let Err(code) = authorize_member(broker, id, &request.group_id) {
-        return broker.respond(id, refusal(code.code()));
-    }
-    broker.call_coordinator_deferred(
-        &request.group_id,
-        |groups: &mut Groups, context, ticket| {
-            groups.join(context, ticket, client, header.version, &request);
-        },
-        move |broker, reply| broker.respond(id, response(reply, refusal)),
-    );
+/// A request that waits for the group's other members, or for its coordinator to load.
+#[derive(Debug)]
+pub enum Member {
+    Joining { member_id: StrBytes },
+    Syncing,
+    Heartbeat { request: HeartbeatRequest, until: Instant },
 }
 
-pub fn sync(broker: &mut Broker, id: RequestId, request: SyncGroupRequest) {
-    let refusal = |code| SyncGroupResponse::default().with_error_code(code);
-    if let Err(code) = authorize_member(broker, id, &request.group_id) {
-        return broker.respond(id, refusal(code.code()));
-    }
-    broker.call_coordinator_deferred(
-        &request.group_id,
-        |groups: &mut Groups, context, ticket| groups.sync(context, ticket, &request),
-        move |broker, reply| broker.respond(id, response(fit_for_sync(reply), refusal)),
-    );
-}
-
-/// The Java consumer throws if SyncGroup returns COORDINATOR_LOAD_IN_PROGRESS. So it is told to
-/// rejoin instead, and waits for the load in JoinGroup.
-fn fit_for_sync(reply: Reply) -> Reply {
-    match reply {
-        Reply::Refused(ErrorCode::CoordinatorLoadInProgress) => {
-            Reply::Refused(ErrorCode::RebalanceInProgress)
+impl Member {
+    pub fn resume(self, cx: &mut Context, outcome: Outcome) -> Progress<Self> {
+        match (self, outcome) {
+            (Self::Heartbeat { request, until }, _) => heartbeat_once_loaded(cx, request, until),
+            (member, Outcome::Replied(reply)) => member.answer(*reply),
+            (member, other) => unreachable!("{member:?} does not wait for {other:?}"),
         }
-        other => other,
+    }
+
+    fn answer(self, reply: Reply) -> Progress<Self> {
+        match (self, reply) {
+            (_, Reply::Joined(response)) => respond(response),
+            (_, Reply::Synced(response)) => respond(response),
+            (Self::Joining { member_id }, Reply::Refused(code)) => respond(
+                JoinGroupResponse::default().with_member_id(member_id).with_error_code(code.code()),
+            ),
+            // The Java consumer throws if SyncGroup returns COORDINATOR_LOAD_IN_PROGRESS. So it is
+            // told to rejoin instead, and waits for the load in JoinGroup.
+            (syncing, Reply::Refused(ErrorCode::CoordinatorLoadInProgress)) => {
+                syncing.answer(Reply::Refused(ErrorCode::RebalanceInProgress))
+            }
+            (_, Reply::Refused(code)) => {
+                respond(SyncGroupResponse::default().with_error_code(code.code()))
+            }
+            (_, Reply::Granted(_)) => unreachable!("only a transaction coordinator grants"),
+        }
     }
 }
 
-fn authorize_member(broker: &Broker, id: RequestId, group: &str) -> Result<(), ErrorCode> {
-    broker.rights(id).check(Read, Resource::Group(group))
+pub fn join(
+    cx: &mut Context,
+    rights: &Rights,
+    host: IpAddr,
+    header: &Header,
+    request: JoinGroupRequest,
+) -> Progress<Member> {
+    let joining = Member::Joining { member_id: request.member_id.clone() };
+    if let Err(code) = rights.check(Read, Resource::Group(&request.group_id)) {
+        return joining.answer(Reply::Refused(code));
+    }
+    cx.call_deferred(&request.group_id, |groups: &mut Groups, context, ticket| {
+        groups.join(context, ticket, client(rights, host, header), header.version, &request);
+    });
+    Progress::Wait(joining)
 }
 
-fn response<R: Into<Response>>(reply: Reply, refusal: impl FnOnce(i16) -> R) -> Response {
-    match reply {
-        Reply::Joined(response) => response.into(),
-        Reply::Synced(response) => response.into(),
-        Reply::Refused(code) => refusal(code.code()).into(),
-        Reply::Granted(_) => unreachable!("only a transaction coordinator gives that reply"),
+pub fn sync(cx: &mut Context, rights: &Rights, request: SyncGroupRequest) -> Progress<Member> {
+    if let Err(code) = rights.check(Read, Resource::Group(&request.group_id)) {
+        return Member::Syncing.answer(Reply::Refused(code));
     }
+    cx.call_deferred(&request.group_id, |groups: &mut Groups, context, ticket| {
+        groups.sync(context, ticket, &request);
+    });
+    Progress::Wait(Member::Syncing)
 }
 
-pub fn heartbeat(broker: &mut Broker, id: RequestId, request: HeartbeatRequest) {
-    if let Err(code) = authorize_member(broker, id, &request.group_id) {
-        return broker.respond(id, HeartbeatResponse::default().with_error_code(code.code()));
+pub fn heartbeat(cx: &mut Context, rights: &Rights, request: HeartbeatRequest) -> Progress<Member> {
+    if let Err(code) = rights.check(Read, Resource::Group(&request.group_id)) {
+        return respond(HeartbeatResponse::default().with_error_code(code.code()));
     }
-    let until = broker.clock.now() + WAIT_FOR_LOAD;
-    heartbeat_once_loaded(broker, id, request, until);
+    heartbeat_once_loaded(cx, request, cx.view.now() + WAIT_FOR_LOAD)
 }
 
 /// Clients do not expect COORDINATOR_LOAD_IN_PROGRESS from a Heartbeat. Kafka answers with success,
 /// although it cannot know that the member is still in the group. We hold the request until the
 /// load has finished, and after `until` tell the client to find its coordinator again.
 fn heartbeat_once_loaded(
-    broker: &mut Broker,
-    id: RequestId,
+    cx: &mut Context,
     request: HeartbeatRequest,
     until: Instant,
-) {
-    let now = broker.clock.now();
-    let shard = broker.shard_for::<Groups>(&request.group_id, Intent::Read);
-    if shard == Err(ErrorCode::CoordinatorLoadInProgress) && now < until {
-        let again = move |broker: &mut Broker| heartbeat_once_loaded(broker, id, request, until);
-        broker.timers.set(now + RECHECK_AFTER, again);
-        return;
-    }
-    broker.call_coordinator(
-        &request.group_id,
-        Intent::Read,
-        |groups: &mut Groups, context| groups.heartbeat(context, &request),
-        move |broker, result| {
-            let result = result.map_err(|code| match code {
-                ErrorCode::CoordinatorLoadInProgress => ErrorCode::CoordinatorNotAvailable,
-                other => other,
-            });
-            broker.respond(id, HeartbeatResponse::default().with_error_code(code_of(&result)));
-        },
-    );
+) -> Progress<Member> {
+    let result =
+        cx.call_coordinator(0, &request.group_id, Intent::Read, |it: &mut Groups, context| {
+            it.heartbeat(context, &request)
+        });
+    let code = match result {
+        Err(ErrorCode::CoordinatorLoadInProgress) if cx.waits() == 0 && cx.view.now() < until => {
+            cx.sleep(0, RECHECK_AFTER);
+            return Progress::Wait(Member::Heartbeat { request, until });
+        }
+        Err(ErrorCode::CoordinatorLoadInProgress) => ErrorCode::CoordinatorNotAvailable.code(),
+        result => code_of(&result),
+    };
+    respond(HeartbeatResponse::default().with_error_code(code))
 }
 
-pub fn leave(broker: &mut Broker, id: RequestId, version: i16, request: LeaveGroupRequest) {
-    if let Err(code) = authorize_member(broker, id, &request.group_id) {
-        return broker.respond(id, LeaveGroupResponse::default().with_error_code(code.code()));
-    }
+pub fn leave(
+    cx: &mut Context,
+    rights: &Rights,
+    version: i16,
+    request: LeaveGroupRequest,
+) -> LeaveGroupResponse {
     let listed = request.members.iter();
     let mut leavers: Vec<_> =
         listed.map(|it| (it.member_id.as_str(), it.group_instance_id.as_deref())).collect();
     if version < LEAVE_BATCH_VERSION {
         leavers.push((&request.member_id, None));
     }
-    let listed = request.members.clone();
-    broker.call_coordinator(
-        &request.group_id,
-        Intent::Write,
-        |groups: &mut Groups, context| groups.leave(context, &request.group_id, &leavers),
-        move |broker, results| {
-            let response = LeaveGroupResponse::default();
-            let response = match results {
-                Err(code) => response.with_error_code(code.code()),
-                Ok(only) if version < LEAVE_BATCH_VERSION => {
-                    response.with_error_code(code_of(&only[0]))
-                }
-                Ok(results) => {
-                    let members = listed.into_iter().zip(results).map(|(member, result)| {
-                        MemberResponse::default()
-                            .with_member_id(member.member_id)
-                            .with_group_instance_id(member.group_instance_id)
-                            .with_error_code(code_of(&result))
-                    });
-                    response.with_members(members.collect())
-                }
-            };
-            broker.respond(id, response);
-        },
-    );
+    let group = &request.group_id;
+    let results = rights.check(Read, Resource::Group(group)).and_then(|()| {
+        cx.call_coordinator(0, group, Intent::Write, |groups: &mut Groups, context| {
+            groups.leave(context, group, &leavers)
+        })
+    });
+    let response = LeaveGroupResponse::default();
+    match results {
+        Err(code) => refuse_leave(code),
+        Ok(only) if version < LEAVE_BATCH_VERSION => response.with_error_code(code_of(&only[0])),
+        Ok(results) => {
+            let members = request.members.into_iter().zip(results).map(|(member, result)| {
+                MemberResponse::default()
+                    .with_member_id(member.member_id)
+                    .with_group_instance_id(member.group_instance_id)
+                    .with_error_code(code_of(&result))
+            });
+            response.with_members(members.collect())
+        }
+    }
+}
+
+pub fn refuse_leave(code: ErrorCode) -> LeaveGroupResponse {
+    LeaveGroupResponse::default().with_error_code(code.code())
 }
 
 pub fn consumer_heartbeat(
-    broker: &mut Broker,
-    id: RequestId,
+    cx: &mut Context,
+    rights: &Rights,
+    host: IpAddr,
     header: &Header,
     request: ConsumerGroupHeartbeatRequest,
-) {
-    let rights = broker.rights(id);
+) -> ConsumerGroupHeartbeatResponse {
     let mut topics = request.subscribed_topic_names.iter().flatten();
     let permitted = (rights.demand(Read, Resource::Group(&request.group_id)))
         .and_then(|()| topics.try_for_each(|name| rights.demand(Describe, Resource::Topic(name))));
     if let Err(why) = permitted {
-        let refusal = ConsumerGroupHeartbeatResponse::default().with_error_code(why.code);
-        return broker.respond(id, refusal.with_error_message(Some(text(why.message))));
+        return refuse_heartbeat(why.code, Some(text(why.message)));
     }
-    let client = client(broker, id, header);
     let joins_or_leaves = request.member_epoch <= 0;
-    broker.call_coordinator(
-        &request.group_id,
-        if joins_or_leaves { Intent::Write } else { Intent::Read },
-        |groups: &mut Groups, context| {
-            Ok(groups.consumer_heartbeat(context, client, header.version, &request))
-        },
-        move |broker, result| {
-            let refusal = ConsumerGroupHeartbeatResponse::default();
-            let response = match result {
-                Ok(Ok(response)) => response,
-                Ok(Err(Rejection { code, message })) => {
-                    refusal.with_error_code(code.code()).with_error_message(Some(text(message)))
-                }
-                Err(code) => refusal.with_error_code(code.code()),
-            };
-            broker.respond(id, response);
-        },
-    );
+    let intent = if joins_or_leaves { Intent::Write } else { Intent::Read };
+    let result =
+        cx.call_coordinator(0, &request.group_id, intent, |groups: &mut Groups, context| {
+            Ok(groups.consumer_heartbeat(
+                context,
+                client(rights, host, header),
+                header.version,
+                &request,
+            ))
+        });
+    match result {
+        Ok(Ok(response)) => response,
+        Ok(Err(Rejection { code, message })) => refuse_heartbeat(code.code(), Some(text(message))),
+        Err(code) => refuse_heartbeat(code.code(), None),
+    }
 }
 
-fn client(broker: &Broker, id: RequestId, header: &Header) -> Client {
-    let connection = broker.connections.get(id.connection);
-    Client {
-        id: header.client_id.as_deref().unwrap_or_default().into(),
-        host: connection.map_or(Ipv4Addr::UNSPECIFIED.into(), |connection| connection.client),
-        user: broker.rights(id).user_and_host().map(|(user, _)| user.clone()),
-    }
+pub fn refuse_heartbeat(code: i16, message: Option<StrBytes>) -> ConsumerGroupHeartbeatResponse {
+    ConsumerGroupHeartbeatResponse::default().with_error_code(code).with_error_message(message)
+}
+
+fn client(rights: &Rights, host: IpAddr, header: &Header) -> Client {
+    let user = rights.user_and_host().map(|(user, _)| user.clone());
+    Client { id: header.client_id.as_deref().unwrap_or_default().into(), host, user }
 }

@@ -14,10 +14,12 @@ use hawser_protocol::kafka::messages::{MetadataRequest, MetadataResponse};
 use hawser_protocol::kafka::{ErrorCode, Response, TopicRef};
 use hawser_protocol::peer::admin::{Layout, NewTopic, Reply, Request};
 
-pub use self::cache::MetadataCache;
+use self::cache::MetadataCache;
 use self::describe::{Question, describe, refusal};
+use super::context::{Context, Progress, respond};
 use super::wire::text;
-use crate::{Broker, ConnectionId, RequestId};
+use crate::clock::Every;
+use crate::view::View;
 
 const WAIT_FOR_CREATION: Duration = Duration::from_secs(2);
 /// All the responses that wait for a topic's creation may have to be built in one step. Once they
@@ -27,40 +29,103 @@ const MOST_AWAITED_PARTITIONS: usize = 20_000;
 const TOO_FEW_BROKERS: ErrorCode = ErrorCode::InvalidReplicationFactor;
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
-impl Broker {
-    /// Whether the client should get its metadata from another broker. No error code makes a client
-    /// do that, but closing its connection does.
-    pub(super) fn should_send_elsewhere(&self, connection: ConnectionId) -> bool {
-        let now = self.clock.now();
-        self.controller.is_unreachable(now)
-            && self.connections.may_have_stale_leaders(connection, now)
-    }
+#[derive(Default)]
+pub struct Responder {
+    cache: MetadataCache,
+    /// The number of partitions in the responses that wait for a topic to be created.
+    awaited_partitions: usize,
+    creation_warnings: Every,
 }
 
-pub fn handle(broker: &mut Broker, id: RequestId, version: i16, request: MetadataRequest) {
-    if broker.should_send_elsewhere(id.connection) {
-        return broker.respond(id, Response::HangUp);
+/// A Metadata request that waits for the controller to create the topics `names`.
+#[derive(Debug)]
+pub struct AwaitingTopics {
+    question: Question,
+    names: Vec<String>,
+    extras: Extras,
+    partitions: usize,
+}
+
+impl Responder {
+    pub fn forget_responses(&mut self) {
+        self.cache = MetadataCache::default();
     }
-    let rights = broker.rights(id);
-    let may_create = request.allow_auto_topic_creation && broker.config.settings.auto_create_topics;
-    let (question, denied) =
-        remove_denied(broker, &rights, question(version, request.topics), may_create);
-    let missing = if may_create { missing_topics(broker, &question) } else { Vec::new() };
-    let extras = Extras {
-        rights,
-        denied,
-        topic_operations: request.include_topic_authorized_operations,
-        cluster_operations: request.include_cluster_authorized_operations,
-    };
-    if !missing.is_empty() {
-        return create_then_answer(broker, id, question, missing, extras);
+
+    pub fn handle(
+        &mut self,
+        cx: &mut Context,
+        rights: Rights,
+        version: i16,
+        request: MetadataRequest,
+    ) -> Progress<AwaitingTopics> {
+        let view = cx.view;
+        let may_create =
+            request.allow_auto_topic_creation && view.config.settings.auto_create_topics;
+        let (question, denied) =
+            remove_denied(view, &rights, question(version, request.topics), may_create);
+        let names = if may_create { missing_topics(view, &question) } else { Vec::new() };
+        let extras = Extras {
+            rights,
+            denied,
+            topic_operations: request.include_topic_authorized_operations,
+            cluster_operations: request.include_cluster_authorized_operations,
+        };
+        if !names.is_empty() {
+            self.create(cx, question, names, extras)
+        } else if extras.are_none() {
+            respond(Response::Encoded(self.cache.answer(view, version, question)))
+        } else {
+            respond(extras.add_to(describe(view, &question, &BTreeMap::new())))
+        }
     }
-    let response = if extras.are_none() {
-        Response::Encoded(cache::answer(broker, version, question))
-    } else {
-        extras.add_to(describe(broker, &question, &BTreeMap::new())).into()
-    };
-    broker.respond(id, response);
+
+    fn create(
+        &mut self,
+        cx: &mut Context,
+        question: Question,
+        names: Vec<String>,
+        extras: Extras,
+    ) -> Progress<AwaitingTopics> {
+        let topics = names.iter().map(|name| NewTopic {
+            name: name.clone(),
+            layout: Layout::Counts { partitions: None, replicas: None },
+            settings: BTreeMap::new(),
+        });
+        let request = Request::CreateTopics { topics: topics.collect(), validate_only: false };
+        let may_wait = self.awaited_partitions < MOST_AWAITED_PARTITIONS;
+        cx.ask(may_wait.then_some(0), request, WAIT_FOR_CREATION);
+        let existing = question.iter().flatten().filter_map(|named| cx.view.find_topic(named).ok());
+        let partitions = existing.map(|topic| topic.partitions.len()).sum();
+        self.awaited_partitions += partitions;
+        cx.complete(AwaitingTopics { question, names, extras, partitions }, |it| {
+            self.resume(cx.view, it, None)
+        })
+    }
+
+    pub fn resume(
+        &mut self,
+        view: &View,
+        request: AwaitingTopics,
+        reply: Option<Reply>,
+    ) -> MetadataResponse {
+        self.awaited_partitions -= request.partitions;
+        let results = if let Some(Reply::Created(results)) = reply { results } else { Vec::new() };
+        let creation_errors = request.names.into_iter().enumerate().map(|(place, name)| {
+            let rejection = results.get(place).and_then(|it| it.as_ref().err());
+            let refused = rejection.map(|it| it.code);
+            // The client is only told to retry, so an operator needs the reason in the broker's
+            // log.
+            if let Some(why) = rejection.filter(|it| it.code == TOO_FEW_BROKERS.code())
+                && self.creation_warnings.is_due(WARNING_INTERVAL, view.now())
+            {
+                tracing::warn!("cannot create the topic {name} yet: {}", why.message);
+            }
+            let lasting = [ErrorCode::InvalidTopicException, ErrorCode::PolicyViolation];
+            let error = lasting.into_iter().find(|code| Some(code.code()) == refused);
+            (name, error.unwrap_or(ErrorCode::LeaderNotAvailable))
+        });
+        request.extras.add_to(describe(view, &request.question, &creation_errors.collect()))
+    }
 }
 
 /// The topics that a request asks for. Version 0 has no null list, and asks for all topics with an
@@ -77,32 +142,33 @@ fn question(version: i16, topics: Option<Vec<MetadataRequestTopic>>) -> Question
 /// Removes the topics that the client may not describe, or would create without the right to.
 /// Returns the remaining topics, and the named ones that were denied.
 fn remove_denied(
-    broker: &Broker,
+    view: &View,
     rights: &Rights,
     question: Question,
     may_create: bool,
 ) -> (Question, Vec<TopicRef>) {
     let is_visible = |name: &str| rights.allows(Describe, Resource::Topic(name));
     let is_allowed = |name: &str| {
-        let would_create = may_create && is_missing(broker, name);
+        let would_create = may_create && is_missing(view, name);
         rights.check(Describe, Resource::Topic(name)).is_ok()
             && (!would_create || rights.demand_of_topic_or_cluster(Create, name).is_ok())
     };
     match question {
         _ if rights.are_unlimited() => (question, Vec::new()),
         Some(mut named) => {
-            let denied = named.extract_if(.., |it| !broker.name_of(it).is_none_or(is_allowed));
+            let denied = named.extract_if(.., |it| !view.name_of(it).is_none_or(is_allowed));
             let denied = denied.collect();
             (Some(named), denied)
         }
         None => {
-            let visible = broker.cluster.topics().filter(|topic| is_visible(&topic.name));
+            let visible = view.cluster.topics().filter(|topic| is_visible(&topic.name));
             (Some(visible.map(|topic| TopicRef::Name(text(&topic.name))).collect()), Vec::new())
         }
     }
 }
 
 /// The parts of a response that depend on who asks, and so cannot be cached.
+#[derive(Debug)]
 struct Extras {
     rights: Rights,
     denied: Vec<TopicRef>,
@@ -130,61 +196,14 @@ impl Extras {
     }
 }
 
-fn is_missing(broker: &Broker, name: &str) -> bool {
-    broker.cluster.topic_named(name).is_none() && !Topic::is_internal_name(name)
+fn is_missing(view: &View, name: &str) -> bool {
+    view.cluster.topic_named(name).is_none() && !Topic::is_internal_name(name)
 }
 
-fn missing_topics(broker: &Broker, question: &Question) -> Vec<String> {
+fn missing_topics(view: &View, question: &Question) -> Vec<String> {
     let names = question.iter().flatten().filter_map(|topic| match topic {
         TopicRef::Name(name) => Some(name.as_str()),
         TopicRef::Id(_) => None,
     });
-    names.filter(|name| is_missing(broker, name)).map(str::to_owned).collect()
-}
-
-fn create_then_answer(
-    broker: &mut Broker,
-    id: RequestId,
-    question: Question,
-    names: Vec<String>,
-    extras: Extras,
-) {
-    let topics = names.iter().map(|name| NewTopic {
-        name: name.clone(),
-        layout: Layout::Counts { partitions: None, replicas: None },
-        settings: BTreeMap::new(),
-    });
-    let request = Request::CreateTopics { topics: topics.collect(), validate_only: false };
-    let existing = question.iter().flatten().filter_map(|named| broker.find_topic(named).ok());
-    let partitions: usize = existing.map(|topic| topic.partitions.len()).sum();
-    let may_wait = broker.awaited_partitions < MOST_AWAITED_PARTITIONS;
-    let answer = move |broker: &mut Broker, reply| {
-        let results = if let Some(Reply::Created(results)) = reply { results } else { Vec::new() };
-        let creation_errors = names.into_iter().enumerate().map(|(place, name)| {
-            let rejection = results.get(place).and_then(|it| it.as_ref().err());
-            let refused = rejection.map(|it| it.code);
-            // The client is only told to retry, so an operator needs the reason in the broker's
-            // log.
-            if let Some(why) = rejection.filter(|it| it.code == TOO_FEW_BROKERS.code())
-                && broker.creation_warnings.is_due(WARNING_INTERVAL, broker.clock.now())
-            {
-                tracing::warn!("cannot create the topic {name} yet: {}", why.message);
-            }
-            let lasting = [ErrorCode::InvalidTopicException, ErrorCode::PolicyViolation];
-            let error = lasting.into_iter().find(|code| Some(code.code()) == refused);
-            (name, error.unwrap_or(ErrorCode::LeaderNotAvailable))
-        });
-        let creation_errors = creation_errors.collect();
-        let response = extras.add_to(describe(broker, &question, &creation_errors));
-        broker.respond(id, response);
-    };
-    if !may_wait {
-        broker.ask(request, WAIT_FOR_CREATION, |_, _| {});
-        return answer(broker, None);
-    }
-    broker.awaited_partitions += partitions;
-    broker.ask(request, WAIT_FOR_CREATION, move |broker, reply| {
-        broker.awaited_partitions -= partitions;
-        answer(broker, reply);
-    });
+    names.filter(|name| is_missing(view, name)).map(str::to_owned).collect()
 }

@@ -17,12 +17,14 @@ use hawser_protocol::kafka::messages::txn_offset_commit_response::{
 use hawser_protocol::kafka::messages::{
     OffsetCommitRequest, OffsetCommitResponse, TxnOffsetCommitRequest, TxnOffsetCommitResponse,
 };
-use hawser_protocol::kafka::{ErrorCode, StrBytes, TopicRef};
+use hawser_protocol::kafka::{ErrorCode, Response, StrBytes, TopicRef};
 use hawser_protocol::peer::transaction::Protocol;
 
+use super::context::{Context, Progress};
 use super::wire::code_of;
-use crate::coordinators::{Intent, Writer};
-use crate::{Broker, RequestId};
+use crate::coordinators::{Intent, Writer, coordinating_partition};
+use crate::view::View;
+use crate::waiter::Outcome;
 
 const MAX_METADATA_BYTES: usize = 4096;
 
@@ -34,72 +36,93 @@ const TOPIC_ID_VERSION: i16 = 10;
 const ABORTABLE_VERSION: i16 = 4;
 const TRANSACTIONS_V2_VERSION: i16 = 5;
 
-/// A request's offsets: the valid ones, which are to be stored, and a result for each one.
-struct Offsets {
-    rights: Rights,
+/// A request that waits for its offsets to be committed.
+#[derive(Debug)]
+pub struct OffsetCommit {
+    /// Has an error for each invalid offset. The others get `stored`.
+    response: Box<Response>,
+    stored: Result<(), ErrorCode>,
+    /// A transaction's offsets, while they wait for the group's partition to be added to it.
+    joining: Option<Box<Joining>>,
+}
+
+#[derive(Debug)]
+struct Joining {
+    request: TxnOffsetCommitRequest,
+    version: i16,
+    producer: ProducerIdentity,
+    offsets: Vec<(PartitionId, Committed)>,
+}
+
+/// Sorts out a request's valid offsets, which are to be stored.
+struct Offsets<'a> {
+    view: &'a View,
+    rights: &'a Rights,
     /// Whether the client is authorized for the group, and for the transactional id if there is
     /// one.
     permitted: Result<(), ErrorCode>,
     valid: Vec<(PartitionId, Committed)>,
-    verdicts: Vec<Result<(), ErrorCode>>,
 }
 
-impl Offsets {
-    fn new(rights: Rights, group: &str, transactional_id: Option<&str>) -> Self {
+impl<'a> Offsets<'a> {
+    fn new(
+        view: &'a View,
+        rights: &'a Rights,
+        group: &str,
+        transactional_id: Option<&str>,
+    ) -> Self {
         let permitted = (transactional_id.into_iter())
             .try_for_each(|id| rights.check(Write, Resource::TransactionalId(id)))
             .and_then(|()| rights.check(Read, Resource::Group(group)));
-        Self { rights, permitted, valid: Vec::new(), verdicts: Vec::new() }
+        Self { view, rights, permitted, valid: Vec::new() }
     }
 
-    fn add(&mut self, broker: &Broker, topic: &TopicRef, index: i32, offset: Committed) {
-        let found = self.permitted.and_then(|()| broker.find_for(&self.rights, Read, topic, index));
-        let verdict = found.and_then(|named| {
-            if offset.metadata.len() > MAX_METADATA_BYTES {
-                return Err(ErrorCode::OffsetMetadataTooLarge);
-            }
-            self.valid.push((named.id, offset));
-            Ok(())
-        });
-        self.verdicts.push(verdict);
+    fn add(&mut self, topic: &TopicRef, index: i32, offset: Committed) -> Result<(), ErrorCode> {
+        self.permitted?;
+        let named = self.view.find_for(self.rights, Read, topic, index)?;
+        if offset.metadata.len() > MAX_METADATA_BYTES {
+            return Err(ErrorCode::OffsetMetadataTooLarge);
+        }
+        self.valid.push((named.id, offset));
+        Ok(())
     }
 }
 
-fn committed(broker: &Broker, offset: i64, epoch: i32, metadata: Option<&StrBytes>) -> Committed {
+fn committed(view: &View, offset: i64, epoch: i32, metadata: Option<&StrBytes>) -> Committed {
     Committed {
         offset,
         leader_epoch: LeaderEpoch::from_wire(epoch),
         metadata: metadata.map(StrBytes::to_string).unwrap_or_default(),
-        at: broker.clock.cluster_now().latest,
+        at: view.clock.cluster_now().latest,
         retention: None,
     }
 }
 
-/// Yields the error code of each partition, in the order of the request.
-fn codes(
-    verdicts: Vec<Result<(), ErrorCode>>,
-    stored: Result<(), ErrorCode>,
-) -> impl FnMut() -> i16 {
-    let mut verdicts = verdicts.into_iter();
-    move || code_of(&verdicts.next().expect("each partition has a verdict").and(stored))
-}
-
-pub fn handle(broker: &mut Broker, id: RequestId, version: i16, mut request: OffsetCommitRequest) {
-    let topics = std::mem::take(&mut request.topics);
+pub fn handle(
+    cx: &mut Context,
+    rights: &Rights,
+    version: i16,
+    request: OffsetCommitRequest,
+) -> Progress<OffsetCommit> {
     let retention = request.retention_time_ms.try_into().ok().map(Duration::from_millis);
-    let mut offsets = Offsets::new(broker.rights(id), &request.group_id, None);
-    for topic in &topics {
+    let mut offsets = Offsets::new(cx.view, rights, &request.group_id, None);
+    let topics = request.topics.into_iter().map(|topic| {
         let named = match version {
             TOPIC_ID_VERSION.. => TopicRef::Id(topic.topic_id),
             _ => TopicRef::Name(topic.name.0.clone()),
         };
-        for it in &topic.partitions {
+        let partitions = topic.partitions.iter().map(|it| {
             let (epoch, metadata) = (it.committed_leader_epoch, it.committed_metadata.as_ref());
             let offset =
-                Committed { retention, ..committed(broker, it.committed_offset, epoch, metadata) };
-            offsets.add(broker, &named, it.partition_index, offset);
-        }
-    }
+                Committed { retention, ..committed(cx.view, it.committed_offset, epoch, metadata) };
+            let code = code_of(&offsets.add(&named, it.partition_index, offset));
+            let answer = OffsetCommitResponsePartition::default().with_error_code(code);
+            answer.with_partition_index(it.partition_index)
+        });
+        let answer = OffsetCommitResponseTopic::default().with_partitions(partitions.collect());
+        answer.with_name(topic.name).with_topic_id(topic.topic_id)
+    });
+    let response = Box::new(OffsetCommitResponse::default().with_topics(topics.collect()).into());
     let commit = Commit {
         group: &request.group_id,
         member: &request.member_id,
@@ -108,107 +131,92 @@ pub fn handle(broker: &mut Broker, id: RequestId, version: i16, mut request: Off
         by: Committer::Client { version },
         offsets: offsets.valid,
     };
-    let answer = move |broker: &mut Broker, stored| {
-        let mut next_code = codes(offsets.verdicts, stored);
-        let topics = topics.into_iter().map(|topic| {
-            let partitions = topic.partitions.iter().map(|asked| {
-                let answer = OffsetCommitResponsePartition::default().with_error_code(next_code());
-                answer.with_partition_index(asked.partition_index)
-            });
-            let answer = OffsetCommitResponseTopic::default().with_partitions(partitions.collect());
-            answer.with_name(topic.name).with_topic_id(topic.topic_id)
-        });
-        broker.respond(id, OffsetCommitResponse::default().with_topics(topics.collect()));
-    };
-    match offsets.permitted {
-        Ok(()) => store(broker, commit, answer),
-        refused => answer(broker, refused),
-    }
+    let stored = offsets.permitted.and_then(|()| store(cx, commit));
+    cx.complete(OffsetCommit { response, stored, joining: None }, OffsetCommit::into_response)
 }
 
 pub fn in_transaction(
-    broker: &mut Broker,
-    id: RequestId,
+    cx: &mut Context,
+    rights: &Rights,
     version: i16,
     mut request: TxnOffsetCommitRequest,
-) {
-    let topics = std::mem::take(&mut request.topics);
+) -> Progress<OffsetCommit> {
     let mut offsets =
-        Offsets::new(broker.rights(id), &request.group_id, Some(&request.transactional_id));
-    for topic in &topics {
+        Offsets::new(cx.view, rights, &request.group_id, Some(&request.transactional_id));
+    let topics = request.topics.drain(..).map(|topic| {
         let named = TopicRef::Name(topic.name.0.clone());
-        for it in &topic.partitions {
+        let partitions = topic.partitions.iter().map(|it| {
             let (epoch, metadata) = (it.committed_leader_epoch, it.committed_metadata.as_ref());
-            let offset = committed(broker, it.committed_offset, epoch, metadata);
-            offsets.add(broker, &named, it.partition_index, offset);
-        }
-    }
-    let Offsets { permitted, valid, verdicts, .. } = offsets;
-    let answer = move |broker: &mut Broker, stored| {
-        let mut next_code = codes(verdicts, stored);
-        let topics = topics.into_iter().map(|topic| {
-            let partitions = topic.partitions.iter().map(|asked| {
-                let answer =
-                    TxnOffsetCommitResponsePartition::default().with_error_code(next_code());
-                answer.with_partition_index(asked.partition_index)
-            });
-            let answer =
-                TxnOffsetCommitResponseTopic::default().with_partitions(partitions.collect());
-            answer.with_name(topic.name)
+            let offset = committed(cx.view, it.committed_offset, epoch, metadata);
+            let code = code_of(&offsets.add(&named, it.partition_index, offset));
+            let answer = TxnOffsetCommitResponsePartition::default().with_error_code(code);
+            answer.with_partition_index(it.partition_index)
         });
-        broker.respond(id, TxnOffsetCommitResponse::default().with_topics(topics.collect()));
-    };
-    match permitted {
-        Ok(()) => store_in_transaction(broker, version, request, valid, answer),
-        refused => answer(broker, refused),
+        let answer = TxnOffsetCommitResponseTopic::default().with_partitions(partitions.collect());
+        answer.with_name(topic.name)
+    });
+    let response =
+        Box::new(TxnOffsetCommitResponse::default().with_topics(topics.collect()).into());
+    let joining = offsets.permitted.and_then(|()| {
+        let producer = ProducerIdentity::from_wire(*request.producer_id, request.producer_epoch);
+        let producer = producer.ok_or(ErrorCode::InvalidProducerIdMapping)?;
+        let partition = coordinating_partition::<Groups>(cx.view, &request.group_id)?;
+        let protocol = Protocol::at(version, TRANSACTIONS_V2_VERSION);
+        let transactional_id = request.transactional_id.as_str().into();
+        cx.add_to_transaction(0, Writer { transactional_id, producer, protocol }, partition);
+        Ok(Box::new(Joining { request, version, producer, offsets: offsets.valid }))
+    });
+    let stored = joining.as_ref().map(drop).map_err(|&code| code);
+    cx.complete(
+        OffsetCommit { response, stored, joining: joining.ok() },
+        OffsetCommit::into_response,
+    )
+}
+
+impl OffsetCommit {
+    pub fn resume(mut self, cx: &mut Context, outcome: Outcome) -> Progress<Self> {
+        self.stored = match (self.joining.take(), outcome) {
+            (Some(joining), Outcome::Admitted(admission)) => {
+                let Joining { request, version, producer, offsets } = *joining;
+                let commit = Commit {
+                    group: &request.group_id,
+                    member: &request.member_id,
+                    instance: request.group_instance_id.as_deref(),
+                    generation: request.generation_id_or_member_epoch,
+                    by: Committer::Transaction(producer),
+                    offsets,
+                };
+                admission.map_err(|code| refusal(code, version)).and_then(|()| store(cx, commit))
+            }
+            (None, Outcome::Released(safety)) => safety.and(self.stored),
+            (_, other) => unreachable!("a commit of offsets does not wait for {other:?}"),
+        };
+        cx.complete(self, Self::into_response)
+    }
+
+    fn into_response(mut self) -> Response {
+        let fill = |code: &mut i16| *code = if *code == 0 { code_of(&self.stored) } else { *code };
+        if let Response::OffsetCommit(OffsetCommitResponse { topics, .. }) = &mut *self.response {
+            topics
+                .iter_mut()
+                .flat_map(|it| &mut it.partitions)
+                .for_each(|it| fill(&mut it.error_code));
+        } else if let Response::TxnOffsetCommit(TxnOffsetCommitResponse { topics, .. }) =
+            &mut *self.response
+        {
+            topics
+                .iter_mut()
+                .flat_map(|it| &mut it.partitions)
+                .for_each(|it| fill(&mut it.error_code));
+        }
+        *self.response
     }
 }
 
-fn store(
-    broker: &mut Broker,
-    commit: Commit,
-    then: impl FnOnce(&mut Broker, Result<(), ErrorCode>) + Send + 'static,
-) {
-    let group = commit.group;
-    broker.call_coordinator(
-        group,
-        Intent::Write,
-        |groups: &mut Groups, context| groups.commit(context, commit),
-        then,
-    );
-}
-
-fn store_in_transaction(
-    broker: &mut Broker,
-    version: i16,
-    request: TxnOffsetCommitRequest,
-    offsets: Vec<(PartitionId, Committed)>,
-    then: impl FnOnce(&mut Broker, Result<(), ErrorCode>) + Send + 'static,
-) {
-    let Some(producer) = ProducerIdentity::from_wire(*request.producer_id, request.producer_epoch)
-    else {
-        return then(broker, Err(ErrorCode::InvalidProducerIdMapping));
-    };
-    let Some(partition) = broker.coordinating_partition::<Groups>(&request.group_id) else {
-        return then(broker, Err(ErrorCode::NotCoordinator));
-    };
-    let protocol = Protocol::at(version, TRANSACTIONS_V2_VERSION);
-    let writer =
-        Writer { transactional_id: request.transactional_id.as_str().into(), producer, protocol };
-    broker.when_added_to_transaction(writer, partition, move |broker, admission| {
-        let commit = Commit {
-            group: &request.group_id,
-            member: &request.member_id,
-            instance: request.group_instance_id.as_deref(),
-            generation: request.generation_id_or_member_epoch,
-            by: Committer::Transaction(producer),
-            offsets,
-        };
-        match admission {
-            Ok(()) => store(broker, commit, then),
-            Err(code) => then(broker, Err(refusal(code, version))),
-        }
-    });
+fn store(cx: &mut Context, commit: Commit) -> Result<(), ErrorCode> {
+    cx.call_coordinator(0, commit.group, Intent::Write, |groups: &mut Groups, context| {
+        groups.commit(context, commit)
+    })
 }
 
 fn refusal(code: ErrorCode, version: i16) -> ErrorCode {

@@ -21,10 +21,10 @@ use hawser_protocol::kafka::messages::offset_fetch_response::{
 };
 use hawser_protocol::kafka::messages::{OffsetFetchRequest, OffsetFetchResponse};
 
+use super::context::{Context, Progress};
 use super::wire::{distinct, text};
 use crate::coordinators::Intent;
-use crate::gather::Part;
-use crate::{Broker, RequestId};
+use crate::waiter::Outcome;
 
 /// The first versions that have, in turn, an error code for the whole group, a list of groups, and
 /// topic ids.
@@ -32,31 +32,62 @@ const GROUP_ERROR_VERSION: i16 = 2;
 const BATCH_VERSION: i16 = 8;
 const TOPIC_ID_VERSION: i16 = 10;
 
-pub fn handle(broker: &mut Broker, id: RequestId, version: i16, request: OffsetFetchRequest) {
-    let rights = &broker.rights(id);
+/// The groups' offsets, while they wait to be safe to send.
+#[derive(Debug)]
+pub struct OffsetFetch {
+    version: i16,
+    groups: Vec<(AskedGroup, Result<Group, ErrorCode>)>,
+}
+
+pub fn handle(
+    cx: &mut Context,
+    rights: &Rights,
+    version: i16,
+    request: OffsetFetchRequest,
+) -> Progress<OffsetFetch> {
     let reader = Reader { rights, version, stable_only: request.require_stable };
     let groups = if version >= BATCH_VERSION { request.groups } else { vec![as_group(request)] };
-    let begin = |broker: &mut Broker, mut asked: AskedGroup, part: Part<Group>| {
+    let groups = distinct(groups, |group| group.group_id.clone()).into_iter().enumerate();
+    let groups = groups.map(|(place, mut asked)| {
         asked.topics = asked.topics.map(without_repeats);
-        let refusal = reader.refusal(&asked);
-        if let Err(code) = rights.check(Describe, Resource::Group(&asked.group_id)) {
-            return part.fill(broker, refusal(code));
+        let read = rights.check(Describe, Resource::Group(&asked.group_id)).and_then(|()| {
+            cx.call_coordinator(place, &asked.group_id, Intent::Read, |it: &mut Groups, context| {
+                Ok(reader.read(it, context.cluster, &asked))
+            })
+        });
+        (asked, read)
+    });
+    let groups = groups.collect();
+    cx.complete(OffsetFetch { version, groups }, OffsetFetch::into_response)
+}
+
+impl OffsetFetch {
+    pub fn resume(mut self, cx: &mut Context, place: usize, outcome: Outcome) -> Progress<Self> {
+        if let Outcome::Released(Err(code)) = outcome {
+            self.groups[place].1 = Err(code);
         }
-        broker.call_coordinator(
-            &asked.group_id,
-            Intent::Read,
-            |groups: &mut Groups, context| Ok(reader.read(groups, context.cluster, &asked)),
-            |broker, group| part.fill(broker, group.unwrap_or_else(refusal)),
-        );
-    };
-    let groups = distinct(groups, |group| group.group_id.clone());
-    broker.gather(groups, begin, move |broker, mut groups| {
-        let response = match version {
+        cx.complete(self, Self::into_response)
+    }
+
+    fn into_response(self) -> OffsetFetchResponse {
+        let groups = self.groups.into_iter().map(|(asked, read)| {
+            read.unwrap_or_else(|code| {
+                // The oldest version has error codes only on its partitions.
+                let topics =
+                    asked.topics.iter().flatten().filter(|_| self.version < GROUP_ERROR_VERSION);
+                let topics = topics.map(|topic| answer(topic, |_| failed(code))).collect();
+                Group::default()
+                    .with_group_id(asked.group_id)
+                    .with_error_code(code.code())
+                    .with_topics(topics)
+            })
+        });
+        let mut groups: Vec<_> = groups.collect();
+        match self.version {
             BATCH_VERSION.. => OffsetFetchResponse::default().with_groups(groups),
             _ => as_old_response(groups.remove(0)),
-        };
-        broker.respond(id, response);
-    });
+        }
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -116,16 +147,6 @@ impl Reader<'_> {
                     committed.leader_epoch.map_or(-1, LeaderEpoch::to_wire),
                 )
                 .with_metadata(Some(text(&committed.metadata))),
-        }
-    }
-
-    /// Builds a group's error response. The oldest version has error codes only on its partitions.
-    fn refusal(self, asked: &AskedGroup) -> impl FnOnce(ErrorCode) -> Group + use<> {
-        let group = Group::default().with_group_id(asked.group_id.clone());
-        let topics = asked.topics.as_ref().filter(|_| self.version < GROUP_ERROR_VERSION).cloned();
-        move |code| {
-            let topics = topics.iter().flatten().map(|topic| answer(topic, |_| failed(code)));
-            group.with_error_code(code.code()).with_topics(topics.collect())
         }
     }
 }

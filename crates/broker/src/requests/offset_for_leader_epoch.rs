@@ -3,58 +3,70 @@
 //! confirmed first.
 
 use hawser_access::Rights;
-use hawser_model::LeaderEpoch;
-use hawser_protocol::kafka::messages::offset_for_leader_epoch_request::OffsetForLeaderPartition;
+use hawser_model::{LeaderEpoch, ReplicaId};
 use hawser_protocol::kafka::messages::offset_for_leader_epoch_response::{
     EpochEndOffset, OffsetForLeaderTopicResult,
 };
 use hawser_protocol::kafka::messages::{OffsetForLeaderEpochRequest, OffsetForLeaderEpochResponse};
 use hawser_protocol::kafka::{ErrorCode, TopicRef};
 
-use crate::gather::Part;
-use crate::{Broker, RequestId};
+use super::context::{Context, Progress};
+use super::wire::code_of;
+use crate::waiter::Outcome;
 
-pub fn handle(broker: &mut Broker, id: RequestId, request: OffsetForLeaderEpochRequest) {
-    let queries = request.topics.iter().flat_map(|topic| {
-        topic.partitions.iter().map(|query| (TopicRef::Name(topic.topic.0.clone()), query.clone()))
-    });
-    let rights = broker.rights(id);
-    let begin = |broker: &mut Broker, query, part| answer(broker, &rights, query, part);
-    broker.gather(queries.collect(), begin, move |broker, rows| {
-        let mut rows = rows.into_iter();
-        let topics = request.topics.into_iter().map(|topic| {
-            let rows = rows.by_ref().take(topic.partitions.len()).collect();
-            OffsetForLeaderTopicResult::default().with_topic(topic.topic).with_partitions(rows)
-        });
-        broker.respond(id, OffsetForLeaderEpochResponse::default().with_topics(topics.collect()));
-    });
+#[derive(Debug)]
+pub struct EndOffsets {
+    request: OffsetForLeaderEpochRequest,
+    /// For each partition, its leader and the epoch that was asked about, if there is a leader.
+    queries: Vec<Option<(ReplicaId, i32)>>,
+    rows: Vec<EpochEndOffset>,
 }
 
-fn answer(
-    broker: &mut Broker,
+pub fn handle(
+    cx: &mut Context,
     rights: &Rights,
-    (topic, query): (TopicRef, OffsetForLeaderPartition),
-    part: Part<EpochEndOffset>,
-) {
-    let unknown = EpochEndOffset::default().with_partition(query.partition);
-    let unknown = unknown.with_leader_epoch(-1).with_end_offset(-1);
-    let replica_id =
-        match broker.find_leader(rights, &topic, query.partition, query.current_leader_epoch) {
-            Ok(leading) => leading.replica_id,
-            Err(code) => return part.fill(broker, unknown.with_error_code(code.code())),
-        };
-    broker.when_confirmed(replica_id, move |broker, confirmed| {
-        let Some(leading) = broker.as_leading(replica_id).filter(|_| confirmed) else {
-            return part
-                .fill(broker, unknown.with_error_code(ErrorCode::NotLeaderOrFollower.code()));
-        };
-        let asked = LeaderEpoch::from_wire(query.leader_epoch);
-        let row = match asked.and_then(|epoch| leading.leader.end_of_epoch(leading.log, epoch)) {
-            Some((epoch, end)) => {
-                unknown.with_leader_epoch(epoch.to_wire()).with_end_offset(end.to_wire())
-            }
-            None => unknown,
-        };
-        part.fill(broker, row);
+    request: OffsetForLeaderEpochRequest,
+) -> Progress<EndOffsets> {
+    let queries = request.topics.iter().flat_map(|topic| {
+        topic.partitions.iter().map(|query| (TopicRef::Name(topic.topic.0.clone()), query))
     });
+    let begun = queries.enumerate().map(|(place, (topic, query))| {
+        let leader = cx.find_leader(rights, &topic, query.partition, query.current_leader_epoch);
+        let leader = leader.inspect(|&replica_id| cx.confirm_leader(place, replica_id));
+        let row = EpochEndOffset::default()
+            .with_partition(query.partition)
+            .with_error_code(code_of(&leader));
+        (leader.ok().zip(Some(query.leader_epoch)), row.with_leader_epoch(-1).with_end_offset(-1))
+    });
+    let (queries, rows) = begun.unzip();
+    cx.complete(EndOffsets { request, queries, rows }, response)
+}
+
+impl EndOffsets {
+    pub fn resume(mut self, cx: &mut Context, place: usize, outcome: Outcome) -> Progress<Self> {
+        let row = &mut self.rows[place];
+        if let (Outcome::Confirmed(true), Some((replica_id, asked))) =
+            (outcome, self.queries[place])
+            && let Some(leading) = cx.replicas().as_leading(replica_id)
+        {
+            let asked = LeaderEpoch::from_wire(asked);
+            if let Some((epoch, end)) =
+                asked.and_then(|it| leading.leader.end_of_epoch(leading.log, it))
+            {
+                (row.leader_epoch, row.end_offset) = (epoch.to_wire(), end.to_wire());
+            }
+        } else {
+            row.error_code = ErrorCode::NotLeaderOrFollower.code();
+        }
+        cx.complete(self, response)
+    }
+}
+
+fn response(EndOffsets { request, rows, .. }: EndOffsets) -> OffsetForLeaderEpochResponse {
+    let mut rows = rows.into_iter();
+    let topics = request.topics.into_iter().map(|topic| {
+        let rows = rows.by_ref().take(topic.partitions.len()).collect();
+        OffsetForLeaderTopicResult::default().with_topic(topic.topic).with_partitions(rows)
+    });
+    OffsetForLeaderEpochResponse::default().with_topics(topics.collect())
 }

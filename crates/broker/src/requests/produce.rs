@@ -5,24 +5,27 @@
 //! after the leader is confirmed.
 
 mod decision;
-mod reply;
+mod refusals;
 mod resume_points;
+mod retriable_errors;
 
 use std::time::Duration;
 
 use hawser_access::Operation::Write;
-use hawser_access::Resource;
-use hawser_model::{ProducerIdentity, TimestampKind};
+use hawser_access::{Resource, Rights};
+use hawser_model::{Offset, ProducerIdentity, ReplicaId, Timestamp, TimestampKind};
 use hawser_protocol::batch::{Kind, Stamp, Submitted};
-use hawser_protocol::kafka::produce::{self, PartitionData, PartitionResult};
+use hawser_protocol::kafka::produce::{self, PartitionData, PartitionResult, Refusal, Written};
 use hawser_protocol::kafka::{ErrorCode, Response, StrBytes};
 use hawser_protocol::peer::transaction::Protocol;
 
 use self::decision::{Decision, check_against_topic, decide};
-use self::reply::Reply;
-pub use self::resume_points::ResumePoints;
+use self::refusals::{Origin, Refusals};
+use super::context::{Context, Progress};
 use crate::coordinators::Writer;
-use crate::{Broker, RequestId};
+use crate::event::ConnectionId;
+use crate::metrics::Counters;
+use crate::waiter::Outcome;
 
 /// Some clients send a timeout of zero with `acks=0` or `acks=1`, expecting no wait at all.
 const MIN_TIMEOUT: Duration = Duration::from_secs(1);
@@ -32,109 +35,214 @@ const MIN_TIMEOUT: Duration = Duration::from_secs(1);
 const ABORTABLE_VERSION: i16 = 11;
 const TRANSACTIONS_V2_VERSION: i16 = 12;
 
-pub fn handle(broker: &mut Broker, id: RequestId, version: i16, request: produce::Request) {
-    let produce::Request { acks, timeout, partitions, transactional_id } = request;
-    let timeout = timeout.max(MIN_TIMEOUT);
-    let rights = broker.rights(id);
-    let begin = |broker: &mut Broker, data: PartitionData, part| {
-        let PartitionData { topic, index, batch } = data;
-        let stamp = batch.as_ref().ok().and_then(|batch| batch.contents.producer);
-        let reply = Reply { connection: id.connection, topic, index, stamp, part };
-        let permitted = (transactional_id.iter())
-            .try_for_each(|it| rights.check(Write, Resource::TransactionalId(it)))
-            .and_then(|()| broker.check_topic(&rights, Write, &reply.topic));
-        match batch {
-            _ if let Err(code) = permitted => reply.send(broker, Err(code.into())),
-            _ if !(-1..=1).contains(&acks) => reply.refuse(broker, ErrorCode::InvalidRequiredAcks),
-            Ok(batch) if batch.contents.kind == Kind::Plain => write(broker, batch, timeout, reply),
-            Ok(batch) => {
-                let name = transactional_id.as_ref();
-                write_in_transaction(broker, name, version, batch, timeout, reply);
-            }
-            Err(refusal) => reply.send(broker, Err(refusal)),
-        }
-    };
-    broker.gather(partitions, begin, move |broker, partitions: Vec<PartitionResult>| {
-        let response = match acks {
-            0 if partitions.iter().all(|partition| partition.result.is_ok()) => Response::Silence,
-            // With `acks=0` the client reads no response. Closing the connection is the only way to
-            // make it refresh its metadata.
-            0 => Response::HangUp,
-            _ => produce::Response { partitions, ..Default::default() }.into(),
-        };
-        broker.respond(id, response);
-    });
+/// What the broker remembers about producers outside the logs.
+#[derive(Default)]
+pub struct Producers {
+    refusals: Refusals,
+    counters: Counters,
 }
 
-fn write_in_transaction(
-    broker: &mut Broker,
+/// A Produce request that has not been answered yet.
+#[derive(Debug)]
+pub struct Produce {
+    acks: i16,
+    version: i16,
+    timeout: Duration,
+    batches: Vec<(Origin, Stage)>,
+}
+
+#[derive(Debug)]
+enum Stage {
+    /// Waits for the partition to be added to the producer's transaction.
+    Joining(Submitted),
+    /// Waits for the leader to be confirmed, in order to return this final error.
+    Rejecting(ErrorCode),
+    Committing {
+        replica_id: ReplicaId,
+        base: Offset,
+        log_append_time: Option<Timestamp>,
+    },
+    Done(Result<Written, Refusal>),
+}
+
+impl Producers {
+    pub fn counters(&self) -> &Counters {
+        &self.counters
+    }
+
+    pub fn connect(&mut self, connection: ConnectionId) {
+        self.refusals.connect(connection);
+    }
+
+    pub fn disconnect(&mut self, connection: ConnectionId) {
+        self.refusals.disconnect(connection);
+    }
+
+    pub fn handle(
+        &mut self,
+        cx: &mut Context,
+        connection: ConnectionId,
+        rights: &Rights,
+        version: i16,
+        request: produce::Request,
+    ) -> Progress<Produce> {
+        let produce::Request { acks, timeout, partitions, transactional_id } = request;
+        let timeout = timeout.max(MIN_TIMEOUT);
+        let begin = |(place, PartitionData { topic, index, batch })| {
+            let stamp = batch.as_ref().ok().and_then(|batch: &Submitted| batch.contents.producer);
+            let origin = Origin { connection, topic, index, stamp };
+            let permitted = (transactional_id.iter())
+                .try_for_each(|it| rights.check(Write, Resource::TransactionalId(it)))
+                .and_then(|()| cx.view.check_topic(rights, Write, &origin.topic));
+            let stage = match batch {
+                _ if let Err(code) = permitted => Ok(self.fail(code.into())),
+                _ if !(-1..=1).contains(&acks) => Err(ErrorCode::InvalidRequiredAcks),
+                Ok(batch) if batch.contents.kind == Kind::Plain => {
+                    self.write(cx, place, &origin, batch, timeout)
+                }
+                Ok(batch) => {
+                    join_transaction(cx, place, &origin, batch, transactional_id.as_ref(), version)
+                }
+                Err(refusal) => Ok(self.fail(refusal)),
+            };
+            let stage = stage.unwrap_or_else(|code| self.refuse(cx, &origin, code));
+            (origin, stage)
+        };
+        let batches = partitions.into_iter().enumerate().map(begin).collect();
+        cx.complete(Produce { acks, version, timeout, batches }, Produce::into_response)
+    }
+
+    pub fn resume(
+        &mut self,
+        cx: &mut Context,
+        mut request: Produce,
+        place: usize,
+        outcome: Outcome,
+    ) -> Progress<Produce> {
+        let (origin, stage) = &mut request.batches[place];
+        let next = match (
+            std::mem::replace(stage, Stage::Rejecting(ErrorCode::UnknownServerError)),
+            outcome,
+        ) {
+            (Stage::Joining(batch), Outcome::Admitted(admission)) => admission
+                .map_err(|code| fit_for_producer(code, request.version))
+                .and_then(|()| self.write(cx, place, origin, batch, request.timeout)),
+            (Stage::Rejecting(code), Outcome::Confirmed(true)) => Err(code),
+            (Stage::Rejecting(_), Outcome::Confirmed(false)) => Err(ErrorCode::NotLeaderOrFollower),
+            (
+                Stage::Committing { replica_id, base, log_append_time },
+                Outcome::Committed(Ok(())),
+            ) => {
+                // A former leader may know of a log start offset that the current leader does not
+                // know yet, so it reports none.
+                let log_start = cx.replicas().as_leading(replica_id).map(|it| it.log.start());
+                Ok(Stage::Done(Ok(Written { base, log_start, log_append_time })))
+            }
+            (Stage::Committing { .. }, Outcome::Committed(Err(doubt))) => Err(doubt.code()),
+            (_, other) => unreachable!("the batch from {origin:?} does not wait for {other:?}"),
+        };
+        *stage = next.unwrap_or_else(|code| self.refuse(cx, origin, code));
+        cx.complete(request, Produce::into_response)
+    }
+
+    fn write(
+        &mut self,
+        cx: &mut Context,
+        place: usize,
+        origin: &Origin,
+        batch: Submitted,
+        timeout: Duration,
+    ) -> Result<Stage, ErrorCode> {
+        let span = u64::from(batch.contents.span);
+        let (replica_id, base, log_append_time) =
+            match decide(cx, &mut self.refusals, &batch, origin)? {
+                Decision::Append { replica_id, timestamps } => {
+                    let now = cx.view.clock.cluster_now().latest;
+                    let time = (timestamps == TimestampKind::LogAppendTime).then_some(now);
+                    let batch =
+                        if time.is_some() { batch.with_log_append_time(now) } else { batch };
+                    self.counters.records_appended += span;
+                    self.counters.bytes_appended += batch.size() as u64;
+                    (replica_id, cx.append(replica_id, batch, now), time)
+                }
+                Decision::AlreadyThere { replica_id, base } => {
+                    self.counters.batches_duplicate += 1;
+                    (replica_id, base, None)
+                }
+                Decision::Reject { replica_id, code } => {
+                    self.counters.batches_fenced +=
+                        u64::from(code == ErrorCode::InvalidProducerEpoch);
+                    cx.confirm_leader(place, replica_id);
+                    return Ok(Stage::Rejecting(code));
+                }
+                Decision::TryAgain(code) => {
+                    self.refusals.record_heir(origin);
+                    return Ok(self.fail(code.into()));
+                }
+            };
+        cx.await_commit(place, replica_id, base + (span - 1), timeout);
+        Ok(Stage::Committing { replica_id, base, log_append_time })
+    }
+
+    fn refuse(&mut self, cx: &Context, origin: &Origin, code: ErrorCode) -> Stage {
+        let named = cx.view.find(&origin.topic, origin.index).ok();
+        let leader = named.and_then(|named| cx.view.hint(named.partition, code));
+        self.refusals.record(origin, named.map(|named| named.id), code, cx.view.now());
+        self.fail(Refusal { code, message: None, leader })
+    }
+
+    fn fail(&mut self, refusal: Refusal) -> Stage {
+        self.counters.batches_refused += 1;
+        Stage::Done(Err(refusal))
+    }
+}
+
+fn join_transaction(
+    cx: &mut Context,
+    place: usize,
+    origin: &Origin,
+    batch: Submitted,
     transactional_id: Option<&StrBytes>,
     version: i16,
-    batch: Submitted,
-    timeout: Duration,
-    reply: Reply,
-) {
-    let (Some(transactional_id), Some(Stamp { id, epoch, .. })) = (transactional_id, reply.stamp)
-    else {
-        return reply.refuse(broker, ErrorCode::TransactionalIdAuthorizationFailed);
-    };
-    let named = broker.find(&reply.topic, reply.index);
-    let checked = named.and_then(|named| check_against_topic(&batch, named).map(|()| named.id));
-    let partition = match checked {
-        Ok(partition) => partition,
-        Err(code) => return reply.refuse(broker, code),
-    };
+) -> Result<Stage, ErrorCode> {
+    let (transactional_id, Stamp { id, epoch, .. }) =
+        transactional_id.zip(origin.stamp).ok_or(ErrorCode::TransactionalIdAuthorizationFailed)?;
+    let named = cx.view.find(&origin.topic, origin.index)?;
+    check_against_topic(&batch, named)?;
     let writer = Writer {
         transactional_id: transactional_id.as_str().into(),
         producer: ProducerIdentity { id, epoch },
         protocol: Protocol::at(version, TRANSACTIONS_V2_VERSION),
     };
-    broker.when_added_to_transaction(writer, partition, move |broker, admission| {
-        use ErrorCode::*;
-        let code = match admission {
-            Ok(()) => return write(broker, batch, timeout, reply),
-            Err(ProducerFenced) => InvalidProducerEpoch,
-            Err(InvalidTxnState) if version >= ABORTABLE_VERSION => TransactionAbortable,
-            // Producers do not expect coordinator errors from Produce, but they retry this one.
-            Err(CoordinatorNotAvailable) => NotEnoughReplicas,
-            Err(code) => code,
-        };
-        reply.refuse(broker, code);
-    });
+    cx.add_to_transaction(place, writer, named.id);
+    Ok(Stage::Joining(batch))
 }
 
-fn write(broker: &mut Broker, batch: Submitted, timeout: Duration, reply: Reply) {
-    let span = batch.contents.span;
-    let (replica_id, base, log_append_time) = match decide(broker, &batch, &reply) {
-        Ok(Decision::Append { replica_id, timestamps }) => {
-            let now = broker.clock.cluster_now().latest;
-            let time = (timestamps == TimestampKind::LogAppendTime).then_some(now);
-            let batch = if time.is_some() { batch.with_log_append_time(now) } else { batch };
-            broker.counters.records_appended += u64::from(span);
-            broker.counters.bytes_appended += batch.size() as u64;
-            let (leader, log) = broker.replicas.edit_leader(replica_id).expect("it was just found");
-            (replica_id, leader.append(log, batch, now), time)
+/// Turns a transaction coordinator's error into one that a producer expects from Produce.
+fn fit_for_producer(code: ErrorCode, version: i16) -> ErrorCode {
+    use ErrorCode::*;
+    match code {
+        ProducerFenced => InvalidProducerEpoch,
+        InvalidTxnState if version >= ABORTABLE_VERSION => TransactionAbortable,
+        // Producers retry this one.
+        CoordinatorNotAvailable => NotEnoughReplicas,
+        code => code,
+    }
+}
+
+impl Produce {
+    fn into_response(self) -> Response {
+        let results = self.batches.into_iter().map(|(Origin { topic, index, .. }, stage)| {
+            let Stage::Done(result) = stage else { unreachable!("no batch waits any more") };
+            PartitionResult { topic, index, result }
+        });
+        let partitions: Vec<_> = results.collect();
+        match self.acks {
+            0 if partitions.iter().all(|partition| partition.result.is_ok()) => Response::Silence,
+            // With `acks=0` the client reads no response. Closing the connection is the only way to
+            // make it refresh its metadata.
+            0 => Response::HangUp,
+            _ => produce::Response { partitions, ..Default::default() }.into(),
         }
-        Ok(Decision::AlreadyThere { replica_id, base }) => {
-            broker.counters.batches_duplicate += 1;
-            (replica_id, base, None)
-        }
-        Ok(Decision::Reject { replica_id, code }) => {
-            broker.counters.batches_fenced += u64::from(code == ErrorCode::InvalidProducerEpoch);
-            return broker.when_confirmed(replica_id, move |broker, confirmed| {
-                reply.refuse(broker, if confirmed { code } else { ErrorCode::NotLeaderOrFollower });
-            });
-        }
-        Ok(Decision::TryAgain(code)) => return reply.pass_on(broker, code),
-        Err(code) => return reply.refuse(broker, code),
-    };
-    broker.when_committed(
-        replica_id,
-        base + u64::from(span - 1),
-        timeout,
-        move |broker, outcome| match outcome {
-            Ok(()) => reply.acknowledge(broker, replica_id, base, log_append_time),
-            Err(doubt) => reply.refuse(broker, doubt.code()),
-        },
-    );
+    }
 }

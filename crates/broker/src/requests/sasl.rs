@@ -7,18 +7,13 @@ use hawser_protocol::kafka::ErrorCode::IllegalSaslState;
 use hawser_protocol::kafka::messages::{SaslAuthenticateResponse, SaslHandshakeResponse};
 
 use super::wire::text;
-use crate::{Broker, RequestId};
 
-pub fn handshake(broker: &mut Broker, id: RequestId) {
-    broker.respond(id, SaslHandshakeResponse::default().with_error_code(IllegalSaslState.code()));
+pub fn handshake() -> SaslHandshakeResponse {
+    SaslHandshakeResponse::default().with_error_code(IllegalSaslState.code())
 }
 
-pub fn authenticate(broker: &mut Broker, id: RequestId) {
+pub fn authenticate() -> SaslAuthenticateResponse {
+    let advice = text("this connection is already authenticated, or needs no authentication");
     let refusal = SaslAuthenticateResponse::default().with_error_code(IllegalSaslState.code());
-    broker.respond(
-        id,
-        refusal.with_error_message(Some(text(
-            "this connection is already authenticated, or needs no authentication",
-        ))),
-    );
+    refusal.with_error_message(Some(advice))
 }

@@ -1,9 +1,9 @@
 //! ListTransactions and DescribeTransactions.
 
 use hawser_access::Operation::Describe;
-use hawser_access::Resource;
+use hawser_access::{Resource, Rights};
+use hawser_coordinator::Transactions;
 use hawser_coordinator::transactions::Filter;
-use hawser_coordinator::{Context, Transactions};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::messages::describe_transactions_response::TransactionState;
 use hawser_protocol::kafka::messages::{
@@ -11,54 +11,61 @@ use hawser_protocol::kafka::messages::{
     ListTransactionsResponse, TransactionalId,
 };
 
+use super::context::Context;
 use super::wire::{code_of, distinct};
 use crate::coordinators::Intent;
-use crate::gather::Part;
-use crate::{Broker, RequestId};
 
-pub fn list(broker: &mut Broker, id: RequestId, request: ListTransactionsRequest) {
-    let response = ListTransactionsResponse::default();
+pub fn list(
+    cx: &mut Context,
+    rights: &Rights,
+    request: ListTransactionsRequest,
+) -> ListTransactionsResponse {
+    let mut response = ListTransactionsResponse::default();
     let filter = match Filter::new(&request) {
         Ok(filter) => filter,
-        Err(code) => return broker.respond(id, response.with_error_code(code.code())),
+        Err(code) => return response.with_error_code(code.code()),
     };
-    let response = response.with_unknown_state_filters(filter.unknown_states());
-    let rights = broker.rights(id);
-    broker.call_all_coordinators(
-        |transactions: &mut Transactions, context| transactions.list(&filter, context.now.latest),
-        move |broker, listed| {
-            let response = response.with_error_code(code_of(&listed));
-            let mut listed = listed.unwrap_or_default();
+    match cx.call_all_coordinators(|it: &mut Transactions, context| {
+        it.list(&filter, context.now.latest)
+    }) {
+        Ok(mut listed) => {
             listed.retain(|it| {
                 rights.allows(Describe, Resource::TransactionalId(&it.transactional_id))
             });
-            broker.respond(id, response.with_transaction_states(listed));
-        },
-    );
+            response.transaction_states = listed;
+        }
+        Err(_) => withdraw_list(&mut response),
+    }
+    response.with_unknown_state_filters(filter.unknown_states())
 }
 
-pub fn describe(broker: &mut Broker, id: RequestId, request: DescribeTransactionsRequest) {
-    let rights = broker.rights(id);
-    let begin = |broker: &mut Broker, asked: TransactionalId, part: Part<_>| {
-        let name = asked.clone();
-        let answer = |broker: &mut Broker, state: Result<TransactionState, ErrorCode>| {
-            let refusal =
-                |code: ErrorCode| TransactionState::default().with_error_code(code.code());
-            part.fill(broker, state.unwrap_or_else(refusal).with_transactional_id(asked));
-        };
-        let describe = |transactions: &mut Transactions, context: &mut Context| {
-            let state = transactions.describe(&name, context.cluster);
-            let mut state = state.ok_or(ErrorCode::TransactionalIdNotFound)?;
-            state.topics.retain(|it| rights.allows(Describe, Resource::Topic(&it.topic)));
-            Ok(state)
-        };
-        match rights.check(Describe, Resource::TransactionalId(&name)) {
-            Ok(()) => broker.call_coordinator(&name, Intent::Read, describe, answer),
-            Err(code) => answer(broker, Err(code)),
-        }
-    };
+pub fn withdraw_list(response: &mut ListTransactionsResponse) {
+    // This is the only error after which every client retries on the same broker.
+    response.error_code = ErrorCode::CoordinatorLoadInProgress.code();
+    response.transaction_states.clear();
+}
+
+pub fn describe(
+    cx: &mut Context,
+    rights: &Rights,
+    request: DescribeTransactionsRequest,
+) -> DescribeTransactionsResponse {
     let ids = distinct(request.transactional_ids, TransactionalId::clone);
-    broker.gather(ids, begin, move |broker, states| {
-        broker.respond(id, DescribeTransactionsResponse::default().with_transaction_states(states));
+    let states = ids.into_iter().enumerate().map(|(place, id)| {
+        let state = rights.check(Describe, Resource::TransactionalId(&id)).and_then(|()| {
+            cx.call_coordinator(place, &id, Intent::Read, |it: &mut Transactions, context| {
+                it.describe(&id, context.cluster).ok_or(ErrorCode::TransactionalIdNotFound)
+            })
+        });
+        let code = code_of(&state);
+        let mut state = state.unwrap_or_else(|_| TransactionState::default().with_error_code(code));
+        state.topics.retain(|it| rights.allows(Describe, Resource::Topic(&it.topic)));
+        state.with_transactional_id(id)
     });
+    DescribeTransactionsResponse::default().with_transaction_states(states.collect())
+}
+
+pub fn withdraw(state: &mut TransactionState, code: ErrorCode) {
+    state.transactional_id = std::mem::take(state).transactional_id;
+    state.error_code = code.code();
 }

@@ -1,44 +1,96 @@
-//! AddPartitionsToTxn, AddOffsetsToTxn and EndTxn: a producer's requests to its transaction
-//! coordinator.
+//! InitProducerId, AddPartitionsToTxn, AddOffsetsToTxn and EndTxn: a producer's requests to its
+//! transaction coordinator. Any broker issues an idempotent producer's id, without asking anyone.
 
-use hawser_access::Operation::{Read, Write};
+use hawser_access::Operation::{IdempotentWrite, Read, Write};
 use hawser_access::{Resource, Rights};
+use hawser_coordinator::Groups;
 use hawser_coordinator::transactions::Call;
-use hawser_coordinator::{Granted, Groups};
-use hawser_model::{PartitionId, ProducerIdentity};
-use hawser_protocol::batch::Outcome;
+use hawser_model::{PartitionId, ProducerEpoch, ProducerIdentity};
+use hawser_protocol::batch;
+use hawser_protocol::kafka::messages::add_partitions_to_txn_request::AddPartitionsToTxnTopic;
 use hawser_protocol::kafka::messages::add_partitions_to_txn_response::{
     AddPartitionsToTxnPartitionResult, AddPartitionsToTxnTopicResult,
 };
 use hawser_protocol::kafka::messages::{
     AddOffsetsToTxnRequest, AddOffsetsToTxnResponse, AddPartitionsToTxnRequest,
-    AddPartitionsToTxnResponse, EndTxnRequest, EndTxnResponse,
+    AddPartitionsToTxnResponse, EndTxnRequest, EndTxnResponse, InitProducerIdRequest,
+    InitProducerIdResponse,
 };
-use hawser_protocol::kafka::{ErrorCode, TopicRef};
+use hawser_protocol::kafka::{self, ErrorCode, TopicRef};
 use hawser_protocol::peer::transaction::Protocol;
 
+use super::context::{Context, Progress, respond};
 use super::wire::code_of;
-use crate::{Broker, RequestId};
+use crate::coordinators::coordinating_partition;
+use crate::view::View;
+use crate::waiter::Outcome;
 
-/// From this version on, all three requests know of PRODUCER_FENCED.
+/// The first version of InitProducerId, and of the other three, that knows PRODUCER_FENCED.
+const INIT_FENCED_VERSION: i16 = 4;
 const FENCED_VERSION: i16 = 2;
 
 /// From this version on, EndTxn gives the producer a new epoch.
 const TRANSACTIONS_V2_VERSION: i16 = 5;
 
+/// A request that waits for the transaction coordinator's reply.
+#[derive(Debug)]
+pub struct Transaction {
+    version: i16,
+    asked: Asked,
+}
+
+#[derive(Debug)]
+enum Asked {
+    Init,
+    AddPartitions(Vec<AddPartitionsToTxnTopic>, Vec<Result<PartitionId, ErrorCode>>),
+    /// Waits for `__consumer_offsets` to be created, before the coordinator is called.
+    AwaitingGroupsTopic(AddOffsetsToTxnRequest),
+    AddOffsets,
+    End,
+}
+
+pub fn init_producer_id(
+    cx: &mut Context,
+    rights: &Rights,
+    version: i16,
+    request: InitProducerIdRequest,
+) -> Progress<Transaction> {
+    let init = Transaction { version, asked: Asked::Init };
+    let permitted = match &request.transactional_id {
+        Some(id) => may_transact(rights, id),
+        None if rights.may_write_somewhere() => Ok(()),
+        None => rights.check(IdempotentWrite, Resource::Cluster),
+    };
+    let unavailable = ErrorCode::CoordinatorNotAvailable;
+    let issued = match &request.transactional_id {
+        _ if let Err(code) = permitted => Err(code),
+        _ if !cx.can_issue_producer_id() => Err(unavailable),
+        _ if (*request.producer_id < 0) != (request.producer_epoch < 0) => {
+            Err(ErrorCode::InvalidRequest)
+        }
+        None => (cx.issue_producer_id().ok_or(unavailable))
+            .map(|id| ProducerIdentity { id, epoch: ProducerEpoch::default() }),
+        Some(id) => {
+            let timeout = kafka::timeout(request.transaction_timeout_ms);
+            let former = ProducerIdentity::from_wire(*request.producer_id, request.producer_epoch);
+            return init.call(cx, id, Ok(Call::Init { timeout, former }));
+        }
+    };
+    init.answer(issued)
+}
+
 pub fn add_partitions(
-    broker: &mut Broker,
-    id: RequestId,
+    cx: &mut Context,
+    rights: &Rights,
     version: i16,
     request: AddPartitionsToTxnRequest,
-) {
-    let rights = broker.rights(id);
-    let permitted = may_transact(&rights, &request.v3_and_below_transactional_id);
+) -> Progress<Transaction> {
+    let permitted = may_transact(rights, &request.v3_and_below_transactional_id);
     let topics = request.v3_and_below_topics;
     let mut found = Vec::new();
     for topic in &topics {
         let name = TopicRef::Name(topic.name.0.clone());
-        let find = |index: &i32| permitted.and_then(|()| writable(broker, &rights, &name, *index));
+        let find = |index: &i32| permitted.and_then(|()| writable(cx.view, rights, &name, *index));
         found.extend(topic.partitions.iter().map(find));
     }
     let partitions: Result<Vec<_>, _> = found.iter().copied().collect();
@@ -47,20 +99,8 @@ pub fn add_partitions(
         Ok(partitions) => producer.map(|producer| Call::Add { producer, partitions }),
         Err(_) => Err(ErrorCode::OperationNotAttempted),
     };
-    call(broker, &request.v3_and_below_transactional_id, version, add, move |broker, added| {
-        let mut verdicts = found.into_iter().map(|found| found.and(added));
-        let topics = topics.into_iter().map(|topic| {
-            let partitions = topic.partitions.iter().zip(&mut verdicts).map(|(index, verdict)| {
-                let result =
-                    AddPartitionsToTxnPartitionResult::default().with_partition_index(*index);
-                result.with_partition_error_code(code_of(&verdict))
-            });
-            let result = AddPartitionsToTxnTopicResult::default();
-            result.with_results_by_partition(partitions.collect()).with_name(topic.name)
-        });
-        let response = AddPartitionsToTxnResponse::default();
-        broker.respond(id, response.with_results_by_topic_v3_and_below(topics.collect()));
-    });
+    let asked = Asked::AddPartitions(topics, found);
+    Transaction { version, asked }.call(cx, &request.v3_and_below_transactional_id, add)
 }
 
 fn may_transact(rights: &Rights, transactional_id: &str) -> Result<(), ErrorCode> {
@@ -68,80 +108,114 @@ fn may_transact(rights: &Rights, transactional_id: &str) -> Result<(), ErrorCode
 }
 
 fn writable(
-    broker: &Broker,
+    view: &View,
     rights: &Rights,
     topic: &TopicRef,
     index: i32,
 ) -> Result<PartitionId, ErrorCode> {
-    let named = broker.find_for(rights, Write, topic, index)?;
+    let named = view.find_for(rights, Write, topic, index)?;
     if named.topic.is_internal() { Err(ErrorCode::InvalidTopicException) } else { Ok(named.id) }
 }
 
 /// A client sends AddOffsetsToTxn before it has looked for the group's coordinator, so
 /// `__consumer_offsets` may have to be created first.
 pub fn add_offsets(
-    broker: &mut Broker,
-    id: RequestId,
+    cx: &mut Context,
+    rights: &Rights,
     version: i16,
     request: AddOffsetsToTxnRequest,
-) {
-    let rights = broker.rights(id);
-    let permitted = may_transact(&rights, &request.transactional_id)
+) -> Progress<Transaction> {
+    let permitted = may_transact(rights, &request.transactional_id)
         .and_then(|()| rights.check(Read, Resource::Group(&request.group_id)));
     if let Err(code) = permitted {
-        return broker.respond(id, AddOffsetsToTxnResponse::default().with_error_code(code.code()));
+        return Transaction { version, asked: Asked::AddOffsets }.answer(Err(code));
     }
-    broker.with_internal_topic::<Groups>(move |broker| {
-        let add = producer(*request.producer_id, request.producer_epoch).and_then(|producer| {
-            let partition = broker.coordinating_partition::<Groups>(&request.group_id);
-            let partition = partition.ok_or(ErrorCode::CoordinatorNotAvailable)?;
-            Ok(Call::Add { producer, partitions: vec![partition] })
-        });
-        call(broker, &request.transactional_id, version, add, move |broker, added| {
-            broker.respond(id, AddOffsetsToTxnResponse::default().with_error_code(code_of(&added)));
-        });
-    });
+    cx.create_internal_topic::<Groups>();
+    let waiting = Transaction { version, asked: Asked::AwaitingGroupsTopic(request) };
+    if cx.waits() > 0 { Progress::Wait(waiting) } else { waiting.resume(cx, Outcome::Due) }
 }
 
 /// EndTxn is answered once the outcome is committed in the coordinator's log. The markers are
 /// written afterwards.
-pub fn end(broker: &mut Broker, id: RequestId, version: i16, request: EndTxnRequest) {
-    let outcome = if request.committed { Outcome::Commit } else { Outcome::Abort };
+pub fn end(
+    cx: &mut Context,
+    rights: &Rights,
+    version: i16,
+    request: EndTxnRequest,
+) -> Progress<Transaction> {
+    let outcome = if request.committed { batch::Outcome::Commit } else { batch::Outcome::Abort };
     let protocol = Protocol::at(version, TRANSACTIONS_V2_VERSION);
-    let producer = may_transact(&broker.rights(id), &request.transactional_id)
+    let producer = may_transact(rights, &request.transactional_id)
         .and(producer(*request.producer_id, request.producer_epoch));
     let end = producer.map(|producer| Call::End { producer, outcome, protocol });
-    call(broker, &request.transactional_id, version, end, move |broker, ended| {
-        let response = match ended {
-            Ok(Granted { producer, .. }) => EndTxnResponse::default()
-                .with_producer_id(producer.id.to_wire().into())
-                .with_producer_epoch(producer.epoch.to_wire()),
-            Err(code) => EndTxnResponse::default().with_error_code(code.code()),
-        };
-        broker.respond(id, response);
-    });
+    Transaction { version, asked: Asked::End }.call(cx, &request.transactional_id, end)
 }
 
 fn producer(id: i64, epoch: i16) -> Result<ProducerIdentity, ErrorCode> {
     ProducerIdentity::from_wire(id, epoch).ok_or(ErrorCode::InvalidProducerIdMapping)
 }
 
-fn call(
-    broker: &mut Broker,
-    transactional_id: &str,
-    version: i16,
-    call: Result<Call, ErrorCode>,
-    then: impl FnOnce(&mut Broker, Result<Granted, ErrorCode>) + Send + 'static,
-) {
-    match call {
-        Ok(call) => broker.call_transactions(transactional_id, call, move |broker, result| {
-            then(broker, result.map_err(|code| downgrade_error(code, version < FENCED_VERSION)));
-        }),
-        Err(code) => then(broker, Err(code)),
+impl Transaction {
+    fn call(self, cx: &mut Context, id: &str, call: Result<Call, ErrorCode>) -> Progress<Self> {
+        match call.map(|call| cx.call_transactions(id, call)) {
+            Ok(()) => Progress::Wait(self),
+            Err(code) => self.answer(Err(code)),
+        }
     }
-}
 
-/// Replaces PRODUCER_FENCED with the error that older clients know.
-pub fn downgrade_error(code: ErrorCode, is_old: bool) -> ErrorCode {
-    if is_old && code == ErrorCode::ProducerFenced { ErrorCode::InvalidProducerEpoch } else { code }
+    pub fn resume(self, cx: &mut Context, outcome: Outcome) -> Progress<Self> {
+        let Asked::AwaitingGroupsTopic(request) = self.asked else {
+            return self.answer(outcome.granted().map(|granted| granted.producer));
+        };
+        let add = producer(*request.producer_id, request.producer_epoch).and_then(|producer| {
+            let partition = coordinating_partition::<Groups>(cx.view, &request.group_id);
+            let partition = partition.or(Err(ErrorCode::CoordinatorNotAvailable))?;
+            Ok(Call::Add { producer, partitions: vec![partition] })
+        });
+        Self { version: self.version, asked: Asked::AddOffsets }.call(
+            cx,
+            &request.transactional_id,
+            add,
+        )
+    }
+
+    fn answer(self, result: Result<ProducerIdentity, ErrorCode>) -> Progress<Self> {
+        let fenced_version =
+            if matches!(self.asked, Asked::Init) { INIT_FENCED_VERSION } else { FENCED_VERSION };
+        let result = result.map_err(|code| match code {
+            ErrorCode::ProducerFenced if self.version < fenced_version => {
+                ErrorCode::InvalidProducerEpoch
+            }
+            code => code,
+        });
+        let code = code_of(&result);
+        let (id, epoch) = result.map_or((-1, -1), |it| (it.id.to_wire(), it.epoch.to_wire()));
+        match self.asked {
+            Asked::Init => {
+                let response = InitProducerIdResponse::default().with_error_code(code);
+                respond(response.with_producer_id(id.into()).with_producer_epoch(epoch))
+            }
+            Asked::End => {
+                let response = EndTxnResponse::default().with_error_code(code);
+                respond(response.with_producer_id(id.into()).with_producer_epoch(epoch))
+            }
+            Asked::AddOffsets | Asked::AwaitingGroupsTopic(_) => {
+                respond(AddOffsetsToTxnResponse::default().with_error_code(code))
+            }
+            Asked::AddPartitions(topics, found) => {
+                let mut verdicts = found.into_iter().map(|found| code_of(&found.and(result)));
+                let topics = topics.into_iter().map(|topic| {
+                    let partitions =
+                        topic.partitions.iter().zip(&mut verdicts).map(|(index, code)| {
+                            let result = AddPartitionsToTxnPartitionResult::default();
+                            result.with_partition_index(*index).with_partition_error_code(code)
+                        });
+                    let result = AddPartitionsToTxnTopicResult::default();
+                    result.with_results_by_partition(partitions.collect()).with_name(topic.name)
+                });
+                let response = AddPartitionsToTxnResponse::default();
+                respond(response.with_results_by_topic_v3_and_below(topics.collect()))
+            }
+        }
+    }
 }

@@ -17,7 +17,7 @@ use hawser_protocol::peer::Message;
 use hawser_protocol::peer::pull::{Attempt, Feed, Follow, Item, Pull, Session, Step, Update};
 use hawser_replication::{Exchange, Peer, Pending};
 
-use crate::Broker;
+use crate::env::Env;
 use crate::replicas::Replicas;
 use crate::tick_budget::TickBudget;
 
@@ -110,6 +110,61 @@ impl Feeds {
             }
         }
     }
+
+    /// Returns true if the pull was next in its session, and so may have answered a probe.
+    pub fn take_pull(
+        &mut self,
+        env: &mut Env,
+        replicas: &mut Replicas,
+        from: NodeId,
+        pull: Pull,
+    ) -> bool {
+        let Pull { envelope, credit, updates } = pull;
+        let stream = self.streams.entry(from).or_insert_with(|| Stream::new(envelope.session));
+        if stream.exchange.session() > envelope.session {
+            return false;
+        }
+        if stream.exchange.session() < envelope.session {
+            let ended = std::mem::replace(stream, Stream::new(envelope.session));
+            for (replica_id, subscriber) in ended.subscribers {
+                if let Some((leader, _)) = replicas.edit_leader(subscriber.leader) {
+                    leader.unsubscribe(replica_id);
+                }
+            }
+        }
+        if !stream.exchange.receive(&envelope, !updates.is_empty(), env.view.now()) {
+            env.out.send(from, Message::Feed(Feed::Reset(envelope.session)));
+            return false;
+        }
+        stream.renew_credit(credit);
+        for (replica_id, update) in updates {
+            stream.take_update(&env.view.cluster, replicas, replica_id, update);
+        }
+        true
+    }
+
+    pub fn retry_parked_follows(&mut self, cluster: &Cluster, replicas: &mut Replicas) {
+        for stream in self.streams.values_mut() {
+            for (replica_id, (attempt, follow)) in std::mem::take(&mut stream.parked) {
+                stream.take_follow(cluster, replicas, replica_id, attempt, follow);
+            }
+        }
+    }
+
+    /// The local leaders that have followers on `node`.
+    pub fn leaders_followed_by(&self, node: NodeId) -> impl Iterator<Item = ReplicaId> {
+        let subscribers =
+            self.streams.get(&node).into_iter().flat_map(|it| it.subscribers.values());
+        subscribers.map(|subscriber| subscriber.leader)
+    }
+
+    pub fn send(&mut self, env: &mut Env, replicas: &mut Replicas) {
+        for (&node, stream) in &mut self.streams {
+            while let Some(feed) = stream.next_feed(replicas, &mut self.jumping, env.view.now()) {
+                env.out.send(node, Message::Feed(feed));
+            }
+        }
+    }
 }
 
 impl Stream {
@@ -176,7 +231,8 @@ impl Stream {
         let subscriber = self.subscribers.get_mut(&replica_id)?;
         subscriber.is_due = false;
         let attempt = subscriber.attempt;
-        let (leader, log) = replicas.get_mut(subscriber.leader)?.replica.as_leader()?;
+        let mut feeder = replicas.feeder(subscriber.leader)?;
+        let (leader, log) = feeder.state();
         // The follower's next batch may have left memory while it waited in another queue, so that
         // it now needs a jump.
         if !jumping.has_remaining()
@@ -185,7 +241,8 @@ impl Stream {
             self.offer(peer, pending);
             return None;
         }
-        let (step, size) = leader.feed(log, replica_id, FEED_BYTES)?;
+        let (step, size) = feeder.feed(replica_id, FEED_BYTES)?;
+        let (leader, log) = feeder.state();
         match step {
             // A piece that is not the last has hit the limit on producers sent or on producers
             // searched, so it was costly even if it is small.
@@ -229,53 +286,28 @@ impl Stream {
         }
         Some(Feed::Items { envelope, items })
     }
-}
 
-impl Broker {
-    pub(crate) fn take_pull(&mut self, from: NodeId, pull: Pull) {
-        let Pull { envelope, credit, updates } = pull;
-        let current = self.feeds.streams.get(&from).map(|stream| stream.exchange.session());
-        if current > Some(envelope.session) {
-            return;
-        }
-        if current < Some(envelope.session) {
-            self.end_session(from, Stream::new(envelope.session));
-        }
-        let stream = self.feeds.streams.get_mut(&from).expect("it was there, or was just made");
-        if !stream.exchange.receive(&envelope, !updates.is_empty(), self.clock.now()) {
-            return self.send(from, Message::Feed(Feed::Reset(envelope.session)));
-        }
-        stream.renew_credit(credit);
-        updates
-            .into_iter()
-            .for_each(|(replica_id, update)| self.take_update(from, replica_id, update));
-        self.confirmations.recheck();
-    }
-
-    fn end_session(&mut self, node: NodeId, next: Stream) {
-        let ended = self.feeds.streams.insert(node, next);
-        for (replica_id, subscriber) in ended.into_iter().flat_map(|stream| stream.subscribers) {
-            if let Some((leader, _)) = self.replicas.edit_leader(subscriber.leader) {
-                leader.unsubscribe(replica_id);
-            }
-        }
-    }
-
-    fn take_update(&mut self, from: NodeId, replica_id: ReplicaId, update: Update) {
-        let stream = self.feeds.streams.get_mut(&from).expect("its pull was just received");
+    fn take_update(
+        &mut self,
+        cluster: &Cluster,
+        replicas: &mut Replicas,
+        replica_id: ReplicaId,
+        update: Update,
+    ) {
         match update {
-            Update::Follow(attempt, follow) => self.take_follow(from, replica_id, attempt, follow),
+            Update::Follow(attempt, follow) => {
+                self.take_follow(cluster, replicas, replica_id, attempt, follow)
+            }
             Update::Progress(progress) => {
-                let ours = stream.subscribers.get(&replica_id).map(|subscriber| subscriber.leader);
-                if let Some((leader, _)) = ours.and_then(|ours| self.replicas.edit_leader(ours)) {
+                let ours = self.subscribers.get(&replica_id);
+                if let Some((leader, _)) = ours.and_then(|it| replicas.edit_leader(it.leader)) {
                     leader.record_progress(replica_id, progress);
                 }
             }
             Update::Unfollow { epoch } => {
-                stream.parked.remove(&replica_id);
-                let ours =
-                    stream.subscribers.remove(&replica_id).map(|subscriber| subscriber.leader);
-                if let Some((leader, _)) = ours.and_then(|ours| self.replicas.edit_leader(ours)) {
+                self.parked.remove(&replica_id);
+                let ours = self.subscribers.remove(&replica_id);
+                if let Some((leader, _)) = ours.and_then(|it| replicas.edit_leader(it.leader)) {
                     leader.unsubscribe(replica_id);
                     leader.hear_of(epoch);
                 }
@@ -285,56 +317,25 @@ impl Broker {
 
     fn take_follow(
         &mut self,
-        from: NodeId,
+        cluster: &Cluster,
+        replicas: &mut Replicas,
         replica_id: ReplicaId,
         attempt: Attempt,
         follow: Box<Follow>,
     ) {
-        let stream = self.feeds.streams.get_mut(&from).expect("a follow comes on a stream");
-        let partition = self.cluster.partition(follow.partition);
+        let partition = cluster.partition(follow.partition);
         if partition.is_some_and(|partition| partition.epoch > follow.epoch) {
             return; // The follower will ask again when its metadata shows the later epoch.
         }
-        let by = stream.exchange.session().follower;
+        let by = self.exchange.session().follower;
         if let Some(ours) = partition.filter(|it| it.epoch == follow.epoch).and_then(|it| it.leader)
-            && let Some((leader, log)) = self.replicas.edit_leader(ours)
+            && let Some((leader, log)) = replicas.edit_leader(ours)
             && leader.subscribe(log, replica_id, by, &follow)
         {
             let subscriber = Subscriber { leader: ours, attempt, is_due: false, is_waiting: false };
-            stream.subscribers.insert(replica_id, subscriber);
+            self.subscribers.insert(replica_id, subscriber);
         } else {
-            stream.parked.insert(replica_id, (attempt, follow));
+            self.parked.insert(replica_id, (attempt, follow));
         }
-    }
-
-    pub(crate) fn retry_parked_follows(&mut self) {
-        let mut parked = Vec::new();
-        for (&node, stream) in &mut self.feeds.streams {
-            parked.extend(std::mem::take(&mut stream.parked).into_iter().map(|it| (node, it)));
-        }
-        for (node, (replica_id, (attempt, follow))) in parked {
-            self.take_follow(node, replica_id, attempt, follow);
-        }
-    }
-
-    /// Settles the leaders that have followers on `node`. That broker's state has changed, which
-    /// decides whether its replicas may join the ISR.
-    pub(crate) fn reconsider_followers_on(&mut self, node: NodeId) {
-        for subscriber in
-            self.feeds.streams.get(&node).iter().flat_map(|it| it.subscribers.values())
-        {
-            self.replicas.touch(subscriber.leader);
-        }
-    }
-
-    pub(crate) fn send_feeds(&mut self) {
-        let mut feeds = Vec::new();
-        let Feeds { streams, jumping } = &mut self.feeds;
-        for (&node, stream) in streams {
-            while let Some(feed) = stream.next_feed(&mut self.replicas, jumping, self.clock.now()) {
-                feeds.push((node, feed));
-            }
-        }
-        feeds.into_iter().for_each(|(node, feed)| self.send(node, Message::Feed(feed)));
     }
 }

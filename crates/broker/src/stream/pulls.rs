@@ -16,7 +16,8 @@ use hawser_protocol::peer::Message;
 use hawser_protocol::peer::pull::{Attempt, Feed, Item, Progress, Pull, Session, Step, Update};
 use hawser_replication::Exchange;
 
-use crate::Broker;
+use crate::env::Env;
+use crate::replicas::Replicas;
 
 const CREDIT_BYTES: u32 = 16 << 20;
 
@@ -56,28 +57,22 @@ impl Pulls {
             stream.exchange.tick(cluster.is_up(leader), now);
         }
     }
-}
 
-impl Broker {
     /// Sends a follow request to the replica's leader, if the replica is a follower.
-    pub(crate) fn follow(&mut self, replica_id: ReplicaId) {
-        let Some(hosted) = self.replicas.get_mut(replica_id) else { return };
-        let (partition, disk_session) =
-            (hosted.replica.partition, self.disks.session_of(hosted.slot));
-        let Some((follower, log)) = hosted.replica.as_follower() else { return };
-        let (leader, follow) = (follower.leader, follower.ask(log, partition, disk_session));
-        let stream = self.stream_to(leader);
+    pub fn follow(&mut self, env: &Env, replicas: &mut Replicas, replica_id: ReplicaId) {
+        let Some((leader, follow)) = replicas.ask_to_follow(replica_id) else { return };
+        let stream = self.stream_to(env, leader);
         stream.last_attempt.0 += 1;
         stream.following.insert(replica_id, stream.last_attempt);
         stream.updates.push((replica_id, Update::Follow(stream.last_attempt, Box::new(follow))));
     }
 
-    fn stream_to(&mut self, leader: NodeId) -> &mut Stream {
-        let follower = self.controller.broker_epoch().expect("only a registered broker follows");
-        self.pulls.streams.entry(leader).or_insert_with(|| {
-            self.pulls.last_serial += 1;
+    fn stream_to(&mut self, env: &Env, leader: NodeId) -> &mut Stream {
+        let follower = env.controller.broker_epoch().expect("only a registered broker follows");
+        self.streams.entry(leader).or_insert_with(|| {
+            self.last_serial += 1;
             Stream {
-                exchange: Exchange::new(Session { follower, serial: self.pulls.last_serial }),
+                exchange: Exchange::new(Session { follower, serial: self.last_serial }),
                 following: Map::default(),
                 last_attempt: Attempt::default(),
                 updates: Vec::new(),
@@ -86,66 +81,76 @@ impl Broker {
         })
     }
 
-    pub(crate) fn take_feed(&mut self, leader: NodeId, feed: Feed) {
-        let stream = self.pulls.streams.get_mut(&leader);
+    /// Gives a feed's items to their replicas. `in_conflict` is told of each replica that stops
+    /// following because of one.
+    pub fn take_feed(
+        &mut self,
+        env: &Env,
+        replicas: &mut Replicas,
+        leader: NodeId,
+        feed: Feed,
+        mut in_conflict: impl FnMut(ReplicaId),
+    ) {
+        let stream = self.streams.get_mut(&leader);
         let Some(stream) = stream.filter(|it| it.exchange.session() == feed.session()) else {
             return;
         };
-        let Feed::Items { envelope, items } = feed else { return self.start_over(leader) };
-        if !stream.exchange.receive(&envelope, !items.is_empty(), self.clock.now()) {
-            return self.start_over(leader);
+        let Feed::Items { envelope, items } = feed else {
+            return self.start_over(env, replicas, leader);
+        };
+        if !stream.exchange.receive(&envelope, !items.is_empty(), env.view.now()) {
+            return self.start_over(env, replicas, leader);
         }
         stream.received_bytes += items.iter().map(size_of_item).sum::<usize>();
         if stream.received_bytes > CREDIT_BYTES as usize / 4 {
             stream.exchange.acknowledge_now();
         }
-        items.into_iter().for_each(|item| self.take_item(leader, item));
-    }
-
-    fn take_item(&mut self, leader: NodeId, Item { replica_id, attempt, step }: Item) {
-        if self.pulls.streams[&leader].following.get(&replica_id) != Some(&attempt) {
-            return;
-        }
-        let replica = &mut self
-            .replicas
-            .edit(replica_id)
-            .expect("a following replica is hosted here")
-            .replica;
-        let partition = replica.partition;
-        let (follower, log) = replica.as_follower().expect("a following replica is a follower");
-        let was_in_conflict = follower.is_in_conflict();
-        follower.take(log, step);
-        if follower.is_in_conflict() && !was_in_conflict {
-            tracing::error!(
-                %partition, %replica_id, %leader, committed = %log.committed(),
-                "the leader lacks records that this replica knows to be committed; it has stopped \
-                 following and keeps them"
-            );
-            self.controller.replica_stats.changed(replica_id);
+        for Item { replica_id, attempt, step } in items {
+            if stream.following.get(&replica_id) == Some(&attempt)
+                && take_step(replicas, replica_id, step)
+            {
+                in_conflict(replica_id);
+            }
         }
     }
 
-    fn start_over(&mut self, leader: NodeId) {
-        let Some(broken) = self.pulls.streams.remove(&leader) else { return };
+    fn start_over(&mut self, env: &Env, replicas: &mut Replicas, leader: NodeId) {
+        let Some(broken) = self.streams.remove(&leader) else { return };
         // The new session is announced even if it follows no partition, since that ends the
         // leader's old one.
-        self.stream_to(leader).exchange.probe();
-        broken.following.into_keys().for_each(|replica_id| self.follow(replica_id));
+        self.stream_to(env, leader).exchange.probe();
+        broken.following.into_keys().for_each(|replica_id| self.follow(env, replicas, replica_id));
     }
 
-    pub(crate) fn send_pulls(&mut self) {
-        let mut pulls = Vec::new();
-        for (&leader, stream) in &mut self.pulls.streams {
+    pub fn send(&mut self, env: &mut Env) {
+        for (&leader, stream) in &mut self.streams {
             if stream.updates.is_empty() && !stream.exchange.must_send() {
                 continue;
             }
             let updates = std::mem::take(&mut stream.updates);
-            let envelope = stream.exchange.next_envelope(!updates.is_empty(), self.clock.now());
+            let envelope = stream.exchange.next_envelope(!updates.is_empty(), env.view.now());
             stream.received_bytes = 0;
-            pulls.push((leader, Pull { envelope, credit: CREDIT_BYTES, updates }));
+            env.out.send(leader, Message::Pull(Pull { envelope, credit: CREDIT_BYTES, updates }));
         }
-        pulls.into_iter().for_each(|(leader, pull)| self.send(leader, Message::Pull(pull)));
     }
+}
+
+/// Returns true if the step has put the replica in conflict with its leader.
+fn take_step(replicas: &mut Replicas, replica_id: ReplicaId, step: Step) -> bool {
+    let replica = &mut replicas.edit(replica_id).expect("a following replica is hosted").replica;
+    let partition = replica.partition;
+    let (follower, log) = replica.as_follower().expect("a following replica is a follower");
+    let was_in_conflict = follower.is_in_conflict();
+    follower.take(log, step);
+    let is_new_conflict = follower.is_in_conflict() && !was_in_conflict;
+    if is_new_conflict {
+        tracing::error!(
+            %partition, %replica_id, leader = %follower.leader, committed = %log.committed(),
+            "the leader lacks records that this replica knows to be committed; it has stopped \
+             following and keeps them"
+        );
+    }
+    is_new_conflict
 }
 
 fn size_of_item(item: &Item) -> usize {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use hawser_broker::{BrokerMetrics, DiskMetrics, WaitHistogram};
+use hawser_broker::{BrokerMetrics, DiskMetrics, WaitHistogram, WaitingRequests};
 use hawser_model::metadata::DiskState;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, MetricEncoder, NoLabelSet};
@@ -15,6 +15,7 @@ pub struct Reading(pub BrokerMetrics);
 impl Collector for Reading {
     fn encode(&self, mut out: DescriptorEncoder) -> fmt::Result {
         self.encode_writes(&mut out)?;
+        self.encode_waiting(&mut out)?;
         self.encode_replicas(&mut out)?;
         self.encode_disks(&mut out)
     }
@@ -63,8 +64,29 @@ impl Reading {
                     values point to a slow disk or a slow link between brokers.";
         histogram(
             out.encode_descriptor(name, help, None, MetricType::Histogram)?,
-            &counters.commit_waits,
+            &self.0.commit_waits,
         )
+    }
+
+    fn encode_waiting(&self, out: &mut DescriptorEncoder) -> fmt::Result {
+        let WaitingRequests { produce, fetch, offsets, metadata, coordinator, admin } =
+            self.0.waiting;
+        let help = "Client requests that this broker has begun and cannot answer yet, by kind, \
+                    like the size of Kafka's purgatory. A fetch waits whenever its consumer has \
+                    caught up. A rising count of produce requests means that commits are slow.";
+        let mut family =
+            out.encode_descriptor("requests_waiting", help, None, MetricType::Gauge)?;
+        for (kind, count) in [
+            ("produce", produce),
+            ("fetch", fetch),
+            ("offsets", offsets),
+            ("metadata", metadata),
+            ("coordinator", coordinator),
+            ("admin", admin),
+        ] {
+            family.encode_family(&[("kind", kind)])?.encode_gauge(&count)?;
+        }
+        Ok(())
     }
 
     fn encode_replicas(&self, out: &mut DescriptorEncoder) -> fmt::Result {

@@ -85,7 +85,7 @@ impl Record {
         let elapsed = (after.at.instant - before.at.instant).as_secs_f64();
         let rate = |count: u64| (count as f64 / elapsed).round() as u64;
         let (old, new) = (&before.broker_metrics.counters, &after.broker_metrics.counters);
-        let waits = new.commit_waits.since(&old.commit_waits);
+        let waits = after.broker_metrics.commit_waits.since(&before.broker_metrics.commit_waits);
         if self.seconds.len() == RECORDED_SECONDS as usize {
             self.seconds.pop_front();
         }

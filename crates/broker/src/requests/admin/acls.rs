@@ -21,9 +21,8 @@ use hawser_protocol::kafka::messages::{
 use hawser_protocol::peer::admin::Rejection;
 
 use self::filter::Fields;
-use super::controller::{self, Checked};
+use super::controller::{self, Admin, Checked};
 use crate::requests::wire::text;
-use crate::{Broker, RequestId};
 
 /// The most comparisons of a filter with an ACL that one DeleteAcls request may cause.
 const MOST_COMPARISONS: usize = 10_000_000;
@@ -43,29 +42,23 @@ macro_rules! filter {
     };
 }
 
-fn authorize(broker: &Broker, id: RequestId, operation: Operation) -> Checked<()> {
-    if !broker.config.security.authenticates {
+fn authorize(admin: &Admin, operation: Operation) -> Checked<()> {
+    if !admin.view.config.security.authenticates {
         let advice = "ACLs need authentication; set security.sasl or tls.client_ca";
         return Err(Rejection::new(ErrorCode::SecurityDisabled, advice));
     }
-    broker.rights(id).demand(operation, Resource::Cluster)
+    admin.rights.demand(operation, Resource::Cluster)
 }
 
-fn matching(broker: &Broker, filter: &Fields) -> Vec<Acl> {
-    let mut found: Vec<_> = broker.access().acls().filter(|acl| filter.matches(acl)).collect();
+pub fn describe(admin: &mut Admin, request: &DescribeAclsRequest) -> Option<DescribeAclsResponse> {
+    let outcome = admin.if_up_to_date(authorize(admin, Describe))?;
+    let (code, message) = controller::on_the_wire(&outcome);
+    let (filter, acls) = (filter!(request), admin.view.cluster.access().acls());
+    let mut found: Vec<_> = acls.filter(|acl| outcome.is_ok() && filter.matches(acl)).collect();
     found.sort_unstable();
-    found
-}
-
-pub fn describe(broker: &mut Broker, id: RequestId, request: DescribeAclsRequest) {
-    controller::if_up_to_date(broker, authorize(broker, id, Describe), move |broker, outcome| {
-        let found = outcome.map(|()| matching(broker, &filter!(request)));
-        let (code, message) = controller::on_the_wire(&found);
-        let found = found.unwrap_or_default();
-        let resources = found.chunk_by(|a, b| a.pattern == b.pattern).map(describe_resource);
-        let response = DescribeAclsResponse::default().with_resources(resources.collect());
-        broker.respond(id, response.with_error_code(code).with_error_message(message));
-    });
+    let resources = found.chunk_by(|a, b| a.pattern == b.pattern).map(describe_resource);
+    let response = DescribeAclsResponse::default().with_resources(resources.collect());
+    Some(response.with_error_code(code).with_error_message(message))
 }
 
 fn describe_resource(acls: &[Acl]) -> DescribeAclsResource {
@@ -85,19 +78,16 @@ fn describe_resource(acls: &[Acl]) -> DescribeAclsResource {
         .with_acls(rules.collect())
 }
 
-pub fn create(broker: &mut Broker, id: RequestId, request: CreateAclsRequest) {
-    let permitted = authorize(broker, id, Alter);
-    let changes = request.creations.iter().map(|asked| {
+pub fn create(admin: &mut Admin, request: &CreateAclsRequest) -> Option<CreateAclsResponse> {
+    let permitted = authorize(admin, Alter);
+    let results = admin.change_access(request.creations.iter().map(|asked| {
         permitted.clone()?;
         Ok(vec![AccessChange::AddAcl(fields_of(asked).acl()?)])
+    }))?;
+    let rows = results.iter().map(controller::on_the_wire).map(|(code, message)| {
+        AclCreationResult::default().with_error_code(code).with_error_message(message)
     });
-    let (author, changes) = (broker.author(id), changes.collect());
-    controller::change_access(broker, &author, changes, move |broker, results| {
-        let rows = results.iter().map(controller::on_the_wire).map(|(code, message)| {
-            AclCreationResult::default().with_error_code(code).with_error_message(message)
-        });
-        broker.respond(id, CreateAclsResponse::default().with_results(rows.collect()));
-    });
+    Some(CreateAclsResponse::default().with_results(rows.collect()))
 }
 
 fn fields_of(asked: &AclCreation) -> Fields<'_> {
@@ -112,36 +102,32 @@ fn fields_of(asked: &AclCreation) -> Fields<'_> {
     }
 }
 
-pub fn delete(broker: &mut Broker, id: RequestId, request: DeleteAclsRequest) {
-    let author = broker.author(id);
-    controller::if_up_to_date(broker, authorize(broker, id, Alter), move |broker, outcome| {
-        let mut left: Vec<_> = broker.access().acls().filter(|_| outcome.is_ok()).collect();
-        left.sort_unstable();
-        let mut comparisons = 0;
-        // An ACL is counted under the first filter that matches it, so the response lists none
-        // twice.
-        let mut find = |asked: &Fields| {
-            outcome.clone()?;
-            comparisons += left.len();
-            if comparisons > MOST_COMPARISONS {
-                let advice = "the request has too many filters; send this one in another";
-                return Err(Rejection::new(ErrorCode::PolicyViolation, advice));
-            }
-            Ok(left.extract_if(.., |acl| asked.matches(acl)).collect::<Vec<_>>())
-        };
-        let found: Vec<_> = request.filters.iter().map(|asked| find(&filter!(asked))).collect();
-        let removals = |acls: Vec<Acl>| acls.into_iter().map(AccessChange::RemoveAcl).collect();
-        let changes = found.iter().map(|acls| acls.clone().map(removals)).collect();
-        controller::change_access(broker, &author, changes, move |broker, results| {
-            let rows = found.into_iter().zip(results).map(|(acls, done)| deleted(acls, done));
-            broker.respond(id, DeleteAclsResponse::default().with_filter_results(rows.collect()));
-        });
-    });
+pub fn delete(admin: &mut Admin, request: &DeleteAclsRequest) -> Option<DeleteAclsResponse> {
+    let outcome = admin.if_up_to_date(authorize(admin, Alter))?;
+    let mut left: Vec<_> = admin.view.cluster.access().acls().filter(|_| outcome.is_ok()).collect();
+    left.sort_unstable();
+    let mut comparisons = 0;
+    // An ACL is counted under the first filter that matches it, so the response lists none twice.
+    let results = admin.change_access(request.filters.iter().map(|asked| {
+        outcome.clone()?;
+        comparisons += left.len();
+        if comparisons > MOST_COMPARISONS {
+            let advice = "the request has too many filters; send this one in another";
+            return Err(Rejection::new(ErrorCode::PolicyViolation, advice));
+        }
+        let filter = filter!(asked);
+        Ok(left.extract_if(.., |acl| filter.matches(acl)).map(AccessChange::RemoveAcl).collect())
+    }))?;
+    Some(
+        DeleteAclsResponse::default()
+            .with_filter_results(results.into_iter().map(deleted).collect()),
+    )
 }
 
-fn deleted(acls: Checked<Vec<Acl>>, done: Checked<()>) -> DeleteAclsFilterResult {
-    let (code, message) = controller::on_the_wire(&done);
-    let rows = done.and(acls).into_iter().flatten().map(|acl| {
+fn deleted(changes: Checked<Vec<AccessChange>>) -> DeleteAclsFilterResult {
+    let (code, message) = controller::on_the_wire(&changes);
+    let removed = |change| if let AccessChange::RemoveAcl(acl) = change { Some(acl) } else { None };
+    let rows = changes.into_iter().flatten().filter_map(removed).map(|acl| {
         let (principal, host) = filter::principal_and_host(&acl);
         DeleteAclsMatchingAcl::default()
             .with_error_message(None)

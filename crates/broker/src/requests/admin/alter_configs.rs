@@ -8,14 +8,13 @@ use hawser_protocol::kafka::messages::{
     IncrementalAlterConfigsResponse, alter_configs_response, incremental_alter_configs_response,
 };
 use hawser_protocol::kafka::{ErrorCode, StrBytes, TopicRef};
-use hawser_protocol::peer::admin::{ConfigChange, Edit, Rejection, Request};
+use hawser_protocol::peer::admin::{ConfigChange, Edit, Rejection, Reply, Request};
 
 use super::broker_settings::{self, THROTTLES};
-use super::controller::{self, Checked, NO_TIMEOUT};
+use super::controller::{self, Admin, Checked, NO_TIMEOUT};
 use super::describe_configs::{BROKER, TOPIC, owner, unknown_resource};
-use crate::gather::Part;
 use crate::requests::wire::repeated;
-use crate::{Broker, RequestId};
+use crate::view::View;
 
 const SET: i8 = 0;
 const DELETE: i8 = 1;
@@ -40,11 +39,11 @@ enum Change {
 /// Builds the rows of either response. The two have the same fields, but of different types.
 macro_rules! rows {
     ($module:ident, $request:expr, $results:expr) => {{
-        let rows = $request.resources.into_iter().zip($results).map(|(resource, result)| {
+        let rows = $request.resources.iter().zip($results).map(|(resource, result)| {
             let (code, message) = controller::on_the_wire(&result);
             $module::AlterConfigsResourceResponse::default()
                 .with_resource_type(resource.resource_type)
-                .with_resource_name(resource.resource_name)
+                .with_resource_name(resource.resource_name.clone())
                 .with_error_code(code)
                 .with_error_message(message)
         });
@@ -52,26 +51,25 @@ macro_rules! rows {
     }};
 }
 
-pub fn replace(broker: &mut Broker, id: RequestId, request: AlterConfigsRequest) {
+pub fn replace(admin: &mut Admin, request: &AlterConfigsRequest) -> Option<AlterConfigsResponse> {
     let resource_edits = request.resources.iter().map(|resource| ResourceEdit {
         kind: resource.resource_type,
         name: resource.resource_name.clone(),
         replace_all: true,
         edits: resource.configs.iter().map(|it| parse(&it.name, SET, &it.value)).collect(),
     });
-    alter_all(
-        broker,
-        broker.rights(id),
-        resource_edits.collect(),
-        request.validate_only,
-        move |broker, results| {
-            let rows = rows!(alter_configs_response, request, results);
-            broker.respond(id, AlterConfigsResponse::default().with_responses(rows));
-        },
-    );
+    let results = alter_all(admin, resource_edits, request.validate_only)?;
+    Some(AlterConfigsResponse::default().with_responses(rows!(
+        alter_configs_response,
+        request,
+        results
+    )))
 }
 
-pub fn edit(broker: &mut Broker, id: RequestId, request: IncrementalAlterConfigsRequest) {
+pub fn edit(
+    admin: &mut Admin,
+    request: &IncrementalAlterConfigsRequest,
+) -> Option<IncrementalAlterConfigsResponse> {
     let resource_edits = request.resources.iter().map(|resource| ResourceEdit {
         kind: resource.resource_type,
         name: resource.resource_name.clone(),
@@ -79,16 +77,9 @@ pub fn edit(broker: &mut Broker, id: RequestId, request: IncrementalAlterConfigs
         edits: (resource.configs.iter().map(|it| parse(&it.name, it.config_operation, &it.value)))
             .collect(),
     });
-    alter_all(
-        broker,
-        broker.rights(id),
-        resource_edits.collect(),
-        request.validate_only,
-        move |broker, results| {
-            let rows = rows!(incremental_alter_configs_response, request, results);
-            broker.respond(id, IncrementalAlterConfigsResponse::default().with_responses(rows));
-        },
-    );
+    let results = alter_all(admin, resource_edits, request.validate_only)?;
+    let rows = rows!(incremental_alter_configs_response, request, results);
+    Some(IncrementalAlterConfigsResponse::default().with_responses(rows))
 }
 
 fn parse(name: &str, operation: i8, value: &Option<StrBytes>) -> Checked<(String, Edit)> {
@@ -106,62 +97,56 @@ fn parse(name: &str, operation: i8, value: &Option<StrBytes>) -> Checked<(String
 }
 
 fn alter_all(
-    broker: &mut Broker,
-    rights: Rights,
-    resource_edits: Vec<ResourceEdit>,
+    admin: &mut Admin,
+    resource_edits: impl Iterator<Item = ResourceEdit>,
     validate_only: bool,
-    then: impl FnOnce(&mut Broker, Vec<Checked<()>>) + Send + 'static,
-) {
-    controller::with_fresh_metadata(broker, move |broker, freshness| {
-        let repeated = repeated(
-            resource_edits
-                .iter()
-                .map(|resource_edit| (resource_edit.kind, resource_edit.name.clone())),
-        );
-        let (mut count, mut topics, mut topic_parts) = (0, Vec::new(), Vec::new());
-        let begin = |broker: &mut Broker, resource_edit: ResourceEdit, part: Part<_>| {
-            count += 1;
-            let change = if repeated.contains(&(resource_edit.kind, resource_edit.name.clone())) {
-                Err(Rejection::new(ErrorCode::InvalidRequest, "name each resource only once"))
-            } else if count > MOST_RESOURCES {
+) -> Option<Vec<Checked<()>>> {
+    let freshness = admin.refresh_metadata()?;
+    admin.route(|admin| {
+        let resource_edits: Vec<_> = resource_edits.collect();
+        let repeated = repeated(resource_edits.iter().map(|it| (it.kind, it.name.clone())));
+        // The controller rate-limits changes to topics per request, so they are all sent in one.
+        let (topics_slot, mut topics) = (admin.new_slot(None), Vec::new());
+        let routes = resource_edits.into_iter().enumerate().map(|(place, resource_edit)| {
+            if repeated.contains(&(resource_edit.kind, resource_edit.name.clone())) {
+                return Err(Rejection::new(
+                    ErrorCode::InvalidRequest,
+                    "name each resource only once",
+                ));
+            } else if place >= MOST_RESOURCES {
                 let advice =
                     format!("one request may name {MOST_RESOURCES} resources; use several");
-                Err(Rejection::new(ErrorCode::PolicyViolation, advice))
-            } else {
-                freshness.qualify(change_for(broker, &rights, resource_edit))
-            };
-            match change {
-                Ok(Change::Topic(change)) => {
-                    topics.push(Ok(change));
-                    topic_parts.push(part);
-                }
-                Ok(Change::Throttles(_)) if validate_only => part.fill(broker, Ok(())),
-                Ok(Change::Throttles(throttles)) => set_throttles(broker, throttles, part),
-                Err(rejection) => part.fill(broker, Err(rejection)),
+                return Err(Rejection::new(ErrorCode::PolicyViolation, advice));
             }
-        };
-        broker.gather(resource_edits, begin, then);
-        // The controller rate-limits changes to topics per request, so they are all sent in one.
-        let request = |topics| Request::AlterTopics { topics, validate_only };
-        controller::forward(broker, topics, NO_TIMEOUT, request, |broker, results| {
-            topic_parts.into_iter().zip(results).for_each(|(part, it)| part.fill(broker, it));
+            Ok(match freshness.qualify(change_for(admin.view, admin.rights, resource_edit))? {
+                Change::Topic(change) => {
+                    topics.push(change);
+                    topics_slot
+                }
+                Change::Throttles(_) if validate_only => {
+                    admin.new_slot(Some(Reply::Each(vec![Ok(())])))
+                }
+                Change::Throttles(throttles) => {
+                    let slot = admin.new_slot(None);
+                    admin.send(slot, Request::SetThrottles(throttles), NO_TIMEOUT);
+                    slot
+                }
+            })
         });
-    });
+        let routes = routes.collect();
+        if !topics.is_empty() {
+            admin.send(topics_slot, Request::AlterTopics { topics, validate_only }, NO_TIMEOUT);
+        }
+        routes
+    })
 }
 
-fn set_throttles(broker: &mut Broker, throttles: Vec<Throttle>, part: Part<Checked<()>>) {
-    let only = |mut lists: Vec<_>| Request::SetThrottles(lists.remove(0));
-    controller::forward(broker, vec![Ok(throttles)], NO_TIMEOUT, only, |broker, mut results| {
-        part.fill(broker, results.remove(0));
-    });
-}
-
-fn change_for(broker: &Broker, rights: &Rights, resource_edit: ResourceEdit) -> Checked<Change> {
+fn change_for(view: &View, rights: &Rights, resource_edit: ResourceEdit) -> Checked<Change> {
     let ResourceEdit { kind, name, replace_all, edits } = resource_edit;
     rights.demand(AlterConfigs, owner(kind, &name))?;
     match kind {
         TOPIC => {
-            let topic = controller::topic_id(broker, &TopicRef::Name(name))?;
+            let topic = controller::topic_id(view, &TopicRef::Name(name))?;
             Ok(Change::Topic(ConfigChange { topic, replace_all, edits: edits? }))
         }
         BROKER => {

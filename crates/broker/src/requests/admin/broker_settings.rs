@@ -8,7 +8,8 @@ use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::admin::Rejection;
 
 use super::controller::Checked;
-use crate::Broker;
+use crate::disks::{Disk, Disks};
+use crate::view::View;
 
 /// The config through which the command line finds the HTTP interface. Any user may read it.
 pub const HTTP_PORT: &str = "hawser.http.port";
@@ -27,9 +28,9 @@ pub fn broker_named(name: &str) -> Checked<Option<NodeId>> {
     })
 }
 
-pub fn fixed(broker: &Broker) -> Vec<(&'static str, String)> {
-    let (config, settings) = (&broker.config, &broker.config.settings);
-    let paths: Vec<_> = broker.disks.by_path().map(|(path, _)| path).collect();
+pub fn fixed(view: &View, disks: &Disks) -> Vec<(&'static str, String)> {
+    let (config, settings) = (&view.config, &view.config.settings);
+    let paths: Vec<_> = disks.all().map(Disk::path).collect();
     vec![
         ("advertised.listeners", format!("{}://{}", config.security.protocol(), config.kafka)),
         ("auto.create.topics.enable", settings.auto_create_topics.to_string()),

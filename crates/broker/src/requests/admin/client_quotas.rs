@@ -15,9 +15,8 @@ use hawser_protocol::kafka::messages::{
 use hawser_protocol::kafka::{ErrorCode, StrBytes};
 use hawser_protocol::peer::admin::{Rejection, Request};
 
-use super::controller::{self, Checked, NO_TIMEOUT};
+use super::controller::{self, Admin, Checked, NO_TIMEOUT};
 use crate::requests::wire::text;
-use crate::{Broker, RequestId};
 
 /// Kafka's match types: how a filter's component matches an entity's name.
 const EXACTLY: i8 = 0;
@@ -27,18 +26,19 @@ const ANY: i8 = 2;
 /// Kafka's third entity type. Filters may name it, but Hawser has no quotas of this type.
 const ADDRESS: &str = "ip";
 
-pub fn describe(broker: &mut Broker, id: RequestId, request: DescribeClientQuotasRequest) {
-    let permitted = broker.rights(id).demand(DescribeConfigs, Resource::Cluster);
-    controller::with_fresh_metadata(broker, move |broker, _| {
-        let valid = permitted.and_then(|()| request.components.iter().try_for_each(check_filter));
-        let entries = valid.map(|()| {
-            let found = broker.cluster.quotas().iter().filter(|(it, _)| passes(it, &request));
-            found.map(entry).collect()
-        });
-        let (code, message) = controller::on_the_wire(&entries);
-        let response = DescribeClientQuotasResponse::default().with_error_code(code);
-        broker.respond(id, response.with_error_message(message).with_entries(entries.ok()));
-    });
+pub fn describe(
+    admin: &mut Admin,
+    request: &DescribeClientQuotasRequest,
+) -> Option<DescribeClientQuotasResponse> {
+    admin.refresh_metadata()?;
+    let permitted = admin.rights.demand(DescribeConfigs, Resource::Cluster);
+    let valid = permitted.and_then(|()| request.components.iter().try_for_each(check_filter));
+    let quotas = admin.view.cluster.quotas();
+    let entries =
+        valid.map(|()| quotas.iter().filter(|(it, _)| passes(it, request)).map(entry).collect());
+    let (code, message) = controller::on_the_wire(&entries);
+    let response = DescribeClientQuotasResponse::default().with_error_code(code);
+    Some(response.with_error_message(message).with_entries(entries.ok()))
 }
 
 fn check_filter(filter: &ComponentData) -> Checked<()> {
@@ -74,8 +74,11 @@ fn entry((entity, rates): (&Entity, &Rates)) -> described::EntryData {
     described::EntryData::default().with_entity(parts.collect()).with_values(values.collect())
 }
 
-pub fn alter(broker: &mut Broker, id: RequestId, request: AlterClientQuotasRequest) {
-    let permitted = broker.rights(id).demand(AlterConfigs, Resource::Cluster);
+pub fn alter(
+    admin: &mut Admin,
+    request: &AlterClientQuotasRequest,
+) -> Option<AlterClientQuotasResponse> {
+    let permitted = admin.rights.demand(AlterConfigs, Resource::Cluster);
     let changes = request.entries.iter().map(|entry| {
         permitted.clone()?;
         let entity = entity(entry)?;
@@ -84,19 +87,17 @@ pub fn alter(broker: &mut Broker, id: RequestId, request: AlterClientQuotasReque
         quotas.retain(|_| !request.validate_only);
         Ok(quotas)
     });
-    let (changes, set) = (changes.collect(), Request::SetQuotas);
-    controller::forward::<_, ()>(broker, changes, NO_TIMEOUT, set, move |broker, results| {
-        let entries = request.entries.into_iter().zip(results).map(|(asked, result)| {
-            let (code, message) = controller::on_the_wire(&result);
-            let parts = asked.entity.into_iter().map(|part| {
-                let echo = altered::EntityData::default().with_entity_type(part.entity_type);
-                echo.with_entity_name(part.entity_name)
-            });
-            let entry = altered::EntryData::default().with_entity(parts.collect());
-            entry.with_error_code(code).with_error_message(message)
+    let results = admin.forward::<_, ()>(changes, NO_TIMEOUT, Request::SetQuotas)?;
+    let entries = request.entries.iter().zip(results).map(|(asked, result)| {
+        let (code, message) = controller::on_the_wire(&result);
+        let parts = asked.entity.iter().map(|part| {
+            let echo = altered::EntityData::default().with_entity_type(part.entity_type.clone());
+            echo.with_entity_name(part.entity_name.clone())
         });
-        broker.respond(id, AlterClientQuotasResponse::default().with_entries(entries.collect()));
+        let entry = altered::EntryData::default().with_entity(parts.collect());
+        entry.with_error_code(code).with_error_message(message)
     });
+    Some(AlterClientQuotasResponse::default().with_entries(entries.collect()))
 }
 
 fn entity(entry: &EntryData) -> Checked<Entity> {

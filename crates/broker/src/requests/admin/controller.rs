@@ -5,14 +5,17 @@
 
 use std::time::Duration;
 
+use hawser_access::Rights;
 use hawser_model::metadata::AccessChange;
 use hawser_model::{NodeId, PartitionId, TopicId};
 use hawser_protocol::kafka::messages::BrokerId;
 use hawser_protocol::kafka::{self, ErrorCode, StrBytes, TopicRef};
 use hawser_protocol::peer::admin::{Operation, Plan, Rejection, Reply, Request};
 
-use crate::Broker;
+use crate::disks::Disks;
+use crate::requests::context::Context;
 use crate::requests::wire::text;
+use crate::view::View;
 
 /// Some clients send a timeout of zero to mean "do not wait", which is no reason to fail.
 const MIN_TIMEOUT: Duration = Duration::from_secs(5);
@@ -24,7 +27,7 @@ const WAIT_FOR_METADATA: Duration = Duration::from_secs(1);
 pub type Checked<T> = Result<T, Rejection>;
 
 /// The controller's result for one item.
-pub trait Outcome: Sized + Send + 'static {
+pub trait Outcome: Sized {
     fn list_in(reply: Reply) -> Option<Vec<Checked<Self>>>;
 }
 
@@ -40,51 +43,151 @@ impl Outcome for Plan {
     }
 }
 
-pub fn operate(
-    broker: &mut Broker,
-    operations: Vec<Checked<Operation>>,
-    timeout_ms: i32,
-    then: impl FnOnce(&mut Broker, Vec<Checked<Plan>>) + Send + 'static,
-) {
-    let request = |operations| Request::Operate { operations, dry_run: false };
-    forward(broker, operations, timeout_ms, request, then);
+/// What one request has asked of the controller so far, and what it has heard.
+#[derive(Default)]
+pub struct Exchange {
+    /// One slot for each question, in the order in which the handler came to them.
+    replies: Vec<Option<Reply>>,
+    /// For each of the request's items, its refusal or the slot of the reply that decides it.
+    routes: Option<Vec<Checked<usize>>>,
+    access_changes: Option<Vec<Checked<Vec<AccessChange>>>>,
 }
 
-/// Forwards changes to users and ACLs, and logs who asked for them. Each list of changes is applied
-/// atomically.
-pub fn change_access(
-    broker: &mut Broker,
-    author: &str,
-    lists: Vec<Checked<Vec<AccessChange>>>,
-    then: impl FnOnce(&mut Broker, Vec<Checked<()>>) + Send + 'static,
-) {
-    let changes: Vec<_> = lists.iter().flatten().flatten().map(AccessChange::to_string).collect();
-    if !changes.is_empty() {
-        tracing::info!("{author:?} asks to {}", changes.join("; "));
+impl Exchange {
+    pub fn take_reply(&mut self, slot: usize, reply: Option<Reply>) {
+        self.replies[slot] = reply;
     }
-    forward(broker, lists, NO_TIMEOUT, Request::ChangeAccess, then);
 }
 
-pub fn forward<Item, T: Outcome>(
-    broker: &mut Broker,
-    items: Vec<Checked<Item>>,
-    timeout_ms: i32,
-    request: impl FnOnce(Vec<Item>) -> Request,
-    then: impl FnOnce(&mut Broker, Vec<Checked<T>>) + Send + 'static,
-) {
-    if items.iter().all(Result::is_err) {
-        return then(broker, items.into_iter().filter_map(Result::err).map(Err).collect());
+/// One run of a handler. A method that returns `None` has asked the controller, and returns the
+/// answer in the next run. Iterators of items are consumed only in the run that sends them.
+pub struct Admin<'a, 'b> {
+    pub view: &'a View,
+    pub rights: &'a Rights,
+    author: &'a str,
+    cx: &'a mut Context<'b>,
+    exchange: &'a mut Exchange,
+}
+
+impl<'a, 'b> Admin<'a, 'b> {
+    pub fn new(
+        cx: &'a mut Context<'b>,
+        author: &'a str,
+        rights: &'a Rights,
+        exchange: &'a mut Exchange,
+    ) -> Self {
+        Self { view: cx.view, rights, author, cx, exchange }
     }
-    let refused: Vec<_> = items.iter().map(|item| item.as_ref().err().cloned()).collect();
-    let timeout = kafka::timeout(timeout_ms).max(MIN_TIMEOUT);
-    broker.ask(request(items.into_iter().flatten().collect()), timeout, |broker, reply| {
-        let mut decided = reply.and_then(T::list_in).unwrap_or_default().into_iter();
-        let results = refused.into_iter().map(|refusal| match refusal {
-            Some(refusal) => Err(refusal),
-            None => decided.next().unwrap_or_else(|| Err(unanswered())),
+
+    pub fn disks(&self) -> &Disks {
+        self.cx.disks()
+    }
+
+    /// Tries to catch up with the controller, so that a topic that was just created through another
+    /// broker is known to this one.
+    pub fn refresh_metadata(&mut self) -> Option<Freshness> {
+        Some(Freshness { is_confirmed: self.barrier(WAIT_FOR_METADATA)? })
+    }
+
+    /// For requests that must never be answered from stale metadata. Gives an error if the request
+    /// is not permitted, or if the broker could not catch up with the controller.
+    pub fn if_up_to_date(&mut self, permitted: Checked<()>) -> Option<Checked<()>> {
+        Some(if permitted.is_err() || self.barrier(MIN_TIMEOUT)? {
+            permitted
+        } else {
+            Err(silence())
+        })
+    }
+
+    /// Whether the controller answered a barrier, which must be the handler's first question.
+    fn barrier(&mut self, timeout: Duration) -> Option<bool> {
+        if self.exchange.replies.is_empty() {
+            let slot = self.new_slot(None);
+            self.cx.ask(Some(slot), Request::Barrier, timeout);
+            return None;
+        }
+        Some(self.exchange.replies[0].is_some())
+    }
+
+    pub fn operate(
+        &mut self,
+        operations: impl IntoIterator<Item = Checked<Operation>>,
+        timeout_ms: i32,
+    ) -> Option<Vec<Checked<Plan>>> {
+        self.forward(operations, timeout_ms, |operations| Request::Operate {
+            operations,
+            dry_run: false,
+        })
+    }
+
+    /// Forwards changes to users and ACLs, and logs who asked for them. Each list of changes is
+    /// applied atomically, and is returned if it was.
+    pub fn change_access(
+        &mut self,
+        lists: impl Iterator<Item = Checked<Vec<AccessChange>>>,
+    ) -> Option<Vec<Checked<Vec<AccessChange>>>> {
+        let lists = self.exchange.access_changes.get_or_insert_with(|| {
+            let lists: Vec<_> = lists.collect();
+            let changes: Vec<_> =
+                lists.iter().flatten().flatten().map(AccessChange::to_string).collect();
+            if !changes.is_empty() {
+                tracing::info!("{:?} asks to {}", self.author, changes.join("; "));
+            }
+            lists
         });
-        then(broker, results.collect());
-    });
+        let lists = lists.clone();
+        let results =
+            self.forward::<_, ()>(lists.iter().cloned(), NO_TIMEOUT, Request::ChangeAccess)?;
+        Some(results.into_iter().zip(lists).map(|(result, list)| result.and(list)).collect())
+    }
+
+    /// Sends the items that were not refused in one request, and returns each item's result.
+    pub fn forward<Item, T: Outcome>(
+        &mut self,
+        items: impl IntoIterator<Item = Checked<Item>>,
+        timeout_ms: i32,
+        request: impl FnOnce(Vec<Item>) -> Request,
+    ) -> Option<Vec<Checked<T>>> {
+        self.route(|admin| {
+            let (slot, mut accepted) = (admin.new_slot(None), Vec::new());
+            let routes =
+                items.into_iter().map(|it| it.map(|item| accepted.push(item)).and(Ok(slot)));
+            let routes = routes.collect();
+            if !accepted.is_empty() {
+                admin.send(slot, request(accepted), timeout_ms);
+            }
+            routes
+        })
+    }
+
+    /// Like [`Self::forward`], for items that need several requests. `plan` sends those, and
+    /// returns each item's refusal or slot.
+    pub fn route<T: Outcome>(
+        &mut self,
+        plan: impl FnOnce(&mut Self) -> Vec<Checked<usize>>,
+    ) -> Option<Vec<Checked<T>>> {
+        let routes = self.exchange.routes.take().unwrap_or_else(|| plan(self));
+        if self.cx.waits() > 0 {
+            self.exchange.routes = Some(routes);
+            return None;
+        }
+        let lists = self.exchange.replies.drain(..).map(|reply| reply.and_then(T::list_in));
+        let mut decided: Vec<_> = lists.map(|list| list.unwrap_or_default().into_iter()).collect();
+        let results = routes
+            .into_iter()
+            .map(|slot| decided[slot?].next().unwrap_or_else(|| Err(unanswered())));
+        Some(results.collect())
+    }
+
+    /// Makes room for a reply, which may be given here if the controller need not be asked.
+    pub fn new_slot(&mut self, reply: Option<Reply>) -> usize {
+        self.exchange.replies.push(reply);
+        self.exchange.replies.len() - 1
+    }
+
+    pub fn send(&mut self, slot: usize, request: Request, timeout_ms: i32) {
+        self.cx.ask(Some(slot), request, kafka::timeout(timeout_ms).max(MIN_TIMEOUT));
+    }
 }
 
 fn unanswered() -> Rejection {
@@ -122,38 +225,12 @@ impl Freshness {
     }
 }
 
-/// Tries to catch up with the controller before calling `then`, so that a topic that was just
-/// created through another broker is known to this one.
-pub fn with_fresh_metadata(
-    broker: &mut Broker,
-    then: impl FnOnce(&mut Broker, Freshness) + Send + 'static,
-) {
-    broker.ask(Request::Barrier, WAIT_FOR_METADATA, |broker, reply| {
-        then(broker, Freshness { is_confirmed: reply.is_some() });
-    });
-}
-
-/// For requests that must never be answered from stale metadata. `then` gets an error if the
-/// request is not permitted, or if the broker could not catch up with the controller.
-pub fn if_up_to_date(
-    broker: &mut Broker,
-    permitted: Checked<()>,
-    then: impl FnOnce(&mut Broker, Checked<()>) + Send + 'static,
-) {
-    if permitted.is_err() {
-        return then(broker, permitted);
-    }
-    broker.ask(Request::Barrier, MIN_TIMEOUT, |broker, reply| {
-        then(broker, reply.map(drop).ok_or_else(silence));
-    });
-}
-
-pub fn topic_id(broker: &Broker, topic: &TopicRef) -> Checked<TopicId> {
-    let found = broker.find_topic(topic).map(|topic| topic.id);
+pub fn topic_id(view: &View, topic: &TopicRef) -> Checked<TopicId> {
+    let found = view.find_topic(topic).map(|topic| topic.id);
     found.map_err(|code| Rejection::new(code, "there is no such topic"))
 }
 
-pub fn partition_id(broker: &Broker, topic: &StrBytes, index: i32) -> Checked<PartitionId> {
-    let found = broker.find(&TopicRef::Name(topic.clone()), index).map(|named| named.id);
+pub fn partition_id(view: &View, topic: &StrBytes, index: i32) -> Checked<PartitionId> {
+    let found = view.find(&TopicRef::Name(topic.clone()), index).map(|named| named.id);
     found.map_err(|code| Rejection::new(code, format!("there is no partition {topic}-{index}")))
 }

@@ -8,30 +8,29 @@ use hawser_protocol::kafka::messages::create_partitions_response::CreatePartitio
 use hawser_protocol::kafka::messages::{CreatePartitionsRequest, CreatePartitionsResponse};
 use hawser_protocol::peer::admin::{NewPartitions, Request};
 
-use super::controller::{self, Checked};
-use crate::{Broker, RequestId};
+use super::controller::{self, Admin, Checked};
+use crate::view::View;
 
-pub fn handle(broker: &mut Broker, id: RequestId, request: CreatePartitionsRequest) {
-    let CreatePartitionsRequest { topics: asked, timeout_ms, validate_only, .. } = request;
-    let rights = broker.rights(id);
-    controller::with_fresh_metadata(broker, move |broker, freshness| {
-        let topics = asked.iter().map(|topic| new_partitions(broker, &rights, topic));
-        let topics = topics.map(|it| freshness.qualify(it)).collect();
-        let request = |topics| Request::CreatePartitions { topics, validate_only };
-        controller::forward(broker, topics, timeout_ms, request, move |broker, results| {
-            let rows = asked.into_iter().zip(results).map(|(topic, result)| row(topic, &result));
-            broker.respond(id, CreatePartitionsResponse::default().with_results(rows.collect()));
-        });
-    });
+pub fn handle(
+    admin: &mut Admin,
+    request: &CreatePartitionsRequest,
+) -> Option<CreatePartitionsResponse> {
+    let CreatePartitionsRequest { topics: ref asked, timeout_ms, validate_only, .. } = *request;
+    let (view, rights, freshness) = (admin.view, admin.rights, admin.refresh_metadata()?);
+    let topics = asked.iter().map(|topic| freshness.qualify(new_partitions(view, rights, topic)));
+    let request = |topics| Request::CreatePartitions { topics, validate_only };
+    let results = admin.forward(topics, timeout_ms, request)?;
+    let rows = asked.iter().zip(results).map(|(topic, result)| row(topic, &result));
+    Some(CreatePartitionsResponse::default().with_results(rows.collect()))
 }
 
 fn new_partitions(
-    broker: &Broker,
+    view: &View,
     rights: &Rights,
     asked: &CreatePartitionsTopic,
 ) -> Checked<NewPartitions> {
     rights.demand(Alter, Resource::Topic(&asked.name))?;
-    let topic = controller::topic_id(broker, &TopicRef::Name(asked.name.0.clone()))?;
+    let topic = controller::topic_id(view, &TopicRef::Name(asked.name.0.clone()))?;
     // Some clients send an empty list for "no assignment".
     let assigned = asked.assignments.as_ref().filter(|list| !list.is_empty()).map(|list| {
         list.iter()
@@ -45,8 +44,8 @@ fn new_partitions(
     })
 }
 
-fn row(topic: CreatePartitionsTopic, result: &Checked<()>) -> CreatePartitionsTopicResult {
+fn row(topic: &CreatePartitionsTopic, result: &Checked<()>) -> CreatePartitionsTopicResult {
     let (code, message) = controller::on_the_wire(result);
-    let row = CreatePartitionsTopicResult::default().with_name(topic.name);
+    let row = CreatePartitionsTopicResult::default().with_name(topic.name.clone());
     row.with_error_code(code).with_error_message(message)
 }

@@ -11,9 +11,9 @@ use hawser_protocol::kafka::messages::create_topics_response::{
 use hawser_protocol::kafka::messages::{CreateTopicsRequest, CreateTopicsResponse};
 use hawser_protocol::peer::admin::{CreatedTopic, Layout, NewTopic, Rejection, Reply, Request};
 
-use super::controller::{self, Checked, Outcome};
+use super::controller::{self, Admin, Checked, Outcome};
 use super::describe_configs;
-use crate::{Broker, RequestId};
+use crate::view::View;
 
 impl Outcome for CreatedTopic {
     fn list_in(reply: Reply) -> Option<Vec<Checked<Self>>> {
@@ -21,17 +21,14 @@ impl Outcome for CreatedTopic {
     }
 }
 
-pub fn handle(broker: &mut Broker, id: RequestId, request: CreateTopicsRequest) {
-    let CreateTopicsRequest { topics: asked, timeout_ms, validate_only, .. } = request;
-    let rights = broker.rights(id);
-    let topics = asked.iter().map(|asked| new_topic(&rights, asked)).collect();
+pub fn handle(admin: &mut Admin, request: &CreateTopicsRequest) -> Option<CreateTopicsResponse> {
+    let CreateTopicsRequest { topics: ref asked, timeout_ms, validate_only, .. } = *request;
+    let (view, rights) = (admin.view, admin.rights);
+    let topics = asked.iter().map(|asked| new_topic(rights, asked));
     let request = |topics| Request::CreateTopics { topics, validate_only };
-    controller::forward(broker, topics, timeout_ms, request, move |broker, results| {
-        let rows =
-            asked.into_iter().zip(results).map(|(asked, it)| row(broker, &rights, asked, it));
-        let response = CreateTopicsResponse::default().with_topics(rows.collect());
-        broker.respond(id, response);
-    });
+    let results = admin.forward(topics, timeout_ms, request)?;
+    let rows = asked.iter().zip(results).map(|(asked, it)| row(view, rights, asked, it));
+    Some(CreateTopicsResponse::default().with_topics(rows.collect()))
 }
 
 fn new_topic(rights: &Rights, asked: &CreatableTopic) -> Checked<NewTopic> {
@@ -78,16 +75,16 @@ fn count(asked: i32, code: ErrorCode, what: &str) -> Checked<Option<u32>> {
 }
 
 fn row(
-    broker: &Broker,
+    view: &View,
     rights: &Rights,
-    asked: CreatableTopic,
+    asked: &CreatableTopic,
     result: Checked<CreatedTopic>,
 ) -> CreatableTopicResult {
     let (code, message) = controller::on_the_wire(&result);
-    let row = CreatableTopicResult::default().with_name(asked.name);
+    let row = CreatableTopicResult::default().with_name(asked.name.clone());
     let row = row.with_error_code(code).with_error_message(message);
     let Ok(created) = result else { return row };
-    let uuid = created.id.map(|id| broker.cluster.uuid_of(id));
+    let uuid = created.id.map(|id| view.cluster.uuid_of(id));
     let row = row.with_topic_id(uuid.unwrap_or_default());
     if let Err(code) = rights.check(DescribeConfigs, Resource::Topic(&row.name)) {
         return row.with_topic_config_error_code(code.code());

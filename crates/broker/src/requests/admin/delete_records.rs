@@ -13,119 +13,133 @@ use hawser_protocol::kafka::messages::delete_records_response::{
 };
 use hawser_protocol::kafka::messages::{DeleteRecordsRequest, DeleteRecordsResponse, TopicName};
 use hawser_protocol::kafka::{self, ErrorCode, StrBytes, TopicRef};
-use hawser_protocol::peer::admin::DeletionReason::DeleteRecords;
 
 use crate::clock::TICK;
-use crate::gather::Part;
-use crate::lookup::Leading;
-use crate::requests::wire::by_topic;
-use crate::{Broker, RequestId};
+use crate::replicas::Leading;
+use crate::requests::context::{Context, Progress};
+use crate::requests::wire::{by_topic, code_of};
+use crate::waiter::Outcome;
 
 /// The offset with which a client asks to delete all committed records.
 const HIGH_WATERMARK: i64 = -1;
 const MIN_TIMEOUT: Duration = Duration::from_secs(1);
 
-struct Deletion {
-    topic: StrBytes,
-    index: i32,
-    before: i64,
+#[derive(Debug)]
+pub struct DeleteRecords {
     deadline: Instant,
-    part: Part<(StrBytes, DeleteRecordsPartitionResult)>,
+    deletions: Vec<(StrBytes, i32, Result<Stage, ErrorCode>)>,
 }
 
-pub fn handle(broker: &mut Broker, id: RequestId, request: DeleteRecordsRequest) {
-    let timeout = kafka::timeout(request.timeout_ms);
-    let deadline = broker.clock.now() + timeout.max(MIN_TIMEOUT);
-    let asked = request.topics.iter().flat_map(|topic| {
-        topic.partitions.iter().map(|it| (topic.name.0.clone(), it.partition_index, it.offset))
+#[derive(Clone, Copy, Debug)]
+enum Stage {
+    /// Waits for the leader to be confirmed, with the offset that the client sent.
+    Confirming(ReplicaId, i64),
+    /// Waits for the controller to commit this log start offset.
+    Proposing(ReplicaId, Offset),
+    /// Waits to propose it again.
+    Pausing(ReplicaId, Offset),
+    Done(Offset),
+}
+
+pub fn handle(
+    cx: &mut Context,
+    rights: &Rights,
+    request: DeleteRecordsRequest,
+) -> Progress<DeleteRecords> {
+    let deadline = cx.view.now() + kafka::timeout(request.timeout_ms).max(MIN_TIMEOUT);
+    let asked = request
+        .topics
+        .iter()
+        .flat_map(|topic| topic.partitions.iter().map(|it| (&topic.name.0, it)));
+    let deletions = asked.enumerate().map(|(place, (topic, asked))| {
+        let leader = leader(cx, rights, topic, asked.partition_index);
+        let leader = leader.inspect(|&replica_id| cx.confirm_leader(place, replica_id));
+        (topic.clone(), asked.partition_index, leader.map(|it| Stage::Confirming(it, asked.offset)))
     });
-    let rights = broker.rights(id);
-    broker.gather(
-        asked.collect(),
-        |broker, (topic, index, before), part| {
-            Deletion { topic, index, before, deadline, part }.begin(broker, &rights);
-        },
-        move |broker, rows| {
-            let topics = by_topic(rows.into_iter()).map(|(name, rows)| {
-                DeleteRecordsTopicResult::default().with_name(TopicName(name)).with_partitions(rows)
-            });
-            broker.respond(id, DeleteRecordsResponse::default().with_topics(topics.collect()));
-        },
-    );
+    let deletions = deletions.collect();
+    cx.complete(DeleteRecords { deadline, deletions }, DeleteRecords::into_response)
 }
 
-impl Deletion {
-    fn begin(self, broker: &mut Broker, rights: &Rights) {
-        match self.leader(broker, rights) {
-            Ok(replica_id) => {
-                broker.when_confirmed(replica_id, move |broker, confirmed| {
-                    match self.wanted_start(broker, replica_id, confirmed) {
-                        Ok(start) => self.propose(broker, replica_id, start),
-                        Err(code) => self.finish(broker, Err(code)),
-                    }
-                })
-            }
-            Err(code) => self.finish(broker, Err(code)),
-        }
+fn leader(
+    cx: &Context,
+    rights: &Rights,
+    topic: &StrBytes,
+    index: i32,
+) -> Result<ReplicaId, ErrorCode> {
+    let named = cx.view.find_for(rights, Delete, &TopicRef::Name(topic.clone()), index)?;
+    if named.topic.is_internal() {
+        return Err(ErrorCode::InvalidTopicException);
+    }
+    if !named.topic.settings.cleanup.delete {
+        return Err(ErrorCode::PolicyViolation);
+    }
+    Ok(cx.leading(named.partition)?.replica_id)
+}
+
+impl DeleteRecords {
+    pub fn resume(mut self, cx: &mut Context, place: usize, outcome: Outcome) -> Progress<Self> {
+        let (_, _, stage) = &mut self.deletions[place];
+        *stage = stage.and_then(|stage| advance(cx, place, stage, outcome, self.deadline));
+        cx.complete(self, Self::into_response)
     }
 
-    fn leader(&self, broker: &Broker, rights: &Rights) -> Result<ReplicaId, ErrorCode> {
-        let named =
-            broker.find_for(rights, Delete, &TopicRef::Name(self.topic.clone()), self.index)?;
-        if named.topic.is_internal() {
-            return Err(ErrorCode::InvalidTopicException);
-        }
-        if !named.topic.settings.cleanup.delete {
-            return Err(ErrorCode::PolicyViolation);
-        }
-        Ok(broker.leading(named.partition)?.replica_id)
-    }
-
-    fn wanted_start(
-        &self,
-        broker: &mut Broker,
-        replica_id: ReplicaId,
-        confirmed: bool,
-    ) -> Result<Offset, ErrorCode> {
-        let leading = broker.as_leading(replica_id).filter(|_| confirmed);
-        let Leading { leader, log, .. } = leading.ok_or(ErrorCode::NotLeaderOrFollower)?;
-        let (asked, committed) = (Offset::from_wire(self.before), log.committed());
-        match asked {
-            Some(offset) if offset <= committed => Ok(offset),
-            _ if !leader.knows_high_watermark(log) => {
-                // On full disks, a new leader can learn its high watermark only after some space is
-                // freed. So it deletes what it already knows to be committed.
-                if asked.map_or(self.before == HIGH_WATERMARK, |offset| offset <= log.end()) {
-                    broker.propose_log_start(replica_id, committed, DeleteRecords, |_| {});
-                }
-                Err(ErrorCode::NotLeaderOrFollower)
-            }
-            None if self.before == HIGH_WATERMARK => Ok(committed),
-            _ => Err(ErrorCode::OffsetOutOfRange),
-        }
-    }
-
-    fn propose(self, broker: &mut Broker, replica_id: ReplicaId, start: Offset) {
-        broker.propose_log_start(replica_id, start, DeleteRecords, move |broker| {
-            let now = broker.clock.now();
-            match broker.as_leading(replica_id).map(|it| it.log.start()) {
-                None => self.finish(broker, Err(ErrorCode::NotLeaderOrFollower)),
-                Some(granted) if granted >= start => self.finish(broker, Ok(granted)),
-                Some(_) if now >= self.deadline => {
-                    self.finish(broker, Err(ErrorCode::RequestTimedOut));
-                }
-                Some(_) => {
-                    _ = broker.timers.set(now + TICK, move |b| self.propose(b, replica_id, start))
-                }
-            }
+    fn into_response(self) -> DeleteRecordsResponse {
+        let rows = self.deletions.into_iter().map(|(topic, index, stage)| {
+            let start = if let Ok(Stage::Done(start)) = stage { start.to_wire() } else { -1 };
+            let row = DeleteRecordsPartitionResult::default().with_partition_index(index);
+            (topic, row.with_low_watermark(start).with_error_code(code_of(&stage)))
         });
+        let topics = by_topic(rows).map(|(name, rows)| {
+            DeleteRecordsTopicResult::default().with_name(TopicName(name)).with_partitions(rows)
+        });
+        DeleteRecordsResponse::default().with_topics(topics.collect())
     }
+}
 
-    fn finish(self, broker: &mut Broker, result: Result<Offset, ErrorCode>) {
-        let row = DeleteRecordsPartitionResult::default()
-            .with_partition_index(self.index)
-            .with_low_watermark(result.map_or(-1, Offset::to_wire))
-            .with_error_code(result.err().map_or(0, |code| code.code()));
-        self.part.fill(broker, (self.topic, row));
+fn advance(
+    cx: &mut Context,
+    place: usize,
+    stage: Stage,
+    outcome: Outcome,
+    deadline: Instant,
+) -> Result<Stage, ErrorCode> {
+    let (replica_id, start) = match (stage, outcome) {
+        (Stage::Confirming(replica_id, before), Outcome::Confirmed(true)) => {
+            (replica_id, wanted_start(cx, replica_id, before)?)
+        }
+        (Stage::Proposing(replica_id, start), _)
+            if let Some(it) = cx.replicas().as_leading(replica_id) =>
+        {
+            if it.log.start() >= start {
+                return Ok(Stage::Done(it.log.start()));
+            } else if cx.view.now() >= deadline {
+                return Err(ErrorCode::RequestTimedOut);
+            }
+            cx.sleep(place, TICK);
+            return Ok(Stage::Pausing(replica_id, start));
+        }
+        (Stage::Pausing(replica_id, start), _) => (replica_id, start),
+        _ => return Err(ErrorCode::NotLeaderOrFollower),
+    };
+    cx.delete_records(Some(place), replica_id, start);
+    Ok(Stage::Proposing(replica_id, start))
+}
+
+fn wanted_start(cx: &mut Context, replica_id: ReplicaId, before: i64) -> Result<Offset, ErrorCode> {
+    let leading = cx.replicas().as_leading(replica_id);
+    let Leading { leader, log, .. } = leading.ok_or(ErrorCode::NotLeaderOrFollower)?;
+    let (asked, committed) = (Offset::from_wire(before), log.committed());
+    match asked {
+        Some(offset) if offset <= committed => Ok(offset),
+        _ if !leader.knows_high_watermark(log) => {
+            // On full disks, a new leader can learn its high watermark only after some space is
+            // freed. So it deletes what it already knows to be committed.
+            if asked.map_or(before == HIGH_WATERMARK, |offset| offset <= log.end()) {
+                cx.delete_records(None, replica_id, committed);
+            }
+            Err(ErrorCode::NotLeaderOrFollower)
+        }
+        None if before == HIGH_WATERMARK => Ok(committed),
+        _ => Err(ErrorCode::OffsetOutOfRange),
     }
 }

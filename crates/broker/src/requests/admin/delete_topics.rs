@@ -8,13 +8,13 @@ use hawser_protocol::kafka::messages::{DeleteTopicsRequest, DeleteTopicsResponse
 use hawser_protocol::kafka::{ErrorCode, TopicRef};
 use hawser_protocol::peer::admin::{Rejection, Request};
 
-use super::controller::{self, Checked};
-use crate::{Broker, RequestId};
+use super::controller::{self, Admin, Checked};
 
-pub fn handle(broker: &mut Broker, id: RequestId, request: DeleteTopicsRequest) {
-    let by_name = request.topic_names.into_iter().map(|name| TopicRef::Name(name.0));
-    let either_way = request.topics.into_iter().map(|topic| match topic.name {
-        Some(name) => TopicRef::Name(name.0),
+pub fn handle(admin: &mut Admin, request: &DeleteTopicsRequest) -> Option<DeleteTopicsResponse> {
+    let (view, rights, freshness) = (admin.view, admin.rights, admin.refresh_metadata()?);
+    let by_name = request.topic_names.iter().map(|name| TopicRef::Name(name.0.clone()));
+    let either_way = request.topics.iter().map(|topic| match &topic.name {
+        Some(name) => TopicRef::Name(name.0.clone()),
         None => TopicRef::Id(topic.topic_id),
     });
     let (mut asked, mut mentions) = (Vec::new(), BTreeMap::new());
@@ -25,21 +25,16 @@ pub fn handle(broker: &mut Broker, id: RequestId, request: DeleteTopicsRequest) 
             asked.push(topic);
         }
     }
-    let rights = broker.rights(id);
-    controller::with_fresh_metadata(broker, move |broker, freshness| {
-        let resolve = |topic| match mentions[topic] {
-            1 => (broker.name_of(topic).into_iter())
-                .try_for_each(|name| rights.demand_of_topic_or_cluster(Delete, name))
-                .and_then(|()| controller::topic_id(broker, topic)),
-            _ => Err(Rejection::new(ErrorCode::InvalidRequest, "name each topic only once")),
-        };
-        let topics = asked.iter().map(|topic| freshness.qualify(resolve(topic))).collect();
-        let answer = move |broker: &mut Broker, results: Vec<_>| {
-            let rows = asked.into_iter().zip(results).map(|(topic, result)| row(topic, &result));
-            broker.respond(id, DeleteTopicsResponse::default().with_responses(rows.collect()));
-        };
-        controller::forward(broker, topics, request.timeout_ms, Request::DeleteTopics, answer);
-    });
+    let resolve = |topic| match mentions[topic] {
+        1 => (view.name_of(topic).into_iter())
+            .try_for_each(|name| rights.demand_of_topic_or_cluster(Delete, name))
+            .and_then(|()| controller::topic_id(view, topic)),
+        _ => Err(Rejection::new(ErrorCode::InvalidRequest, "name each topic only once")),
+    };
+    let topics = asked.iter().map(|topic| freshness.qualify(resolve(topic)));
+    let results = admin.forward(topics, request.timeout_ms, Request::DeleteTopics)?;
+    let rows = asked.into_iter().zip(results).map(|(topic, result)| row(topic, &result));
+    Some(DeleteTopicsResponse::default().with_responses(rows.collect()))
 }
 
 fn row(topic: TopicRef, result: &Checked<()>) -> DeletableTopicResult {

@@ -1,31 +1,33 @@
 //! DescribeCluster: the cluster's name and its brokers.
 
-use hawser_access::Resource;
+use hawser_access::{Resource, Rights};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::messages::describe_cluster_response::DescribeClusterBroker;
 use hawser_protocol::kafka::messages::{DescribeClusterRequest, DescribeClusterResponse};
 
 use crate::requests::wire::{broker_id, text};
-use crate::{Broker, RequestId};
+use crate::view::View;
 
 const BROKER_ENDPOINTS: i8 = 1;
 
-pub fn handle(broker: &mut Broker, id: RequestId, request: DescribeClusterRequest) {
+pub fn handle(
+    view: &View,
+    rights: &Rights,
+    request: DescribeClusterRequest,
+) -> DescribeClusterResponse {
     let is_wanted = request.include_cluster_authorized_operations;
     let response = DescribeClusterResponse::default()
-        .with_cluster_authorized_operations(
-            broker.rights(id).operations(is_wanted, Resource::Cluster),
-        )
-        .with_cluster_id(text(&broker.config.cluster))
-        .with_controller_id(broker_id(broker.config.id));
+        .with_cluster_authorized_operations(rights.operations(is_wanted, Resource::Cluster))
+        .with_cluster_id(text(&view.config.cluster))
+        .with_controller_id(broker_id(view.config.id));
     if request.endpoint_type != BROKER_ENDPOINTS {
-        let refusal =
-            response.with_error_code(ErrorCode::MismatchedEndpointType.code()).with_error_message(
-                Some(text("controllers do not serve clients; ask for broker endpoints")),
-            );
-        return broker.respond(id, refusal);
+        return response
+            .with_error_code(ErrorCode::MismatchedEndpointType.code())
+            .with_error_message(Some(text(
+                "controllers do not serve clients; ask for broker endpoints",
+            )));
     }
-    let brokers = broker.cluster.brokers().map(|it| {
+    let brokers = view.cluster.brokers().map(|it| {
         DescribeClusterBroker::default()
             .with_broker_id(broker_id(it.id))
             .with_host(text(&it.kafka.host))
@@ -34,5 +36,5 @@ pub fn handle(broker: &mut Broker, id: RequestId, request: DescribeClusterReques
             .with_is_fenced(!it.is_up())
     });
     let brokers = brokers.filter(|it| request.include_fenced_brokers || !it.is_fenced).collect();
-    broker.respond(id, response.with_brokers(brokers));
+    response.with_brokers(brokers)
 }

@@ -12,9 +12,8 @@ use hawser_protocol::kafka::{ErrorCode, TopicRef};
 use hawser_protocol::peer::admin::Rejection;
 
 use super::broker_settings::{self, HTTP_PORT, THROTTLES};
-use super::controller::{self, Checked, Freshness};
+use super::controller::{self, Admin, Checked, Freshness};
 use crate::requests::wire::{distinct, text};
-use crate::{Broker, RequestId};
 
 pub const TOPIC: i8 = 2;
 pub const BROKER: i8 = 4;
@@ -33,27 +32,24 @@ enum Source {
     Default = 5,
 }
 
-pub fn handle(broker: &mut Broker, id: RequestId, mut request: DescribeConfigsRequest) {
-    request.resources =
-        distinct(request.resources, |it| (it.resource_type, it.resource_name.clone()));
-    let rights = broker.rights(id);
-    controller::with_fresh_metadata(broker, move |broker, freshness| {
-        let results = request
-            .resources
-            .iter()
-            .map(|resource| row(broker, freshness, &rights, &request, resource));
-        broker.respond(id, DescribeConfigsResponse::default().with_results(results.collect()));
-    });
+pub fn handle(
+    admin: &mut Admin,
+    request: &DescribeConfigsRequest,
+) -> Option<DescribeConfigsResponse> {
+    let freshness = admin.refresh_metadata()?;
+    let resources =
+        distinct(request.resources.iter().collect(), |it| (it.resource_type, &it.resource_name));
+    let results = resources.into_iter().map(|resource| row(admin, freshness, request, resource));
+    Some(DescribeConfigsResponse::default().with_results(results.collect()))
 }
 
 fn row(
-    broker: &Broker,
+    admin: &Admin,
     freshness: Freshness,
-    rights: &Rights,
     request: &DescribeConfigsRequest,
     resource: &DescribeConfigsResource,
 ) -> DescribeConfigsResult {
-    let found = authorize(rights, resource).and_then(|()| settings_of(broker, resource));
+    let found = authorize(admin.rights, resource).and_then(|()| settings_of(admin, resource));
     let found = freshness.qualify(found);
     let (code, message) = controller::on_the_wire(&found);
     let mut settings = found.unwrap_or_default();
@@ -88,11 +84,12 @@ pub fn owner(kind: i8, name: &str) -> Resource<'_> {
     if kind == TOPIC { Resource::Topic(name) } else { Resource::Cluster }
 }
 
-fn settings_of(broker: &Broker, resource: &DescribeConfigsResource) -> Checked<Vec<Setting>> {
+fn settings_of(admin: &Admin, resource: &DescribeConfigsResource) -> Checked<Vec<Setting>> {
     match resource.resource_type {
         TOPIC => {
-            let id = controller::topic_id(broker, &TopicRef::Name(resource.resource_name.clone()))?;
-            let topic = broker.cluster.topic(id).into_iter();
+            let id =
+                controller::topic_id(admin.view, &TopicRef::Name(resource.resource_name.clone()))?;
+            let topic = admin.view.cluster.topic(id).into_iter();
             Ok(match resource.configuration_keys.as_deref() {
                 Some([only]) if only.as_str() == EVER_COMPACTED => topic
                     .map(|it| setting(only, it.ever_compacted.to_string(), Source::Default))
@@ -100,7 +97,7 @@ fn settings_of(broker: &Broker, resource: &DescribeConfigsResource) -> Checked<V
                 _ => topic.flat_map(|it| of_topic(&it.settings)).collect(),
             })
         }
-        BROKER => of_broker(broker, broker_settings::broker_named(&resource.resource_name)?),
+        BROKER => of_broker(admin, broker_settings::broker_named(&resource.resource_name)?),
         _ => Err(unknown_resource()),
     }
 }
@@ -122,8 +119,8 @@ pub fn of_topic(settings: &TopicSettings) -> impl Iterator<Item = Setting> {
     })
 }
 
-fn of_broker(broker: &Broker, id: Option<NodeId>) -> Checked<Vec<Setting>> {
-    let throttles = broker.cluster.throttles();
+fn of_broker(admin: &Admin, id: Option<NodeId>) -> Checked<Vec<Setting>> {
+    let throttles = admin.view.cluster.throttles();
     let caps = THROTTLES.iter().filter_map(|&(name, flow)| {
         let own = id.and_then(|_| throttles.set_on(id, flow)).map(|cap| (cap, Source::Broker));
         let (cap, source) = own.or(throttles.set_on(None, flow).zip(Some(Source::AllBrokers)))?;
@@ -131,7 +128,7 @@ fn of_broker(broker: &Broker, id: Option<NodeId>) -> Checked<Vec<Setting>> {
     });
     let fixed = match id {
         None => Vec::new(),
-        Some(id) if id == broker.config.id => broker_settings::fixed(broker),
+        Some(id) if id == admin.view.config.id => broker_settings::fixed(admin.view, admin.disks()),
         Some(id) => {
             let advice = format!("ask broker {id} itself for its settings");
             return Err(Rejection::new(ErrorCode::InvalidRequest, advice));

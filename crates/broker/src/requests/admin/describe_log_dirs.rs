@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use hawser_access::Operation::Describe;
-use hawser_access::Resource;
+use hawser_access::{Resource, Rights};
 use hawser_model::metadata::{DiskState, ReplicaState};
 use hawser_model::{PartitionId, ReplicaId};
 use hawser_protocol::kafka::messages::describe_log_dirs_response::{
@@ -16,42 +16,45 @@ use hawser_protocol::kafka::{ErrorCode, StrBytes};
 use hawser_protocol::peer::control::DiskReport;
 
 use super::controller;
+use crate::requests::context::Context;
 use crate::requests::wire::{by_topic, text};
-use crate::{Broker, RequestId};
 
 /// The partitions that the request names. `None` means all partitions.
 type Asked = Option<BTreeSet<PartitionId>>;
 
-pub fn handle(broker: &mut Broker, id: RequestId, request: DescribeLogDirsRequest) {
-    if let Err(code) = broker.rights(id).check(Describe, Resource::Cluster) {
-        return broker.respond(id, DescribeLogDirsResponse::default().with_error_code(code.code()));
+pub fn handle(
+    cx: &Context,
+    rights: &Rights,
+    request: DescribeLogDirsRequest,
+) -> DescribeLogDirsResponse {
+    if let Err(code) = rights.check(Describe, Resource::Cluster) {
+        return DescribeLogDirsResponse::default().with_error_code(code.code());
     }
     let asked: Asked = request.topics.map(|topics| {
         let named =
             topics.iter().flat_map(|it| it.partitions.iter().map(move |&index| (it, index)));
         named
-            .filter_map(|(it, index)| controller::partition_id(broker, &it.topic, index).ok())
+            .filter_map(|(it, index)| controller::partition_id(cx.view, &it.topic, index).ok())
             .collect()
     });
-    let disks = broker.disks.by_path().map(|(path, report)| {
-        let row = match report.filter(|report| report.state != DiskState::Failed) {
-            Some(report) => describe_disk(broker, report, &asked),
+    let disks = cx.disks().all().map(|disk| {
+        let row = match disk.report().filter(|report| report.state != DiskState::Failed) {
+            Some(report) => describe_disk(cx, report, &asked),
             None => DescribeLogDirsResult::default()
                 .with_error_code(ErrorCode::KafkaStorageError.code()),
         };
-        row.with_log_dir(text(path))
+        row.with_log_dir(text(disk.path()))
     });
-    broker.respond(id, DescribeLogDirsResponse::default().with_results(disks.collect()));
+    DescribeLogDirsResponse::default().with_results(disks.collect())
 }
 
-fn describe_disk(broker: &Broker, report: DiskReport, asked: &Asked) -> DescribeLogDirsResult {
-    let slot = broker.disks.working(report.disk);
-    let mut replicas = slot.map(|slot| broker.replicas.on_disk(slot)).unwrap_or_default();
+fn describe_disk(cx: &Context, report: DiskReport, asked: &Asked) -> DescribeLogDirsResult {
+    let slot = cx.disks().slot_of(report.disk);
+    let mut replicas = slot.map(|slot| cx.replicas().on_disk(slot)).unwrap_or_default();
     replicas.retain(|(id, _)| asked.as_ref().is_none_or(|asked| asked.contains(id)));
     replicas.sort_unstable();
-    let rows = replicas
-        .into_iter()
-        .filter_map(|(id, replica_id)| describe_replica(broker, id, replica_id));
+    let rows =
+        replicas.into_iter().filter_map(|(id, replica_id)| describe_replica(cx, id, replica_id));
     let topics = by_topic(rows).map(|(name, rows)| {
         DescribeLogDirsTopic::default().with_name(TopicName(name)).with_partitions(rows)
     });
@@ -62,15 +65,15 @@ fn describe_disk(broker: &Broker, report: DiskReport, asked: &Asked) -> Describe
 }
 
 fn describe_replica(
-    broker: &Broker,
+    cx: &Context,
     id: PartitionId,
     replica_id: ReplicaId,
 ) -> Option<(StrBytes, DescribeLogDirsPartition)> {
-    let (topic, partition) = (broker.cluster.topic(id.topic)?, broker.cluster.partition(id)?);
-    let hosted = broker.replicas.get(replica_id)?;
+    let (topic, partition) = (cx.view.cluster.topic(id.topic)?, cx.view.cluster.partition(id)?);
+    let hosted = cx.replicas().get(replica_id)?;
     // During a move between two of this broker's disks, Kafka calls the destination the future
     // replica.
-    let here = partition.replicas.iter().filter(|replica| replica.node == broker.config.id);
+    let here = partition.replicas.iter().filter(|replica| replica.node == cx.view.config.id);
     let staying =
         |it: ReplicaId| partition.moving.as_ref().is_some_and(|to| to.target.contains(&it));
     let is_future = here.count() > 1 && staying(replica_id);

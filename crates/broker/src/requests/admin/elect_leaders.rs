@@ -5,6 +5,7 @@ use hawser_access::Operation::Alter;
 use hawser_access::Resource;
 use hawser_model::PartitionId;
 use hawser_model::metadata::Partition;
+use hawser_protocol::kafka::messages::elect_leaders_request::TopicPartitions;
 use hawser_protocol::kafka::messages::elect_leaders_response::{
     PartitionResult, ReplicaElectionResult,
 };
@@ -12,33 +13,38 @@ use hawser_protocol::kafka::messages::{ElectLeadersRequest, ElectLeadersResponse
 use hawser_protocol::kafka::{ErrorCode, StrBytes};
 use hawser_protocol::peer::admin::{Operation, Plan, Rejection};
 
-use super::controller::{self, Checked};
+use super::controller::{self, Admin, Checked};
 use crate::requests::wire::{by_topic, text};
-use crate::{Broker, RequestId};
+use crate::view::View;
 
 const PREFERRED: i8 = 0;
 const UNCLEAN: i8 = 1;
 /// From this version on, the response has a top-level error code.
 const ERROR_CODE_VERSION: i16 = 1;
 
-pub fn handle(broker: &mut Broker, id: RequestId, version: i16, mut request: ElectLeadersRequest) {
-    let permitted = broker.rights(id).demand(Alter, Resource::Cluster);
+pub fn handle(
+    admin: &mut Admin,
+    version: i16,
+    request: &mut ElectLeadersRequest,
+) -> Option<ElectLeadersResponse> {
+    let (view, freshness) = (admin.view, admin.refresh_metadata()?);
+    let permitted = admin.rights.demand(Alter, Resource::Cluster);
     let mut response = ElectLeadersResponse::default();
     if let Err(rejection) = &permitted {
         request.topic_partitions.get_or_insert_default();
         response.error_code = if version >= ERROR_CODE_VERSION { rejection.code } else { 0 };
     }
-    controller::with_fresh_metadata(broker, move |broker, freshness| {
-        let asked = partitions(broker, &request);
-        let operations = asked.iter().map(|(topic, index)| {
-            permitted.clone()?;
-            operation(request.election_type, controller::partition_id(broker, topic, *index)?)
-        });
-        let operations = operations.map(|it| freshness.qualify(it)).collect();
-        controller::operate(broker, operations, request.timeout_ms, move |broker, results| {
-            broker.respond(id, response.with_replica_election_results(rows(asked, results)));
-        });
+    // The choice is written into the request, since the elections will change who needs one.
+    let topics =
+        request.topic_partitions.get_or_insert_with(|| in_need(view, request.election_type));
+    let asked =
+        topics.iter().flat_map(|it| it.partitions.iter().map(|&index| (it.topic.0.clone(), index)));
+    let operations = asked.clone().map(|(topic, index)| {
+        permitted.clone()?;
+        operation(request.election_type, controller::partition_id(view, &topic, index)?)
     });
+    let results = admin.operate(operations.map(|it| freshness.qualify(it)), request.timeout_ms)?;
+    Some(response.with_replica_election_results(rows(asked.collect(), results)))
 }
 
 fn rows(asked: Vec<(StrBytes, i32)>, results: Vec<Checked<Plan>>) -> Vec<ReplicaElectionResult> {
@@ -53,21 +59,18 @@ fn rows(asked: Vec<(StrBytes, i32)>, results: Vec<Checked<Plan>>) -> Vec<Replica
     topics.collect()
 }
 
-/// The partitions to hold elections in. A request that names none means all that need an election.
-fn partitions(broker: &Broker, request: &ElectLeadersRequest) -> Vec<(StrBytes, i32)> {
-    let needs_it = |partition: &Partition| match request.election_type {
+/// The partitions that need an election of this kind. A request that names none means these.
+fn in_need(view: &View, kind: i8) -> Vec<TopicPartitions> {
+    let needs_it = |partition: &Partition| match kind {
         PREFERRED => partition.leader != partition.replicas.first().map(|replica| replica.id),
         _ => partition.leader.is_none(),
     };
-    let mut found = Vec::new();
-    for topic in request.topic_partitions.iter().flatten() {
-        found.extend(topic.partitions.iter().map(|&index| (topic.topic.0.clone(), index)));
-    }
-    for topic in broker.cluster.topics().filter(|_| request.topic_partitions.is_none()) {
+    let topics = view.cluster.topics().map(|topic| {
         let needy = (0..).zip(&topic.partitions).filter(|(_, partition)| needs_it(partition));
-        found.extend(needy.map(|(index, _)| (text(&topic.name), index)));
-    }
-    found
+        let named = TopicPartitions::default().with_topic(TopicName(text(&topic.name)));
+        named.with_partitions(needy.map(|(index, _)| index).collect())
+    });
+    topics.collect()
 }
 
 fn operation(kind: i8, partition: PartitionId) -> Checked<Operation> {

@@ -17,18 +17,14 @@ use hawser_protocol::kafka::messages::{
     ListPartitionReassignmentsResponse as Response, TopicName,
 };
 
-use super::controller;
+use super::controller::{self, Admin};
 use crate::requests::wire::{broker_ids, text};
-use crate::{Broker, RequestId};
 
-pub fn handle(broker: &mut Broker, id: RequestId, request: Request) {
-    let permitted = broker.rights(id).demand(Describe, Resource::Cluster);
-    controller::if_up_to_date(broker, permitted, move |broker, outcome| {
-        let (code, message) = controller::on_the_wire(&outcome);
-        let topics = outcome.map(|()| moves(&broker.cluster, &request)).unwrap_or_default();
-        let response = Response::default().with_error_code(code).with_error_message(message);
-        broker.respond(id, response.with_topics(topics));
-    });
+pub fn handle(admin: &mut Admin, request: &Request) -> Option<Response> {
+    let outcome = admin.if_up_to_date(admin.rights.demand(Describe, Resource::Cluster))?;
+    let (code, message) = controller::on_the_wire(&outcome);
+    let topics = outcome.map(|()| moves(&admin.view.cluster, request)).unwrap_or_default();
+    Some(Response::default().with_error_code(code).with_error_message(message).with_topics(topics))
 }
 
 fn moves(cluster: &Cluster, request: &Request) -> Vec<OngoingTopicReassignment> {

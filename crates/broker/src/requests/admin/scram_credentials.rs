@@ -20,23 +20,25 @@ use hawser_protocol::kafka::messages::{
 use hawser_protocol::kafka::{ErrorCode, StrBytes};
 use hawser_protocol::peer::admin::Rejection;
 
-use super::controller::{self, Checked};
+use super::controller::{self, Admin, Checked};
 use crate::requests::wire::{distinct, text};
-use crate::{Broker, RequestId};
+use crate::view::View;
 
-pub fn describe(broker: &mut Broker, id: RequestId, request: DescribeUserScramCredentialsRequest) {
-    let permitted = broker.rights(id).demand(Describe, Resource::Cluster);
-    controller::if_up_to_date(broker, permitted, move |broker, outcome| {
-        let (code, message) = controller::on_the_wire(&outcome);
-        let mut names: Vec<_> = request.users.into_iter().flatten().map(|it| it.name).collect();
-        if names.is_empty() {
-            names.extend(broker.access().accounts().map(|(name, _)| text(name)));
-        }
-        names.retain(|_| outcome.is_ok());
-        let rows = distinct(names, StrBytes::clone).into_iter().map(|it| row(broker.access(), it));
-        let response = DescribeUserScramCredentialsResponse::default().with_results(rows.collect());
-        broker.respond(id, response.with_error_code(code).with_error_message(message));
-    });
+pub fn describe(
+    admin: &mut Admin,
+    request: &DescribeUserScramCredentialsRequest,
+) -> Option<DescribeUserScramCredentialsResponse> {
+    let outcome = admin.if_up_to_date(admin.rights.demand(Describe, Resource::Cluster))?;
+    let ((code, message), access) =
+        (controller::on_the_wire(&outcome), admin.view.cluster.access());
+    let mut names: Vec<_> = request.users.iter().flatten().map(|it| it.name.clone()).collect();
+    if names.is_empty() {
+        names.extend(access.accounts().map(|(name, _)| text(name)));
+    }
+    names.retain(|_| outcome.is_ok());
+    let rows = distinct(names, StrBytes::clone).into_iter().map(|it| row(access, it));
+    let response = DescribeUserScramCredentialsResponse::default().with_results(rows.collect());
+    Some(response.with_error_code(code).with_error_message(message))
 }
 
 fn row(access: &Access, name: StrBytes) -> Described {
@@ -53,39 +55,35 @@ fn row(access: &Access, name: StrBytes) -> Described {
 
 /// One user's requested changes: Kafka's number for each mechanism, with its new credential, or
 /// with `None` to delete it.
-type CredentialChanges = Vec<(i8, Option<ScramCredentialUpsertion>)>;
+type CredentialChanges<'a> = Vec<(i8, Option<&'a ScramCredentialUpsertion>)>;
 
-pub fn alter(broker: &mut Broker, id: RequestId, request: AlterUserScramCredentialsRequest) {
-    let mut users = BTreeMap::<StrBytes, CredentialChanges>::new();
-    for asked in request.deletions {
-        users.entry(asked.name).or_default().push((asked.mechanism, None));
+pub fn alter(
+    admin: &mut Admin,
+    request: &AlterUserScramCredentialsRequest,
+) -> Option<AlterUserScramCredentialsResponse> {
+    let mut users = BTreeMap::<&StrBytes, CredentialChanges>::new();
+    for asked in &request.deletions {
+        users.entry(&asked.name).or_default().push((asked.mechanism, None));
     }
-    for asked in request.upsertions {
-        users.entry(asked.name.clone()).or_default().push((asked.mechanism, Some(asked)));
+    for asked in &request.upsertions {
+        users.entry(&asked.name).or_default().push((asked.mechanism, Some(asked)));
     }
-    let permitted = broker.rights(id).demand(Alter, Resource::Cluster);
+    let (view, permitted) = (admin.view, admin.rights.demand(Alter, Resource::Cluster));
     let lists =
-        users.iter().map(|(user, it)| permitted.clone().and_then(|()| changes(broker, user, it)));
-    let (lists, names): (Vec<_>, Vec<_>) = (lists.collect(), users.into_keys().collect());
-    controller::change_access(broker, &broker.author(id), lists, move |broker, results| {
-        let rows = names.into_iter().zip(results).map(|(user, result)| {
-            let (code, message) = controller::on_the_wire(&result);
-            Altered::default().with_user(user).with_error_code(code).with_error_message(message)
-        });
-        broker
-            .respond(id, AlterUserScramCredentialsResponse::default().with_results(rows.collect()));
+        users.iter().map(|(user, it)| permitted.clone().and_then(|()| changes(view, user, it)));
+    let results = admin.change_access(lists)?;
+    let rows = users.into_keys().zip(results).map(|(user, result)| {
+        let (code, message) = controller::on_the_wire(&result);
+        Altered::default().with_user(user.clone()).with_error_code(code).with_error_message(message)
     });
+    Some(AlterUserScramCredentialsResponse::default().with_results(rows.collect()))
 }
 
-fn changes(
-    broker: &Broker,
-    user: &str,
-    requested: &CredentialChanges,
-) -> Checked<Vec<AccessChange>> {
+fn changes(view: &View, user: &str, requested: &CredentialChanges) -> Checked<Vec<AccessChange>> {
     if user.is_empty() || user == Acl::WILDCARD {
         return Err(unacceptable("that cannot be a user's name"));
     }
-    if broker.config.security.admin.as_deref() == Some(user) {
+    if view.config.security.admin.as_deref() == Some(user) {
         return Err(unacceptable("this user's password is in security.admin_password_file"));
     }
     let mut changes = BTreeMap::new();

@@ -16,10 +16,9 @@ use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::fetch::{Bounds, Fetched, Refusal};
 use hawser_replication::{Follower, Log};
 
-use super::Reader;
-use super::session::Wanted;
-use crate::Broker;
-use crate::lookup::Named;
+use super::session::{Reader, Wanted};
+use crate::requests::context::Context;
+use crate::view::{Named, View};
 
 pub enum Look {
     Records(Records),
@@ -38,7 +37,7 @@ pub enum Look {
     Now(Result<Fetched, Refusal>),
 }
 
-#[derive(Clone)]
+#[derive(Debug)]
 pub struct Records {
     pub partition: PartitionId,
     pub replica_id: ReplicaId,
@@ -48,34 +47,33 @@ pub struct Records {
 
 impl Records {
     /// The size of each batch in bytes. `None` if the batches must be read from disk.
-    pub fn sizes(&self, broker: &Broker) -> Option<impl Iterator<Item = usize>> {
-        let log = &broker.replicas.get(self.replica_id).expect("it was just looked at").replica.log;
-        Some(log.in_memory(self.range.clone())?.map(Batch::size))
+    pub fn sizes(&self, cx: &Context) -> Option<impl Iterator<Item = usize>> {
+        Some(cx.replicas().log(self.replica_id)?.in_memory(self.range.clone())?.map(Batch::size))
     }
 }
 
-pub fn look(broker: &Broker, wanted: &Wanted, reader: &Reader) -> Look {
-    let named = match broker.find_for(&reader.rights, Read, &wanted.topic, wanted.index) {
+pub fn look(cx: &Context, wanted: &Wanted, reader: &Reader) -> Look {
+    let named = match cx.view.find_for(&reader.rights, Read, &wanted.topic, wanted.index) {
         Ok(named) => named,
         Err(code) => return Look::Now(Err(code.into())),
     };
-    look_at(broker, named, wanted, reader).unwrap_or_else(|code| {
-        Look::Now(Err(Refusal { code, leader: broker.hint(named.partition, code) }))
+    look_at(cx, named, wanted, reader).unwrap_or_else(|code| {
+        Look::Now(Err(Refusal { code, leader: cx.view.hint(named.partition, code) }))
     })
 }
 
 fn look_at(
-    broker: &Broker,
+    cx: &Context,
     named: Named,
     wanted: &Wanted,
     reader: &Reader,
 ) -> Result<Look, ErrorCode> {
     named.admit(wanted.epoch)?;
     let offset = Offset::from_wire(wanted.offset).ok_or(ErrorCode::OffsetOutOfRange)?;
-    let leading = match broker.leading(named.partition) {
+    let leading = match cx.leading(named.partition) {
         Ok(leading) => leading,
         Err(code) => {
-            let (replica_id, log) = readable_follower(broker, named, reader).ok_or(code)?;
+            let (replica_id, log) = readable_follower(cx, named, reader).ok_or(code)?;
             let has_it = (log.start()..=log.end()).contains(&offset) && log.is_complete();
             return has_it.then(|| from(offset, named, replica_id, log, reader)).ok_or(code);
         }
@@ -87,7 +85,7 @@ fn look_at(
     if offset > log.end() {
         return Ok(Look::PastTheEnd(leading.replica_id));
     }
-    if let Some(nearer) = nearer_broker(broker, named, reader) {
+    if let Some(nearer) = nearer_broker(cx, named, reader) {
         let redirect =
             Fetched { bounds: log.bounds(), read_from: Some(nearer), ..Fetched::default() };
         return Ok(Look::Now(Ok(redirect)));
@@ -111,32 +109,32 @@ fn from(offset: Offset, named: Named, replica_id: ReplicaId, log: &Log, reader: 
     }
 }
 
-fn is_in_readers_rack(broker: &Broker, node: NodeId, reader: &Reader) -> bool {
-    let rack = || broker.cluster.broker(node)?.rack.as_deref();
+fn is_in_readers_rack(view: &View, node: NodeId, reader: &Reader) -> bool {
+    let rack = || view.cluster.broker(node)?.rack.as_deref();
     !reader.rack.is_empty() && rack() == Some(&reader.rack)
 }
 
 /// An in-sync follower in the consumer's rack, unless the leader is in that rack too (KIP-392).
-fn nearer_broker(broker: &Broker, named: Named, reader: &Reader) -> Option<NodeId> {
-    let is_near = |&node: &NodeId| is_in_readers_rack(broker, node, reader);
+fn nearer_broker(cx: &Context, named: Named, reader: &Reader) -> Option<NodeId> {
+    let is_near = |&node: &NodeId| is_in_readers_rack(cx.view, node, reader);
     let mut in_sync = named.partition.in_sync().map(|replica| replica.node);
-    in_sync.find(is_near).filter(|_| !is_near(&broker.config.id))
+    in_sync.find(is_near).filter(|_| !is_near(&cx.view.config.id))
 }
 
 /// This broker's follower, if the consumer is a debugging replica, or if the leader would redirect
 /// the consumer here.
 fn readable_follower<'a>(
-    broker: &'a Broker,
+    cx: &'a Context,
     named: Named,
     reader: &Reader,
 ) -> Option<(ReplicaId, &'a Log)> {
-    let own = broker.config.id;
+    let own = cx.view.config.id;
     let here = named.partition.replicas.iter().filter(|replica| replica.node == own);
     let replica = here.max_by_key(|replica| replica.state == ReplicaState::InSync)?;
-    let local = &broker.replicas.get(replica.id)?.replica;
+    let local = &cx.replicas().get(replica.id)?.replica;
     let is_nearby = replica.state == ReplicaState::InSync
         && local.follower().is_some_and(Follower::is_accepted)
-        && is_in_readers_rack(broker, own, reader)
-        && !broker.controller.is_unreachable(broker.clock.now());
+        && is_in_readers_rack(cx.view, own, reader)
+        && !cx.is_controller_unreachable();
     (is_nearby || reader.is_debugging_replica).then_some((replica.id, &local.log))
 }

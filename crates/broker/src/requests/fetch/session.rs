@@ -8,13 +8,16 @@
 //! been told.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::RangeInclusive;
 
+use hawser_access::Rights;
 use hawser_model::{LeaderEpoch, Map, Nonce, PartitionId};
 use hawser_protocol::kafka::fetch::Bounds;
-use hawser_protocol::kafka::{ErrorCode, TopicRef};
+use hawser_protocol::kafka::{ErrorCode, StrBytes, TopicRef};
 
-use super::Open;
-use crate::ConnectionId;
+use crate::event::{ConnectionId, RequestId};
+use crate::outbox::Timer;
+use crate::waiter::SessionKey;
 
 /// A client needs only one session. Beyond this limit it is answered without a session, as the
 /// protocol allows.
@@ -24,12 +27,6 @@ const PARTITIONS_PER_SESSION: usize = 100_000;
 /// consumers are answered without a session.
 const MEMORY_BYTES: usize = 256 << 20;
 const ENTRY_BYTES: usize = 256;
-
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub struct SessionKey {
-    connection: ConnectionId,
-    serial: u64,
-}
 
 /// Identifies a partition within a session. A session never reuses a place.
 pub type Place = u64;
@@ -57,6 +54,28 @@ pub struct Session {
     is_woken: bool,
     bytes: usize,
     granted_bytes: usize,
+}
+
+/// A request that has not been answered yet.
+pub struct Open {
+    pub id: RequestId,
+    /// Whether this is a full fetch, whose response lists every partition and not only those that
+    /// changed.
+    pub is_full: bool,
+    pub min_bytes: usize,
+    pub max_bytes: usize,
+    pub reader: Reader,
+    pub timer: Option<Timer>,
+}
+
+/// The client's properties that decide what it may read, and from which replica.
+pub struct Reader {
+    pub rights: Rights,
+    pub committed_only: bool,
+    pub rack: StrBytes,
+    /// Whether the client wants this broker's replica, leader or not, to compare it with the
+    /// others.
+    pub is_debugging_replica: bool,
 }
 
 #[derive(Clone)]
@@ -114,8 +133,9 @@ impl Session {
     /// Records the bounds that the client is sent. Returns true if they differ from the previous
     /// ones.
     pub fn tell(&mut self, place: Place, bounds: Option<Bounds>) -> bool {
-        let entry = self.entries.get_mut(&place).expect("it was just looked at");
-        std::mem::replace(&mut entry.told, bounds) != bounds
+        self.entries
+            .get_mut(&place)
+            .is_some_and(|it| std::mem::replace(&mut it.told, bounds) != bounds)
     }
 
     /// Moves the partitions that were served to the back of the queue, so that none is starved.
@@ -153,14 +173,17 @@ impl Fetches {
         self.sessions.get_mut(&key).expect("a closed session is not used")
     }
 
+    pub fn open_requests(&self) -> u64 {
+        self.sessions.values().filter(|session| session.open.is_some()).count() as u64
+    }
+
     pub fn sessions_of(&self, connection: ConnectionId) -> Vec<SessionKey> {
-        let all =
-            SessionKey { connection, serial: 0 }..=SessionKey { connection, serial: u64::MAX };
-        self.sessions.range(all).map(|(&key, _)| key).collect()
+        self.sessions.range(keys_of(connection)).map(|(&key, _)| key).collect()
     }
 
     pub fn find(&self, connection: ConnectionId, id: i32) -> Option<SessionKey> {
-        self.sessions_of(connection).into_iter().find(|&key| id != 0 && self.get(key).id == id)
+        let mut sessions = self.sessions.range(keys_of(connection));
+        sessions.find(|(_, session)| id != 0 && session.id == id).map(|(&key, _)| key)
     }
 
     pub fn open(&mut self, connection: ConnectionId, to_last: bool) -> SessionKey {
@@ -240,7 +263,7 @@ impl Fetches {
     pub fn watch(&mut self, key: SessionKey, idle: Vec<(Place, PartitionId, Option<Bounds>)>) {
         let session = self.sessions.get_mut(&key).expect("a closed session is not used");
         for (place, partition, bounds) in idle {
-            let entry = session.entries.get_mut(&place).expect("it was just looked at");
+            let Some(entry) = session.entries.get_mut(&place) else { continue };
             entry.is_due &= bounds.is_none() || (session.id != 0 && bounds != entry.told);
             if entry.watched.replace(partition) != Some(partition) {
                 self.watchers.entry(partition).or_default().push((key, place));
@@ -272,10 +295,13 @@ impl Fetches {
     }
 }
 
+fn keys_of(connection: ConnectionId) -> RangeInclusive<SessionKey> {
+    SessionKey { connection, serial: 0 }..=SessionKey { connection, serial: u64::MAX }
+}
+
 #[cfg(test)]
 mod tests {
     use hawser_model::TopicId;
-    use hawser_protocol::kafka::StrBytes;
 
     use super::*;
 

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use hawser_protocol::kafka::Response;
 
 use super::describe::{Question, describe};
-use crate::Broker;
+use crate::view::View;
 
 const MOST_BYTES: usize = 16 << 20;
 const MOST_ANSWERS: usize = 256;
@@ -25,26 +25,18 @@ pub struct MetadataCache {
 }
 
 impl MetadataCache {
-    pub fn clear(&mut self) {
-        *self = Self::default();
-    }
-
-    fn keep(&mut self, key: (i16, Question), answer: Bytes) {
+    pub fn answer(&mut self, view: &View, version: i16, question: Question) -> Bytes {
+        let key = (version, question);
+        if let Some(known) = self.answers.get(&key) {
+            return known.clone();
+        }
+        let response = Response::from(describe(view, &key.1, &BTreeMap::new()));
+        let answer = response.encode_body(version).expect("it sets no field that a version lacks");
         if self.bytes > MOST_BYTES || self.answers.len() >= MOST_ANSWERS {
-            self.clear();
+            *self = Self::default();
         }
         self.bytes += answer.len();
-        self.answers.insert(key, answer);
+        self.answers.insert(key, answer.clone());
+        answer
     }
-}
-
-pub fn answer(broker: &mut Broker, version: i16, question: Question) -> Bytes {
-    let key = (version, question);
-    if let Some(known) = broker.metadata_cache.answers.get(&key) {
-        return known.clone();
-    }
-    let response = Response::from(describe(broker, &key.1, &BTreeMap::new()));
-    let answer = response.encode_body(version).expect("it sets no field that a version lacks");
-    broker.metadata_cache.keep(key, answer.clone());
-    answer
 }

@@ -9,20 +9,20 @@ use hawser_protocol::kafka::messages::metadata_response::{
 use hawser_protocol::kafka::messages::{BrokerId, MetadataResponse, TopicName};
 use hawser_protocol::kafka::{ErrorCode, TopicRef};
 
-use crate::Broker;
 use crate::requests::wire::{broker_id, broker_ids, text};
+use crate::view::View;
 
 /// The topics that a Metadata request asks for. `None` means all topics.
 pub type Question = Option<BTreeSet<TopicRef>>;
 
 /// `creation_errors` has the error for each topic that could not be auto-created.
 pub fn describe(
-    broker: &Broker,
+    view: &View,
     question: &Question,
     creation_errors: &BTreeMap<String, ErrorCode>,
 ) -> MetadataResponse {
-    let cluster = &broker.cluster;
-    let describe_named = |named: &TopicRef| match (broker.find_topic(named), named) {
+    let cluster = &view.cluster;
+    let describe_named = |named: &TopicRef| match (view.find_topic(named), named) {
         (Ok(topic), _) => describe_topic(cluster, topic),
         (Err(code), TopicRef::Name(name)) => {
             refusal(named, *creation_errors.get(&**name).unwrap_or(&code))
@@ -41,9 +41,9 @@ pub fn describe(
             .with_rack(it.rack.as_ref().map(text))
     });
     MetadataResponse::default()
-        .with_cluster_id(Some(text(&broker.config.cluster)))
+        .with_cluster_id(Some(text(&view.config.cluster)))
         // Any broker forwards admin requests to the controller, and the client can reach this one.
-        .with_controller_id(broker_id(broker.config.id))
+        .with_controller_id(broker_id(view.config.id))
         .with_brokers(brokers.collect())
         .with_topics(topics)
 }

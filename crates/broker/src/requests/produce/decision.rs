@@ -5,14 +5,15 @@
 
 use std::time::Duration;
 
-use hawser_model::{LeaderEpoch, Offset, ReplicaId, TimestampKind};
+use hawser_model::{Instant, LeaderEpoch, Offset, ReplicaId, TimestampKind};
 use hawser_protocol::batch::{Kind, Submitted};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_replication::Verdict;
 
-use super::reply::Reply;
-use crate::Broker;
-use crate::lookup::{Leading, Named};
+use super::refusals::{Origin, Refusals};
+use crate::replicas::Leading;
+use crate::requests::context::Context;
+use crate::view::Named;
 
 /// How long after an election producers may still be resending batches to the new leader.
 const CHANGEOVER: Duration = Duration::from_secs(10);
@@ -37,23 +38,24 @@ pub enum Decision {
 }
 
 pub fn decide(
-    broker: &mut Broker,
+    cx: &mut Context,
+    refusals: &mut Refusals,
     batch: &Submitted,
-    reply: &Reply,
+    origin: &Origin,
 ) -> Result<Decision, ErrorCode> {
-    let now = broker.clock.now();
-    let named = broker.find(&reply.topic, reply.index)?;
+    let now = cx.view.now();
+    let named = cx.view.find(&origin.topic, origin.index)?;
     check_against_topic(batch, named)?;
-    let leading = broker.leading(named.partition)?;
+    let leading = cx.leading(named.partition)?;
     let (replica_id, partition, timestamps) =
         (leading.replica_id, named.id, named.topic.settings.timestamps);
     let verdict = match leading.log.judge(batch) {
-        Verdict::UnknownProducer if may_have_lost_state(reply, named) => Verdict::Unverifiable,
+        Verdict::UnknownProducer if may_have_lost_state(origin, named) => Verdict::Unverifiable,
         Verdict::Duplicate(base) if named.partition.has_written_off(base) => Verdict::SequenceUsed,
         verdict => verdict,
     };
     if matches!(verdict, Verdict::OutOfOrder | Verdict::UnknownProducer)
-        && let Some(code) = reply.inherited_retriable_error(broker)
+        && let Some(code) = refusals.inherited(origin, now)
     {
         return Ok(Decision::TryAgain(code));
     }
@@ -61,26 +63,23 @@ pub fn decide(
         Verdict::Duplicate(base) => Decision::AlreadyThere { replica_id, base },
         Verdict::Fenced => Decision::Reject { replica_id, code: ErrorCode::InvalidProducerEpoch },
         _ if leading.leader.is_cut_off() => {
-            broker.connections.note_unconfirmed_leader(now);
+            cx.note_unconfirmed_leader();
             return Err(ErrorCode::NotLeaderOrFollower);
         }
         _ if !leading.leader.meets_min_isr() => return Err(ErrorCode::NotEnoughReplicas),
-        _ if let Err(code) = broker.takes_records(replica_id) => return Err(code),
-        Verdict::OutOfOrder | Verdict::UnknownProducer if may_have_overtaken(broker, &leading) => {
+        _ if let Err(code) = cx.takes_records(leading) => return Err(code),
+        Verdict::OutOfOrder | Verdict::UnknownProducer if may_have_overtaken(leading, now) => {
             return Err(ErrorCode::NotLeaderOrFollower);
         }
         Verdict::OutOfOrder | Verdict::UnknownProducer | Verdict::SequenceUsed => {
             Decision::Reject { replica_id, code: ErrorCode::OutOfOrderSequenceNumber }
         }
         _ if batch.contents.kind == Kind::Plain
-            && reply.stamp.is_some_and(|stamp| leading.log.in_transaction(stamp.id)) =>
+            && origin.stamp.is_some_and(|stamp| leading.log.in_transaction(stamp.id)) =>
         {
             Decision::Reject { replica_id, code: ErrorCode::InvalidTxnState }
         }
-        Verdict::Unverifiable
-            if let Some(stamp) = reply.stamp
-                && !broker.resume_points.admit(partition, stamp, reply.connection) =>
-        {
+        Verdict::Unverifiable if !refusals.begins_retry(origin, partition) => {
             return Err(ErrorCode::NotLeaderOrFollower);
         }
         Verdict::Next | Verdict::Unverifiable => Decision::Append { replica_id, timestamps },
@@ -89,18 +88,15 @@ pub fn decide(
 
 /// Whether the producer may have begun its sequence in records that have been lost together with
 /// their producer state: in a deleted topic of the same name, or in an unclean election.
-fn may_have_lost_state(reply: &Reply, Named { topic, partition, .. }: Named) -> bool {
+fn may_have_lost_state(origin: &Origin, Named { topic, partition, .. }: Named) -> bool {
     partition.written_off.is_some()
-        || topic.recreation.zip(reply.stamp).is_some_and(|(it, stamp)| stamp.id.may_predate(it))
+        || topic.recreation.zip(origin.stamp).is_some_and(|(it, stamp)| stamp.id.may_predate(it))
 }
 
 /// Whether the producer may still have to resend earlier batches that it had sent to the previous
 /// leader. That is possible even after some have arrived, since each batch is retried separately.
-fn may_have_overtaken(broker: &Broker, leading: &Leading) -> bool {
-    let Leading { replica_id, leader, .. } = *leading;
-    let assigned_at = broker.replicas.get(replica_id).map(|hosted| hosted.leading_since);
-    leader.epoch() > LeaderEpoch::default()
-        && assigned_at.is_some_and(|since| broker.clock.now() - since < CHANGEOVER)
+fn may_have_overtaken(Leading { hosted, leader, .. }: Leading, now: Instant) -> bool {
+    leader.epoch() > LeaderEpoch::default() && now - hosted.leading_since < CHANGEOVER
 }
 
 pub fn check_against_topic(batch: &Submitted, Named { topic, .. }: Named) -> Result<(), ErrorCode> {

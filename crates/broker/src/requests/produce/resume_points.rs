@@ -16,7 +16,7 @@ use std::collections::BTreeMap;
 use hawser_model::{PartitionId, ProducerEpoch, ProducerId, Sequence};
 use hawser_protocol::batch::Stamp;
 
-use crate::ConnectionId;
+use crate::event::ConnectionId;
 
 /// At least this many producers are remembered, and at most twice as many. A producer that has been
 /// forgotten is refused once more.

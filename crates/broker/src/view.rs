@@ -1,12 +1,19 @@
-//! Resolves the topic and partition that a client names to the local replica that may serve it.
+//! What every part of the broker may read, and none may change: the configuration, the time and the
+//! cluster's metadata. Also resolves the topics and partitions that clients name.
 
-use hawser_access::{Operation, Rights};
-use hawser_model::metadata::{Partition, Topic};
-use hawser_model::{LeaderEpoch, PartitionId, ReplicaId};
+use hawser_access::{Operation, Resource, Rights};
+use hawser_model::metadata::{self, Cluster, Partition, Topic};
+use hawser_model::{Instant, LeaderEpoch, NodeId, PartitionId};
 use hawser_protocol::kafka::{ErrorCode, LeaderHint, TopicRef};
-use hawser_replication::{Leader, Log};
 
-use crate::Broker;
+use crate::clock::Clock;
+use crate::config::Config;
+
+pub struct View {
+    pub config: Config,
+    pub clock: Clock,
+    pub cluster: Cluster,
+}
 
 /// A partition that a client has named, as found in the metadata.
 #[derive(Clone, Copy)]
@@ -14,13 +21,6 @@ pub struct Named<'a> {
     pub id: PartitionId,
     pub topic: &'a Topic,
     pub partition: &'a Partition,
-}
-
-/// A replica that leads, as far as this broker knows.
-pub struct Leading<'a> {
-    pub replica_id: ReplicaId,
-    pub leader: &'a Leader,
-    pub log: &'a Log,
 }
 
 impl Named<'_> {
@@ -34,8 +34,21 @@ impl Named<'_> {
     }
 }
 
-impl Broker {
-    pub(crate) fn find_topic(&self, topic: &TopicRef) -> Result<&Topic, ErrorCode> {
+impl View {
+    pub fn now(&self) -> Instant {
+        self.clock.now()
+    }
+
+    /// This process's entry in the metadata.
+    pub fn registered(&self) -> Option<&metadata::Broker> {
+        self.cluster.broker(self.config.id).filter(|own| own.boot == self.config.boot)
+    }
+
+    pub fn leader_of(&self, partition: PartitionId) -> Option<NodeId> {
+        Some(self.cluster.partition(partition)?.leading_replica()?.node)
+    }
+
+    pub fn find_topic(&self, topic: &TopicRef) -> Result<&Topic, ErrorCode> {
         match topic {
             TopicRef::Name(name) => {
                 self.cluster.topic_named(name).ok_or(ErrorCode::UnknownTopicOrPartition)
@@ -46,7 +59,7 @@ impl Broker {
         }
     }
 
-    pub(crate) fn find(&self, topic: &TopicRef, index: i32) -> Result<Named<'_>, ErrorCode> {
+    pub fn find(&self, topic: &TopicRef, index: i32) -> Result<Named<'_>, ErrorCode> {
         let topic = self.find_topic(topic)?;
         let found = u32::try_from(index).ok().and_then(|index| {
             let partition = topic.partitions.get(index as usize)?;
@@ -57,7 +70,7 @@ impl Broker {
 
     /// Finds a partition after authorizing the operation, so that an unauthorized client does not
     /// learn whether the partition exists.
-    pub(crate) fn find_for(
+    pub fn find_for(
         &self,
         rights: &Rights,
         operation: Operation,
@@ -68,35 +81,31 @@ impl Broker {
         self.find(topic, index)
     }
 
-    pub(crate) fn leading(&self, partition: &Partition) -> Result<Leading<'_>, ErrorCode> {
-        let replica = partition.leading_replica().filter(|leader| leader.node == self.config.id);
-        let replica_id = replica.ok_or(ErrorCode::NotLeaderOrFollower)?.id;
-        self.replicas.get(replica_id).ok_or(ErrorCode::KafkaStorageError)?;
-        self.as_leading(replica_id).ok_or(ErrorCode::NotLeaderOrFollower)
-    }
-
-    pub(crate) fn as_leading(&self, replica_id: ReplicaId) -> Option<Leading<'_>> {
-        let hosted = self.replicas.get(replica_id)?;
-        let leader = hosted.replica.leader().filter(|leader| !leader.is_deposed())?;
-        Some(Leading { replica_id, leader, log: &hosted.replica.log })
-    }
-
-    /// The local leader of a partition, if the client may describe the topic and names the right
-    /// leader epoch.
-    pub(crate) fn find_leader(
+    /// Checks the right to an operation on a topic. A topic id that names no topic has no ACLs, and
+    /// is refused as unknown.
+    #[inline]
+    pub fn check_topic(
         &self,
         rights: &Rights,
+        operation: Operation,
         topic: &TopicRef,
-        index: i32,
-        claimed_epoch: i32,
-    ) -> Result<Leading<'_>, ErrorCode> {
-        let named = self.find_for(rights, Operation::Describe, topic, index)?;
-        named.admit(LeaderEpoch::from_wire(claimed_epoch))?;
-        self.leading(named.partition)
+    ) -> Result<(), ErrorCode> {
+        if rights.are_unlimited() {
+            return Ok(());
+        }
+        let name = self.name_of(topic).ok_or(ErrorCode::UnknownTopicId)?;
+        rights.check(operation, Resource::Topic(name))
+    }
+
+    pub fn name_of<'a>(&'a self, topic: &'a TopicRef) -> Option<&'a str> {
+        match topic {
+            TopicRef::Name(name) => Some(name),
+            TopicRef::Id(_) => Some(&self.find_topic(topic).ok()?.name),
+        }
     }
 
     /// The current leader, for a client that was refused with `code` and should go there (KIP-951).
-    pub(crate) fn hint(&self, partition: &Partition, code: ErrorCode) -> Option<Box<LeaderHint>> {
+    pub fn hint(&self, partition: &Partition, code: ErrorCode) -> Option<Box<LeaderHint>> {
         let leader = self.cluster.broker(partition.leading_replica()?.node)?;
         let is_useful = match code {
             ErrorCode::NotLeaderOrFollower => leader.id != self.config.id,

@@ -6,19 +6,19 @@ use hawser_protocol::peer::control::OpenedDisk;
 use hawser_replication::{LocalReplica, Log};
 use hawser_storage::{OpenError, Recovered};
 
-use crate::Settings;
+use crate::config::Settings;
 
 #[derive(Debug)]
 pub struct RecoveredDisk {
-    pub(super) disk: DiskId,
-    pub(super) position: u64,
-    pub(super) closed_by: Option<BrokerEpoch>,
-    pub(super) witness: Option<Witness>,
-    pub(super) lossy: bool,
-    pub(super) corrupt: Vec<ReplicaId>,
-    pub(super) without_state: Vec<ReplicaId>,
+    pub(crate) disk: DiskId,
+    pub(crate) position: u64,
+    pub(crate) closed_by: Option<BrokerEpoch>,
+    pub(crate) witness: Option<Witness>,
+    pub(crate) lossy: bool,
+    pub(crate) corrupt: Vec<ReplicaId>,
+    pub(crate) without_state: Vec<ReplicaId>,
     /// Each replica with its size in bytes.
-    pub(super) replicas: Vec<(LocalReplica, u64)>,
+    pub(crate) replicas: Vec<(LocalReplica, u64)>,
 }
 
 impl RecoveredDisk {
@@ -44,14 +44,14 @@ impl RecoveredDisk {
         Ok(Self { disk, position, closed_by, witness, lossy, corrupt, without_state, replicas })
     }
 
-    pub(super) fn arrival(&self, path: String, disk_session: Nonce) -> OpenedDisk {
+    pub(crate) fn arrival(&self, path: String, disk_session: Nonce) -> OpenedDisk {
         let &Self { disk, position, closed_by, lossy, .. } = self;
         let (corrupt, without_state) = (self.corrupt.clone(), self.without_state.clone());
         OpenedDisk { disk, path, disk_session, position, closed_by, lossy, corrupt, without_state }
     }
 
     /// Whether the disk has seen later metadata than `cluster`, or that of another metadata log.
-    pub(super) fn is_ahead_of(&self, cluster: &Cluster) -> bool {
+    pub(crate) fn is_ahead_of(&self, cluster: &Cluster) -> bool {
         self.witness.is_some_and(|seen| {
             Some(seen.metadata_log_id) != cluster.metadata_log_id()
                 || seen.position > cluster.position

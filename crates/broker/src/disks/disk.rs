@@ -1,0 +1,287 @@
+//! One disk session: its stage, its writes and reads in flight, its health and its free space.
+
+use std::time::Duration;
+
+use hawser_model::metadata::DiskState;
+use hawser_model::{DiskId, Instant, Nonce, ReplicaId};
+use hawser_protocol::peer::control::{DiskReport, FinalCommit};
+use hawser_protocol::peer::pull::BacklogReport;
+use hawser_replication::Log;
+use hawser_storage::{Completion, ReadError, ReadId, Ticket};
+
+use super::health::Health;
+use super::reads::Reads;
+use super::writes::Writes;
+use crate::env::Env;
+use crate::metrics::DiskMetrics;
+use crate::outbox::Outbox;
+use crate::recovered_disk::RecoveredDisk;
+use crate::view::View;
+use crate::waiter::{Outcome, Waiter};
+
+/// For this long after a shortage of file descriptors or memory, a stall is attributed to the
+/// shortage. This covers the time that the disk takes to recover.
+const SHORTAGE_AFTERMATH: Duration = Duration::from_secs(10);
+/// Reads come in bursts and queue behind one another, so they are given twice the disk timeout.
+const TIMEOUTS_PER_READ: u32 = 2;
+/// A read takes a few dozen I/O operations, where a write takes two. So a disk that is still
+/// completing writes is given this many timeouts, after which the read must be hung and not merely
+/// slow.
+const TIMEOUTS_PER_READ_WHILE_WRITING: u32 = 10;
+
+#[derive(Default)]
+pub struct Disk {
+    path: String,
+    disk_session: Nonce,
+    /// `None` until the disk is open.
+    id: Option<DiskId>,
+    stage: Stage,
+    writes: Writes,
+    reads: Reads,
+    health: Health,
+    /// How much of its debt the disk pays off for each piece of work that it completes.
+    allowance: Duration,
+    /// When the disk last had to wait for a file descriptor or for memory, if that was recent.
+    last_shortage: Option<Instant>,
+    /// The committed position of each replica that was dropped from this disk, which is reported to
+    /// the controller if the disk fails.
+    final_commits: Vec<FinalCommit>,
+    is_full: bool,
+    position: u64,
+    total_bytes: u64,
+    free_bytes: u64,
+    deferred_bytes: u64,
+    scrub: hawser_storage::ScrubProgress,
+}
+
+#[derive(Default)]
+pub enum Stage {
+    #[default]
+    Opening,
+    /// The disk is open, and waits for the controller to attach it.
+    Attaching(Box<RecoveredDisk>),
+    Working,
+    Failed {
+        was_attached: bool,
+    },
+}
+
+impl Disk {
+    pub fn new(path: String, disk_session: Nonce) -> Self {
+        Self { path, disk_session, ..Self::default() }
+    }
+
+    pub fn path(&self) -> &str {
+        &self.path
+    }
+
+    pub fn session(&self) -> Nonce {
+        self.disk_session
+    }
+
+    pub fn stage(&self) -> &Stage {
+        &self.stage
+    }
+
+    pub fn found(&self) -> Option<&RecoveredDisk> {
+        if let Stage::Attaching(found) = &self.stage { Some(found) } else { None }
+    }
+
+    /// The log of a replica that was recovered from this disk, while the disk is not attached yet.
+    pub fn recovered_log(&mut self, replica_id: ReplicaId) -> Option<&mut Log> {
+        let Stage::Attaching(found) = &mut self.stage else { return None };
+        Some(&mut found.replicas.iter_mut().find(|it| it.0.id == replica_id)?.0.log)
+    }
+
+    /// The disk's id, if it is attached and has not failed.
+    pub fn working(&self) -> Option<DiskId> {
+        self.id.filter(|_| matches!(self.stage, Stage::Working))
+    }
+
+    pub fn has_failed(&self) -> bool {
+        matches!(self.stage, Stage::Failed { .. })
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.is_full
+    }
+
+    /// Whether the disk works and is not stalled. A full disk counts, since it still serves reads.
+    pub fn is_serving(&self) -> bool {
+        self.working().is_some() && !self.health.is_stalled()
+    }
+
+    /// Whether the disk is stalled for lack of file descriptors or memory.
+    fn is_starved(&self) -> bool {
+        self.health.is_stalled() && self.last_shortage.is_some()
+    }
+
+    pub fn is_fsynced(&self) -> bool {
+        self.writes.are_fsynced()
+    }
+
+    pub fn report(&self) -> Option<DiskReport> {
+        let state = match self.stage {
+            Stage::Opening | Stage::Attaching(_) => return None,
+            Stage::Failed { .. } => DiskState::Failed,
+            Stage::Working if self.is_full => DiskState::Full,
+            Stage::Working if self.is_starved() => DiskState::Starved,
+            Stage::Working if self.health.is_stalled() => DiskState::Stalled,
+            Stage::Working => DiskState::Online,
+        };
+        let &Self { disk_session, position, total_bytes, free_bytes, .. } = self;
+        Some(DiskReport { disk: self.id?, disk_session, state, position, total_bytes, free_bytes })
+    }
+
+    /// `None` if the disk is stalled or full, since its backlog then says nothing about the load.
+    pub fn backlog_report(&self, now: Instant) -> Option<BacklogReport> {
+        let backlog = self.writes.backlog(now);
+        let group_commit_time = self.health.commit_time(backlog, now);
+        (self.is_serving() && !self.is_full).then_some(BacklogReport { backlog, group_commit_time })
+    }
+
+    pub fn metrics(&self, now: Instant) -> DiskMetrics {
+        DiskMetrics {
+            path: self.path.clone(),
+            report: self.report(),
+            backlog: self.writes.backlog(now),
+            deferred_bytes: self.deferred_bytes,
+            scrub: self.scrub,
+            fsync_waits: self.writes.fsync_waits().clone(),
+        }
+    }
+
+    pub fn take_opened(&mut self, found: Box<RecoveredDisk>) {
+        let RecoveredDisk { closed_by, lossy, ref corrupt, ref replicas, .. } = *found;
+        let (path, replicas, corrupt) = (&self.path, replicas.len(), corrupt.len());
+        if lossy || corrupt > 0 {
+            tracing::warn!(path, replicas, corrupt, "opened a disk that has lost writes");
+        } else if closed_by.is_none() && replicas > 0 {
+            tracing::info!(path, replicas, "opened a disk that was not closed cleanly");
+        } else {
+            tracing::info!(path, replicas, "opened a disk");
+        }
+        (self.id, self.position) = (Some(found.disk), found.position);
+        self.stage = Stage::Attaching(found);
+    }
+
+    /// Starts to use the disk, and returns what was found on it. `None` unless it waits for this.
+    pub fn attach(&mut self) -> Option<Box<RecoveredDisk>> {
+        match std::mem::replace(&mut self.stage, Stage::Working) {
+            Stage::Attaching(found) => return Some(found),
+            other => self.stage = other,
+        }
+        None
+    }
+
+    /// Takes the disk offline, once its replicas have been dropped. Returns their final commits.
+    pub fn fail(&mut self, out: &mut Outbox) -> Vec<FinalCommit> {
+        self.stage = Stage::Failed { was_attached: self.working().is_some() };
+        self.writes = Writes::default();
+        self.reads.abandon(out);
+        std::mem::take(&mut self.final_commits)
+    }
+
+    pub fn note_final_commit(&mut self, replica_id: ReplicaId, log: &Log) {
+        self.final_commits.push(FinalCommit { replica_id, committed: log.committed_position() });
+    }
+
+    pub fn note_shortage(&mut self, now: Instant) {
+        self.last_shortage = Some(now);
+    }
+
+    pub fn writes(&mut self) -> &mut Writes {
+        assert!(self.working().is_some(), "{} is written to, but is not attached", self.path);
+        &mut self.writes
+    }
+
+    pub fn begin_read(&mut self, waiter: Waiter) -> ReadId {
+        self.reads.begin(waiter)
+    }
+
+    pub fn are_reads_hung(&self, view: &View) -> bool {
+        let timeout = view.config.settings.disk_timeout;
+        let long = TIMEOUTS_PER_READ_WHILE_WRITING * timeout;
+        let is_writing = self.health.has_written_within(long, view.now());
+        self.reads.silence() > if is_writing { long } else { TIMEOUTS_PER_READ * timeout }
+    }
+
+    /// Tells `fsynced` of each replica in the writes up to `ticket`. Returns how long the oldest of
+    /// those writes waited.
+    pub fn take_durable(
+        &mut self,
+        ticket: Ticket,
+        now: Instant,
+        fsynced: impl FnMut(ReplicaId),
+    ) -> Duration {
+        let waited = self.writes.backlog(now);
+        let bytes = self.writes.take_durable(ticket, now, fsynced);
+        self.health.finished(bytes, waited, self.allowance, now);
+        waited
+    }
+
+    /// Records what a completion says about the disk itself, and answers the read that it ends.
+    /// Returns the completion if it may concern the replicas.
+    pub fn take_completion(&mut self, env: &mut Env, completion: Completion) -> Option<Completion> {
+        let mut finish_read = |id, result: Result<Outcome, ReadError>| {
+            self.reads.finish(env.out, id, result);
+            None
+        };
+        match completion {
+            Completion::Read { id, result } => return finish_read(id, result.map(Outcome::Read)),
+            Completion::FoundTime { id, result } => {
+                return finish_read(id, result.map(Outcome::FoundTime));
+            }
+            Completion::ReadHeaders { id, result } => {
+                return finish_read(id, result.map(Outcome::ReadHeaders));
+            }
+            Completion::Searching => self.reads.note_progress(),
+            Completion::Durable { position, .. } => self.position = position,
+            Completion::CatchingUp => {
+                let now = env.view.now();
+                self.health.finished(0, self.writes.backlog(now), self.allowance, now);
+            }
+            Completion::Usage { total_bytes, free_bytes, deferred_bytes, .. } => {
+                self.deferred_bytes = deferred_bytes;
+                (self.total_bytes, self.free_bytes) = (total_bytes, free_bytes);
+            }
+            Completion::Scrubbing(progress) => self.scrub = progress,
+            Completion::Full(is_full) => {
+                let status = if is_full { "a disk is full" } else { "a disk has free space again" };
+                tracing::warn!(path = self.path, "{status}");
+                self.is_full = is_full;
+                self.writes.restart_clock(env.view.now());
+                env.controller.request_heartbeat();
+            }
+            _ => {}
+        }
+        Some(completion)
+    }
+
+    /// Watches for a stall, `elapsed` later on the overload detector's clock. A full disk is not
+    /// watched, since it waits for free space.
+    pub fn tick(&mut self, env: &mut Env, elapsed: Duration, allowance: Duration) {
+        self.allowance = allowance;
+        self.reads.tick(elapsed);
+        if self.working().is_none() || self.is_full {
+            return;
+        }
+        let (now, timeout) = (env.view.now(), env.view.config.settings.disk_timeout);
+        self.last_shortage.take_if(|at| now - *at > SHORTAGE_AFTERMATH);
+        let (backlog, reads_hang) = (self.writes.backlog(now), self.are_reads_hung(env.view));
+        let writes_hang = self.health.spend(elapsed, backlog, timeout);
+        if self.health.update(writes_hang || reads_hang, now) {
+            let status = match self.health.is_stalled() {
+                true if self.is_starved() => "is waiting for file descriptors or memory",
+                true => "has stalled",
+                false => "is no longer stalled",
+            };
+            let silence = self.health.silence(backlog, now);
+            tracing::warn!(path = self.path, ?silence, ?backlog, reads_hang, "a disk {status}");
+            env.controller.request_heartbeat();
+        }
+        if reads_hang {
+            self.reads.abandon(env.out);
+        }
+    }
+}

@@ -1,0 +1,97 @@
+//! Where the broker's parts put what they want done: effects for the I/O layer, messages to this
+//! broker itself, timers, and waits that are over.
+//!
+//! # Invariant
+//!
+//! No part calls back into another, so none is ever re-entered. Waiters resume in the order in which
+//! they were woken, but whatever one of them wakes resumes before the next one does.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use hawser_model::{Instant, NodeId};
+use hawser_protocol::peer::Message;
+
+use crate::event::Effect;
+use crate::waiter::{Outcome, Waiter};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Timer {
+    pub due: Instant,
+    serial: u64,
+}
+
+#[derive(Default)]
+pub struct Outbox {
+    own: NodeId,
+    effects: Vec<Effect>,
+    /// Messages between two replicas on this broker, as in a move from one disk to another.
+    loopback: VecDeque<Message>,
+    timers: BTreeMap<Timer, Waiter>,
+    last_timer: u64,
+    just_woken: Vec<(Waiter, Outcome)>,
+    /// A stack, with the next waiter to resume on top.
+    to_resume: Vec<(Waiter, Outcome)>,
+}
+
+impl Outbox {
+    pub fn new(own: NodeId) -> Self {
+        Self { own, ..Self::default() }
+    }
+
+    pub fn push(&mut self, effect: Effect) {
+        self.effects.push(effect);
+    }
+
+    pub fn send(&mut self, to: NodeId, message: Message) {
+        if to == self.own && !message.is_for_controller() {
+            self.loopback.push_back(message);
+        } else {
+            self.push(Effect::Send { to, message });
+        }
+    }
+
+    pub fn wake(&mut self, waiter: impl Into<Waiter>, outcome: Outcome) {
+        self.just_woken.push((waiter.into(), outcome));
+    }
+
+    pub fn set_timer(&mut self, due: Instant, waiter: impl Into<Waiter>) -> Timer {
+        self.last_timer += 1;
+        let timer = Timer { due, serial: self.last_timer };
+        self.timers.insert(timer, waiter.into());
+        timer
+    }
+
+    pub fn cancel(&mut self, timer: Option<Timer>) {
+        timer.and_then(|timer| self.timers.remove(&timer));
+    }
+
+    pub fn next_timer(&self) -> Option<Instant> {
+        self.timers.first_key_value().map(|(timer, _)| timer.due)
+    }
+
+    pub fn pop_due(&mut self, now: Instant) -> Option<Waiter> {
+        self.timers.first_entry().filter(|first| first.key().due <= now).map(|due| due.remove())
+    }
+
+    pub fn pop_woken(&mut self) -> Option<(Waiter, Outcome)> {
+        while let Some(woken) = self.just_woken.pop() {
+            self.to_resume.push(woken);
+        }
+        self.to_resume.pop()
+    }
+
+    pub fn has_loopback(&self) -> bool {
+        !self.loopback.is_empty()
+    }
+
+    pub fn pop_loopback(&mut self) -> Option<Message> {
+        self.loopback.pop_front()
+    }
+
+    /// Ends a step, by moving its effects to `out`.
+    pub fn flush(&mut self, out: &mut Vec<Effect>) {
+        let is_idle = self.just_woken.is_empty() && self.to_resume.is_empty();
+        assert!(is_idle && !self.has_loopback(), "a step has ended with work left to do");
+        out.append(&mut self.effects);
+    }
+}

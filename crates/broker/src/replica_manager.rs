@@ -1,0 +1,306 @@
+//! The replica manager, as in Kafka: keeps this broker's replicas on their disks and in step with
+//! their peers. Requests and coordinators reach the logs only through it.
+//!
+//! It owns the parts below, each with its own state, and carries results from one to the next.
+//!
+//! # Invariant
+//!
+//! The broker hosts exactly the replicas that its metadata places on its working disks, each in the
+//! role that the metadata gives it. By the end of a step, every touched replica has been settled.
+
+mod assigning;
+mod disk_events;
+mod reports;
+mod scanning;
+mod settling;
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::time::Duration;
+
+use hawser_model::{Compaction, Instant, NodeId, Offset, PartitionId, ReplicaId, Timestamp};
+use hawser_protocol::batch::Submitted;
+use hawser_protocol::kafka::ErrorCode;
+use hawser_protocol::peer::Message;
+use hawser_protocol::peer::admin::{DeletionReason, Request};
+use hawser_protocol::peer::backfill::{RangeReply, RangeRequest};
+use hawser_protocol::peer::pull::{BacklogReport, Feed, Pull};
+
+use crate::backfills::Backfills;
+use crate::confirmation::Confirmations;
+use crate::disks::{Disks, Query};
+use crate::env::Env;
+use crate::log_start::StartProposals;
+use crate::metrics::WaitHistogram;
+use crate::overload_detector::OverloadDetector;
+use crate::replicas::{Leading, Replicas};
+use crate::stream::{Feeds, Pulls};
+use crate::tail_budget::TailBudget;
+use crate::view::View;
+use crate::waiter::{InDoubt, Outcome, ReplicaTask, Waiter};
+use reports::Reports;
+use settling::Agenda;
+
+/// How long a compacted replica waits to hear from the controller that its settings are current.
+const WAIT_FOR_SETTINGS: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub struct ReplicaManager {
+    replicas: Replicas,
+    disks: Disks,
+    feeds: Feeds,
+    pulls: Pulls,
+    backfills: Backfills,
+    confirmations: Confirmations,
+    start_proposals: StartProposals,
+    tails: TailBudget,
+    overload_detector: OverloadDetector,
+    agenda: Agenda,
+    reports: Reports,
+    commit_latency: WaitHistogram,
+    /// The partitions whose bounds or leader have changed, for the fetches that wait on them.
+    changed_partitions: Vec<PartitionId>,
+    has_assigned_internal_topic: bool,
+}
+
+/// What requests and coordinators use.
+impl ReplicaManager {
+    pub fn replicas(&self) -> &Replicas {
+        &self.replicas
+    }
+
+    pub fn disks(&self) -> &Disks {
+        &self.disks
+    }
+
+    /// Whether a leader can take another batch: its disk must not be full, and no batch whose
+    /// request has timed out may still be waiting to commit.
+    pub fn takes_records(&self, Leading { hosted, log, .. }: Leading) -> Result<(), ErrorCode> {
+        if self.disks.get(hosted.slot).is_full() {
+            Err(ErrorCode::KafkaStorageError)
+        } else if hosted.waits.has_overdue_batch(log) {
+            // Clients take this error to mean "not written", and retry after a pause.
+            Err(ErrorCode::NotEnoughReplicas)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Appends a batch in memory, and returns its first offset. The replica must be a leader.
+    pub fn append(&mut self, replica_id: ReplicaId, batch: Submitted, now: Timestamp) -> Offset {
+        let (leader, log) = self.replicas.edit_leader(replica_id).expect("only a leader appends");
+        leader.append(log, batch, now)
+    }
+
+    /// Waits until the batch that ends at offset `last` is committed, or is in doubt.
+    pub fn await_commit(
+        &mut self,
+        env: &mut Env,
+        replica_id: ReplicaId,
+        last: Offset,
+        timeout: Duration,
+        waiter: Waiter,
+    ) {
+        match self.replicas.edit(replica_id) {
+            None => env.out.wake(waiter, Outcome::Committed(Err(InDoubt::Unknown))),
+            Some(it) if last < it.replica.log.committed() => {
+                env.out.wake(waiter, Outcome::Committed(Ok(())))
+            }
+            Some(it) => it.waits.add(&it.replica.log, last, env.view.now(), timeout, waiter),
+        }
+    }
+
+    /// See [`Confirmations::request`].
+    pub fn confirm_leader(&mut self, env: &mut Env, replica_id: ReplicaId, waiter: Waiter) {
+        self.confirmations.request(env, &self.replicas, &mut self.feeds, replica_id, waiter);
+    }
+
+    pub fn note_unconfirmed_leader(&mut self, now: Instant) {
+        self.confirmations.note_failure(now);
+    }
+
+    /// When a request was last refused because a leader could not confirm that it leads.
+    pub fn last_unconfirmed_leader(&self) -> Option<Instant> {
+        self.confirmations.last_failure()
+    }
+
+    /// See [`Disks::read`].
+    pub fn read(
+        &mut self,
+        env: &mut Env,
+        replica_id: ReplicaId,
+        range: Range<Offset>,
+        query: Query,
+        waiter: Waiter,
+    ) {
+        self.disks.read(env, self.replicas.get(replica_id), range, query, waiter);
+    }
+
+    /// See [`StartProposals::propose`].
+    pub fn propose_log_start(
+        &mut self,
+        env: &mut Env,
+        replica_id: ReplicaId,
+        offset: Offset,
+        reason: DeletionReason,
+        waiter: Waiter,
+    ) {
+        self.start_proposals.propose(
+            env.out,
+            self.replicas.get(replica_id),
+            offset,
+            reason,
+            waiter,
+        );
+    }
+
+    pub fn take_changed_partitions(&mut self) -> impl Iterator<Item = PartitionId> {
+        self.changed_partitions.drain(..)
+    }
+
+    /// Whether the leadership of an internal topic's partition may have changed since the last call.
+    pub fn take_internal_topic_change(&mut self) -> bool {
+        std::mem::take(&mut self.has_assigned_internal_topic)
+    }
+
+    pub fn commit_latency(&self) -> &WaitHistogram {
+        &self.commit_latency
+    }
+}
+
+/// What the broker's step drives.
+impl ReplicaManager {
+    pub fn take_pull(&mut self, env: &mut Env, from: NodeId, pull: Pull) {
+        if self.feeds.take_pull(env, &mut self.replicas, from, pull) {
+            self.confirmations.recheck();
+        }
+    }
+
+    pub fn take_feed(&mut self, env: &Env, from: NodeId, feed: Feed) {
+        self.pulls.take_feed(env, &mut self.replicas, from, feed, |it| self.reports.changed(it));
+    }
+
+    pub fn take_backlog_report(&mut self, view: &View, from: NodeId, report: BacklogReport) {
+        let unanswered_for = self.feeds.unanswered_for(from, view.now());
+        let is_receiving = unanswered_for < view.config.settings.replica_lag_time / 4;
+        self.overload_detector.take_report(from, report, is_receiving, view.now());
+    }
+
+    pub fn take_range_request(&mut self, view: &View, from: NodeId, request: RangeRequest) {
+        self.backfills.take_request(from, request, view.now());
+    }
+
+    pub fn take_range_reply(&mut self, view: &View, reply: RangeReply) {
+        self.backfills.take_reply(&mut self.replicas, &mut self.disks, reply, view.now());
+    }
+
+    pub fn resume(&mut self, env: &mut Env, task: ReplicaTask, outcome: Outcome) {
+        use ReplicaTask::*;
+        match (task, outcome) {
+            (Compact(replica_id), _) => self.replicas.touch(replica_id),
+            (ConfirmSettings(replica_id), Outcome::Answered(reply)) => {
+                if let Some(hosted) = self.replicas.edit(replica_id) {
+                    hosted.compacting.finish_confirming(reply.is_some());
+                }
+            }
+            (task @ ConfirmSettings(_), _) => env.ask(Request::Barrier, WAIT_FOR_SETTINGS, task),
+            (RaiseCompactionGoal { replica_id, before, settings }, outcome) => {
+                if let Some(hosted) = self.replicas.edit(replica_id)
+                    && matches!(outcome, Outcome::Confirmed(true))
+                    && hosted.compacting.settings == Some(settings)
+                {
+                    hosted.replica.log.raise_compaction_goal(before);
+                }
+            }
+            (Scan { replica_id, from }, outcome) => {
+                scanning::resume(env, &mut self.replicas, replica_id, from, outcome);
+            }
+            (ResumeBackfill, _) => self.backfills.end_pause(),
+            (ServeChunk { key }, outcome) => {
+                let chunk = if let Outcome::Read(chunk) = outcome { Some(chunk) } else { None };
+                self.backfills.finish_read(env, &self.replicas, key, chunk);
+            }
+            (ConfirmLeaders { through }, outcome) => {
+                let has_answered = matches!(outcome, Outcome::Answered(Some(_)));
+                self.confirmations.take_answer(through, has_answered);
+            }
+            (AdvanceLogStarts, _) => self.start_proposals.finish(env.out),
+        }
+    }
+
+    /// Handles a disk's report that the log is worth compacting up to `before`, under `settings`.
+    /// Only a confirmed leader acts on it, since a deposed one may have outdated settings. A report
+    /// that cannot be acted on now is dropped.
+    fn suggest_compaction(
+        &mut self,
+        env: &mut Env,
+        replica_id: ReplicaId,
+        before: Offset,
+        settings: Compaction,
+    ) {
+        let leading = self.replicas.as_leading(replica_id);
+        if leading.is_some_and(|it| it.log.next_compaction_goal(before).is_some()) {
+            let task = ReplicaTask::RaiseCompactionGoal { replica_id, before, settings };
+            self.confirm_leader(env, replica_id, task.into());
+        }
+    }
+
+    pub fn tick_disks(&mut self, env: &mut Env) {
+        let (view, timeout) = (env.view, env.view.config.settings.disk_timeout);
+        self.agenda.tick(&mut self.replicas, view.now());
+        let peers = || peers(view, &self.feeds, &self.pulls);
+        let elapsed = self.overload_detector.advance(peers, timeout, view.now());
+        self.disks.tick(env, elapsed, self.overload_detector.allowance(timeout));
+    }
+
+    pub fn tick_peers(&mut self, env: &mut Env) {
+        let (view, now) = (env.view, env.view.now());
+        let report = self.disks.backlog_report(now);
+        if self.overload_detector.is_report_due(view.config.id, report, now) {
+            for peer in peers(view, &self.feeds, &self.pulls) {
+                env.out.send(peer, Message::BacklogReport(report));
+            }
+        }
+        self.feeds.tick(&view.cluster, now);
+        self.pulls.tick(&view.cluster, now);
+        self.backfills.tick(view);
+        self.confirmations.recheck();
+    }
+
+    /// Returns false if no confirmation had to be looked at.
+    pub fn settle_confirmations(&mut self, env: &mut Env) -> bool {
+        self.confirmations.settle(env, &self.replicas, &self.feeds)
+    }
+
+    pub fn fall_back_on_controller(&mut self, env: &mut Env) {
+        self.confirmations.fall_back_on_controller(env);
+    }
+
+    pub fn settle_backfills(&mut self, env: &mut Env) {
+        self.backfills.settle(env, &mut self.replicas, &mut self.disks);
+    }
+
+    pub fn is_settled(&self) -> bool {
+        !self.replicas.any_touched() && !self.confirmations.needs_recheck()
+    }
+
+    /// Sends what the step has queued: one request to the controller, and one message to each peer.
+    pub fn send(&mut self, env: &mut Env) {
+        self.start_proposals.send(env);
+        self.feeds.send(env, &mut self.replicas);
+        self.pulls.send(env);
+    }
+
+    /// Sends what the step has staged as one write to each disk, and frees memory.
+    pub fn submit(&mut self, env: &mut Env) {
+        assert!(self.is_settled(), "the disks' writes would lack an unsettled replica's changes");
+        self.tails.enforce(&mut self.replicas, env.view.config.settings.tail_bytes, env.view.now());
+        self.disks.submit(env);
+    }
+}
+
+/// The other running brokers with which this one shares a partition.
+fn peers(view: &View, feeds: &Feeds, pulls: &Pulls) -> BTreeSet<NodeId> {
+    let linked = feeds.followers().chain(pulls.leaders());
+    linked.filter(|&node| node != view.config.id && view.cluster.is_up(node)).collect()
+}

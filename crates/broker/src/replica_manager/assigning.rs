@@ -1,0 +1,121 @@
+//! Creates and deletes local replicas, and sets their roles, to match the metadata.
+
+use hawser_model::metadata::Topic;
+use hawser_model::{NodeId, PartitionId, ReplicaId};
+use hawser_replication::{LocalReplica, Log};
+use hawser_storage::{Change, Command};
+
+use super::ReplicaManager;
+use crate::env::Env;
+use crate::event::DiskSlot;
+use crate::replicas::Hosted;
+
+impl ReplicaManager {
+    /// Acts on new metadata, which may have changed these replicas.
+    pub fn take_metadata(&mut self, env: &mut Env, mut affected: Vec<(PartitionId, ReplicaId)>) {
+        affected.sort_unstable();
+        affected.dedup();
+        self.reconcile_each(env, affected);
+        self.feeds.retry_parked_follows(&env.view.cluster, &mut self.replicas);
+        self.confirmations.recheck();
+    }
+
+    /// Settles the leaders that have followers on `node`. That broker's state has changed, which
+    /// decides whether its replicas may join the ISR.
+    pub fn reconsider_followers_on(&mut self, node: NodeId) {
+        self.feeds.leaders_followed_by(node).for_each(|leader| self.replicas.touch(leader));
+    }
+
+    pub(super) fn reconcile_each(
+        &mut self,
+        env: &mut Env,
+        replicas: Vec<(PartitionId, ReplicaId)>,
+    ) {
+        replicas.into_iter().for_each(|(id, replica_id)| self.reconcile(env, id, replica_id));
+    }
+
+    /// Creates, deletes or reassigns a replica, as the metadata now says.
+    fn reconcile(&mut self, env: &mut Env, id: PartitionId, replica_id: ReplicaId) {
+        self.changed_partitions.push(id);
+        let cluster = &env.view.cluster;
+        let replica = cluster.partition(id).and_then(|it| it.replica(replica_id));
+        let Some((topic, replica)) = cluster.topic(id.topic).zip(replica) else {
+            if let Some(mut dropped) = self.drop_replica(env, replica_id) {
+                // The replica may have been created in this same step, and the disk must see the
+                // creation before the deletion.
+                let writes = self.disks.get_mut(dropped.slot).writes();
+                writes.stage_changes_of(&mut dropped.replica);
+                writes.stage(Change::Delete { replica_id });
+            }
+            return;
+        };
+        if let Some(slot) = self.disks.slot_of(replica.disk) {
+            self.assign(env, topic, id, replica_id, slot);
+        }
+    }
+
+    fn assign(
+        &mut self,
+        env: &mut Env,
+        topic: &Topic,
+        id: PartitionId,
+        replica_id: ReplicaId,
+        slot: DiskSlot,
+    ) {
+        let (view, partition) = (env.view, &topic.partitions[id.index as usize]);
+        self.has_assigned_internal_topic |= topic.is_internal();
+        self.reports.set_offline(env, replica_id, partition.leader.is_none());
+
+        let hosted = self.replicas.edit_or_add(replica_id, || {
+            let log = Log::create(replica_id, id, view.config.settings.log_limits());
+            Hosted::new(
+                LocalReplica::new(replica_id, id, log),
+                slot,
+                self.disks.get(slot).session(),
+                0,
+            )
+        });
+        let retention = topic.settings.effective_retention();
+        let compaction = topic.settings.effective_compaction();
+        if (hosted.retention, hosted.compacting.settings) != (Some(retention), compaction) {
+            (hosted.retention, hosted.compacting.settings) = (Some(retention), compaction);
+            self.disks.command(hosted.slot, Command::Retain { replica_id, retention, compaction });
+        }
+
+        if hosted.replica.leader().is_none_or(|leader| leader.epoch() != partition.epoch) {
+            hosted.leading_since = view.now();
+        }
+
+        // The replication stream must learn of a new role at once, or it could give the replica
+        // messages that were meant for the old role.
+        let followed = hosted.replica.following();
+        hosted.replica.assign(partition, !self.disks.get(hosted.slot).is_full());
+        if let Some((leader, log)) = hosted.replica.as_leader() {
+            leader.abort_truncated_transactions(log, view.clock.cluster_now().latest);
+        }
+        if hosted.replica.following() != followed {
+            if let Some((leader, ..)) = followed {
+                self.pulls.unfollow(leader, replica_id, partition.epoch);
+            }
+            self.pulls.follow(env, &mut self.replicas, replica_id);
+        }
+    }
+
+    /// Stops hosting a replica, without deleting its files.
+    pub(super) fn drop_replica(
+        &mut self,
+        env: &mut Env,
+        replica_id: ReplicaId,
+    ) -> Option<Box<Hosted>> {
+        let mut hosted = self.replicas.remove(replica_id)?;
+        self.reports.set_offline(env, replica_id, false);
+        self.changed_partitions.push(hosted.replica.partition);
+        self.backfills.forget(replica_id);
+        if let Some((leader, followed, _)) = hosted.replica.following() {
+            let latest = env.view.cluster.partition(hosted.replica.partition).map(|now| now.epoch);
+            self.pulls.unfollow(leader, replica_id, latest.unwrap_or(followed));
+        }
+        hosted.waits.abandon(env.out);
+        Some(hosted)
+    }
+}

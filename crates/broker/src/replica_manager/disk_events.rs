@@ -1,0 +1,162 @@
+//! Passes on what the disks report to the replicas that it concerns, and brings a disk's replicas
+//! online and offline with it.
+
+use hawser_model::ReplicaId;
+use hawser_protocol::peer::admin::DeletionReason;
+use hawser_replication::Log;
+use hawser_storage::{Change, Completion};
+
+use super::ReplicaManager;
+use crate::env::Env;
+use crate::event::{DiskEvent, DiskSlot};
+use crate::metadata::Affected;
+use crate::replicas::Hosted;
+use crate::waiter::Waiter;
+
+impl ReplicaManager {
+    /// After `DiskEvent::Opened`, the caller must try to attach the disk.
+    pub fn take_disk_event(&mut self, env: &mut Env, slot: DiskSlot, event: DiskEvent) {
+        match event {
+            DiskEvent::Opening { path, disk_session } => {
+                self.disks.begin_opening(slot, path, disk_session)
+            }
+            DiskEvent::Opened(found) => {
+                self.disks.get_mut(slot).take_opened(found);
+                env.controller.request_heartbeat();
+            }
+            DiskEvent::Unreadable { reason } => self.take_disk_offline(env, slot, &reason),
+            DiskEvent::Shortage => {
+                if let Some(disk) = self.disks.live(slot) {
+                    disk.note_shortage(env.view.now());
+                }
+            }
+            DiskEvent::Completed(completion) => self.take_completion(env, slot, completion),
+        }
+    }
+
+    fn take_completion(&mut self, env: &mut Env, slot: DiskSlot, completion: Completion) {
+        let Some(disk) = self.disks.live(slot) else { return };
+        let Some(completion) = disk.take_completion(env, completion) else { return };
+        let (path, now) = (disk.path(), env.view.now());
+        match completion {
+            Completion::Durable { ticket, .. } => {
+                let waited = disk.take_durable(ticket, now, |replica_id| {
+                    if let Some(hosted) = self.replicas.edit(replica_id) {
+                        hosted.replica.log.fsynced(ticket);
+                    }
+                });
+                self.backfills.observe_write(waited);
+            }
+            Completion::Filled { replica_id, range, stored } => {
+                let (replicas, stored) = (&mut self.replicas, stored.then_some(range));
+                self.backfills.finish_fill(replicas, &mut self.disks, replica_id, stored, now);
+            }
+            Completion::Corrupt { replica_id, range } => {
+                tracing::warn!(path, %replica_id, ?range, "found corruption; repairing from a peer");
+                if let Some(log) = self.log_on(slot, replica_id) {
+                    log.corrupt(range);
+                }
+            }
+            Completion::SaveNeeded { replica_id } => {
+                tracing::warn!(path, %replica_id, "found corruption in a replica's saved state; rewriting it");
+                if let Some(log) = self.log_on(slot, replica_id) {
+                    log.save_in_full();
+                }
+            }
+            Completion::Expired { replica_id, before, retention } => {
+                let reason = DeletionReason::Retention(retention);
+                self.propose_log_start(env, replica_id, before, reason, Waiter::Nobody);
+            }
+            Completion::Compactable { replica_id, before, compaction } => {
+                self.suggest_compaction(env, replica_id, before, compaction);
+            }
+            Completion::Compacted { replica_id, done } => {
+                if let Some(hosted) = self.replicas.edit(replica_id) {
+                    tracing::debug!(%replica_id, ?done, "a pass of compaction has ended");
+                    hosted.replica.log.compacted(done, now);
+                }
+            }
+            Completion::Usage { replicas, .. } => {
+                for (replica_id, bytes) in replicas {
+                    if self.replicas.set_size(replica_id, bytes) {
+                        self.reports.changed(replica_id);
+                    }
+                }
+            }
+            Completion::Full(_) => self.reconcile_each(env, self.replicas.on_disk(slot)),
+            Completion::Failed { reason } => self.take_disk_offline(env, slot, &reason),
+            // These concern only the disk itself.
+            Completion::Read { .. }
+            | Completion::FoundTime { .. }
+            | Completion::ReadHeaders { .. }
+            | Completion::Searching
+            | Completion::CatchingUp
+            | Completion::Scrubbing(_) => {}
+        }
+    }
+
+    /// A replica's log, even if its disk is not attached yet.
+    fn log_on(&mut self, slot: DiskSlot, replica_id: ReplicaId) -> Option<&mut Log> {
+        match self.disks.get_mut(slot) {
+            disk if disk.found().is_some() => disk.recovered_log(replica_id),
+            _ => Some(&mut self.replicas.edit(replica_id)?.replica.log),
+        }
+    }
+
+    /// Starts to use the disks that the metadata now shows as attached. An error means that the
+    /// broker must exit.
+    pub fn attach_disks(&mut self, env: &mut Env) -> Result<(), String> {
+        let attached = self.disks.attachable(env.view)?;
+        for &slot in &attached {
+            let disk = self.disks.get_mut(slot);
+            for (replica, bytes) in disk.attach().into_iter().flat_map(|found| found.replicas) {
+                self.reports.changed(replica.id);
+                self.replicas.add(Hosted::new(replica, slot, disk.session(), bytes));
+            }
+        }
+        for &slot in &attached {
+            self.reconcile_each(env, self.replicas.on_disk(slot));
+        }
+        if !attached.is_empty() {
+            let mut all = Affected::default();
+            all.add(env.view.config.id, env.view.cluster.partitions());
+            self.reconcile_each(env, all.replicas);
+        }
+        Ok(())
+    }
+
+    fn take_disk_offline(&mut self, env: &mut Env, slot: DiskSlot, reason: &str) {
+        let path = self.disks.get(slot).path();
+        tracing::error!(
+            path,
+            reason,
+            "a disk has failed and is now offline; the other disks keep serving"
+        );
+        env.controller.request_heartbeat();
+        self.drop_all_on(env, slot);
+        self.disks.fail(env.out, slot);
+    }
+
+    /// Drops every replica, and marks each working disk as cleanly closed.
+    pub fn close_disks(&mut self, env: &mut Env) {
+        let Some(broker_epoch) = env.controller.broker_epoch() else { return };
+        for (slot, _) in self.disks.working().collect::<Vec<_>>() {
+            let dropped = self.drop_all_on(env, slot);
+            let writes = self.disks.get_mut(slot).writes();
+            for mut hosted in dropped {
+                hosted.replica.log.note_commit();
+                writes.stage_changes_of(&mut hosted.replica);
+            }
+            writes.stage(Change::Close { broker_epoch });
+        }
+    }
+
+    fn drop_all_on(&mut self, env: &mut Env, slot: DiskSlot) -> Vec<Hosted> {
+        let dropped = self.replicas.on_disk(slot).into_iter().filter_map(|(_, replica_id)| {
+            let hosted = self.drop_replica(env, replica_id)?;
+            self.disks.get_mut(slot).note_final_commit(replica_id, &hosted.replica.log);
+            Some(*hosted)
+        });
+        dropped.collect()
+    }
+}

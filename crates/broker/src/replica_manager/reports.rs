@@ -1,0 +1,129 @@
+//! What the heartbeats tell the controller about the replicas: proposed changes to the ISR, the
+//! candidates for offline partitions, and each replica's size, throughput and backfill progress.
+//!
+//! # Invariant
+//!
+//! Only replicas whose stats have changed are reported, so an idle broker reports none.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::time::Duration;
+
+use hawser_model::{Instant, Offset, ReplicaId};
+use hawser_protocol::peer::control::{
+    Candidate, Heartbeat, MOST_REPORTED_GAPS, Proposal, ReplicaReport, WitnessReport,
+};
+use hawser_replication::{Follower, Log};
+
+use super::ReplicaManager;
+use crate::controller_link::Occasion;
+use crate::env::Env;
+use crate::view::View;
+
+const STATS_PERIOD: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub struct Reports {
+    new_proposals: Vec<Proposal>,
+    proposing: BTreeSet<ReplicaId>,
+    /// The replicas whose partition has no leader.
+    offline: BTreeSet<ReplicaId>,
+    changed: BTreeSet<ReplicaId>,
+    stats_taken_at: Instant,
+}
+
+impl Reports {
+    pub fn changed(&mut self, replica_id: ReplicaId) {
+        self.changed.insert(replica_id);
+    }
+
+    pub fn propose(&mut self, env: &mut Env, replica_id: ReplicaId, proposal: Proposal) {
+        self.new_proposals.push(proposal);
+        self.proposing.insert(replica_id);
+        env.controller.request_heartbeat();
+    }
+
+    pub fn is_offline(&self, replica_id: ReplicaId) -> bool {
+        self.offline.contains(&replica_id)
+    }
+
+    pub fn set_offline(&mut self, env: &mut Env, replica_id: ReplicaId, is_offline: bool) {
+        if is_offline {
+            self.offline.insert(replica_id);
+            env.controller.request_heartbeat();
+        } else {
+            self.offline.remove(&replica_id);
+        }
+    }
+}
+
+impl ReplicaManager {
+    /// Has every replica's stats reported again, since a new controller has none.
+    pub fn report_everything(&mut self) {
+        self.reports.changed.extend(self.replicas.all().map(|replica| replica.id));
+    }
+
+    pub fn witness_report(&self, env: &Env) -> WitnessReport {
+        // An unregistered broker must first learn what metadata its disks have seen. A registered
+        // one has later metadata than any of its disks.
+        if env.controller.broker_epoch().is_none() && self.disks.any_opening() {
+            return WitnessReport::NotYet;
+        }
+        let seen = self.disks.witnesses().chain(env.view.cluster.witness());
+        WitnessReport::Seen(seen.max_by_key(|witness| witness.position))
+    }
+
+    pub fn add_to_heartbeat(&mut self, view: &View, occasion: Occasion, heartbeat: &mut Heartbeat) {
+        self.disks.add_to_heartbeat(view, heartbeat);
+        heartbeat.proposals = std::mem::take(&mut self.reports.new_proposals);
+        if occasion == Occasion::Periodic {
+            let open = |id: &ReplicaId| self.replicas.get(*id)?.replica.leader()?.proposal();
+            self.reports.proposing.retain(|replica_id| open(replica_id).is_some());
+            heartbeat.proposals = self.reports.proposing.iter().filter_map(open).cloned().collect();
+        }
+        let offline = self.reports.offline.iter();
+        heartbeat.candidates = offline.filter_map(|&it| self.candidate(view, it)).collect();
+        let elapsed = view.now() - self.reports.stats_taken_at;
+        if elapsed >= STATS_PERIOD {
+            self.reports.stats_taken_at = view.now();
+            let changed = std::mem::take(&mut self.reports.changed).into_iter();
+            heartbeat.replicas = changed.filter_map(|it| self.stats_of(it, elapsed)).collect();
+        }
+    }
+
+    fn candidate(&self, view: &View, replica_id: ReplicaId) -> Option<Candidate> {
+        let replica = &self.replicas.get(replica_id)?.replica;
+        Some(Candidate {
+            partition: replica.partition,
+            replica_id,
+            epoch: view.cluster.partition(replica.partition)?.epoch,
+            position: replica.log.position(),
+            committed: replica.log.committed_position(),
+            complete: replica.log.is_complete(),
+            gaps: reported_gaps(&replica.log),
+            producer_state_condition: replica.log.producer_state_condition(),
+        })
+    }
+
+    fn stats_of(&mut self, replica_id: ReplicaId, elapsed: Duration) -> Option<ReplicaReport> {
+        let (hosted, traffic) = self.replicas.take_traffic(replica_id)?;
+        let backfill = self.backfills.report(&hosted.replica, elapsed);
+        // A rate must be reported once more after it has fallen to zero.
+        if traffic > 0 || backfill.is_some() {
+            self.reports.changed(replica_id);
+        }
+        Some(ReplicaReport {
+            partition: hosted.replica.partition,
+            replica_id,
+            bytes: hosted.bytes,
+            bytes_per_second: (traffic as f64 / elapsed.as_secs_f64()) as u64,
+            backfill,
+            gaps: reported_gaps(&hosted.replica.log),
+            in_conflict: hosted.replica.follower().is_some_and(Follower::is_in_conflict),
+        })
+    }
+}
+
+fn reported_gaps(log: &Log) -> Vec<Range<Offset>> {
+    log.gaps().iter().take(MOST_REPORTED_GAPS).cloned().collect()
+}

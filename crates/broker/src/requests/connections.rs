@@ -1,0 +1,49 @@
+//! Each client connection's user, and that user's rights.
+//!
+//! # Invariant
+//!
+//! A request is authorized by the ACLs that this broker has when the request arrives. A connection
+//! caches its rights until any user or ACL changes, so a request costs no search through the users.
+
+use std::net::IpAddr;
+
+use hawser_access::{Rights, User};
+use hawser_model::metadata::{Access, AccessVersion};
+use hawser_model::{Instant, Map};
+
+use crate::event::ConnectionId;
+
+#[derive(Default)]
+pub struct Connections {
+    open: Map<ConnectionId, Connection>,
+}
+
+pub struct Connection {
+    pub client: IpAddr,
+    pub user: User,
+    pub since: Instant,
+    rights: Option<(AccessVersion, Rights)>,
+}
+
+impl Connections {
+    pub fn open(&mut self, id: ConnectionId, client: IpAddr, user: User, since: Instant) {
+        self.open.insert(id, Connection { client, user, since, rights: None });
+    }
+
+    pub fn close(&mut self, id: ConnectionId) {
+        self.open.remove(&id);
+    }
+
+    /// A connection and its current rights. `None` if the connection has closed or its user has
+    /// been deleted, in which case it may make no more requests.
+    pub fn review(&mut self, id: ConnectionId, access: &Access) -> Option<(&Connection, Rights)> {
+        let connection = self.open.get_mut(&id)?;
+        let Connection { client, user, rights, .. } = connection;
+        if rights.as_ref().is_none_or(|(version, _)| *version != access.version()) {
+            let current = || (access.version(), Rights::of(user, *client, access));
+            *rights = (!user.has_been_deleted(access)).then(current);
+        }
+        let rights = rights.as_ref()?.1.clone();
+        Some((connection, rights))
+    }
+}

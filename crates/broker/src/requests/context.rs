@@ -1,0 +1,274 @@
+//! All that a request's handler can do: read the metadata and the logs, append, and begin waits.
+//!
+//! A method that takes a `place` begins a wait for the request's item at that position. The handler
+//! is resumed once for each wait, with the same `place` and the wait's outcome.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use hawser_access::{Operation, Rights};
+use hawser_coordinator::transactions::Call;
+use hawser_coordinator::{Context as ShardContext, Ticket};
+use hawser_model::metadata::Partition;
+use hawser_model::{LeaderEpoch, Offset, PartitionId, ProducerId, ReplicaId, Timestamp};
+use hawser_protocol::batch::Submitted;
+use hawser_protocol::kafka::{ErrorCode, Response, TopicRef};
+use hawser_protocol::peer::admin::{self, DeletionReason};
+use hawser_protocol::peer::transaction::Marker;
+
+use crate::coordinators::{self, Coordinator, Coordinators, Intent, Writer};
+use crate::disks::{Disks, Query};
+use crate::env::Env;
+use crate::outbox::Outbox;
+use crate::replica_manager::ReplicaManager;
+use crate::replicas::{Leading, Replicas};
+use crate::view::View;
+use crate::waiter::{RequestItem, Waiter};
+
+pub struct Context<'a> {
+    pub view: &'a View,
+    env: Env<'a>,
+    replicas: &'a mut ReplicaManager,
+    coordinators: &'a mut Coordinators,
+    /// The request's key in the purgatory, and how many of its waits are not over.
+    key: usize,
+    waits: usize,
+}
+
+/// How far a handler has come with its request.
+pub enum Progress<W> {
+    /// The response is built. If the handler has begun any waits, it is held until they are over.
+    Respond(Response),
+    /// The handler must be resumed with this state.
+    Wait(W),
+}
+
+pub fn respond<W>(response: impl Into<Response>) -> Progress<W> {
+    Progress::Respond(response.into())
+}
+
+impl<W> Progress<W> {
+    pub fn map<V>(self, wrap: impl FnOnce(W) -> V) -> Progress<V> {
+        match self {
+            Self::Respond(response) => Progress::Respond(response),
+            Self::Wait(state) => Progress::Wait(wrap(state)),
+        }
+    }
+}
+
+impl<'a> Context<'a> {
+    pub fn new(
+        env: Env<'a>,
+        replicas: &'a mut ReplicaManager,
+        coordinators: &'a mut Coordinators,
+    ) -> Self {
+        Self { view: env.view, env, replicas, coordinators, key: 0, waits: 0 }
+    }
+
+    /// Turns to another request.
+    pub fn enter(&mut self, key: usize, waits: usize) {
+        (self.key, self.waits) = (key, waits);
+    }
+
+    pub fn waits(&self) -> usize {
+        self.waits
+    }
+
+    /// Keeps `state` if the request waits for anything, and otherwise builds its response.
+    pub fn complete<W, R: Into<Response>>(
+        &self,
+        state: W,
+        build: impl FnOnce(W) -> R,
+    ) -> Progress<W> {
+        if self.waits > 0 { Progress::Wait(state) } else { respond(build(state)) }
+    }
+
+    fn begin_wait(&mut self, place: usize) -> RequestItem {
+        self.waits += 1;
+        RequestItem { key: self.key, place }
+    }
+
+    pub fn out(&mut self) -> &mut Outbox {
+        self.env.out
+    }
+
+    pub fn sleep(&mut self, place: usize, pause: Duration) {
+        let waiter = self.begin_wait(place);
+        self.env.out.set_timer(self.view.now() + pause, waiter);
+    }
+
+    pub fn is_controller_unreachable(&self) -> bool {
+        self.env.controller.is_unreachable(self.view.now())
+    }
+
+    /// Asks the controller, and waits for its answer if a `place` is given.
+    pub fn ask(&mut self, place: Option<usize>, request: admin::Request, timeout: Duration) {
+        let waiter = place.map_or(Waiter::Nobody, |place| self.begin_wait(place).into());
+        self.env.ask(request, timeout, waiter);
+    }
+}
+
+/// The replicas.
+impl Context<'_> {
+    pub fn replicas(&self) -> &Replicas {
+        self.replicas.replicas()
+    }
+
+    pub fn disks(&self) -> &Disks {
+        self.replicas.disks()
+    }
+
+    pub fn leading(&self, partition: &Partition) -> Result<Leading<'_>, ErrorCode> {
+        self.replicas().leading(self.view.config.id, partition)
+    }
+
+    /// The local leader of a partition, if the client may describe the topic and names the right
+    /// leader epoch.
+    pub fn find_leader(
+        &self,
+        rights: &Rights,
+        topic: &TopicRef,
+        index: i32,
+        claimed_epoch: i32,
+    ) -> Result<ReplicaId, ErrorCode> {
+        let named = self.view.find_for(rights, Operation::Describe, topic, index)?;
+        named.admit(LeaderEpoch::from_wire(claimed_epoch))?;
+        Ok(self.leading(named.partition)?.replica_id)
+    }
+
+    pub fn takes_records(&self, leading: Leading) -> Result<(), ErrorCode> {
+        self.replicas.takes_records(leading)
+    }
+
+    pub fn append(&mut self, replica_id: ReplicaId, batch: Submitted, now: Timestamp) -> Offset {
+        self.replicas.append(replica_id, batch, now)
+    }
+
+    pub fn await_commit(
+        &mut self,
+        place: usize,
+        replica_id: ReplicaId,
+        last: Offset,
+        timeout: Duration,
+    ) {
+        let waiter = self.begin_wait(place).into();
+        self.replicas.await_commit(&mut self.env, replica_id, last, timeout, waiter);
+    }
+
+    pub fn confirm_leader(&mut self, place: usize, replica_id: ReplicaId) {
+        let waiter = self.begin_wait(place).into();
+        self.replicas.confirm_leader(&mut self.env, replica_id, waiter);
+    }
+
+    pub fn note_unconfirmed_leader(&mut self) {
+        self.replicas.note_unconfirmed_leader(self.view.now());
+    }
+
+    pub fn had_unconfirmed_leader_within(&self, time: Duration) -> bool {
+        self.replicas.last_unconfirmed_leader().is_some_and(|at| self.view.now() - at < time)
+    }
+
+    pub fn read(
+        &mut self,
+        place: usize,
+        replica_id: ReplicaId,
+        range: Range<Offset>,
+        query: Query,
+    ) {
+        let waiter = self.begin_wait(place).into();
+        self.replicas.read(&mut self.env, replica_id, range, query, waiter);
+    }
+
+    /// Proposes a new log start offset, and waits for the controller if a `place` is given.
+    pub fn delete_records(&mut self, place: Option<usize>, replica_id: ReplicaId, before: Offset) {
+        let waiter = place.map_or(Waiter::Nobody, |place| self.begin_wait(place).into());
+        let reason = DeletionReason::DeleteRecords;
+        self.replicas.propose_log_start(&mut self.env, replica_id, before, reason, waiter);
+    }
+}
+
+/// The coordinators.
+impl Context<'_> {
+    pub fn can_issue_producer_id(&self) -> bool {
+        self.coordinators.can_issue_producer_id(&self.env)
+    }
+
+    pub fn issue_producer_id(&mut self) -> Option<ProducerId> {
+        self.coordinators.issue_producer_id(&self.env)
+    }
+
+    /// Waits for an attempt to create the internal topic, if it does not exist.
+    pub fn create_internal_topic<M: Coordinator>(&mut self) {
+        if self.view.cluster.topic_named(M::TOPIC).is_none() {
+            let waiter = self.begin_wait(0);
+            self.coordinators.create_topic::<M>(&mut self.env, waiter);
+        }
+    }
+
+    /// Runs `act` on the coordinator of `key`, a group id or a transactional id, and waits until
+    /// its result is safe to send.
+    pub fn call_coordinator<M: Coordinator, T>(
+        &mut self,
+        place: usize,
+        key: &str,
+        intent: Intent,
+        act: impl FnOnce(&mut M, &mut ShardContext) -> Result<T, ErrorCode>,
+    ) -> Result<T, ErrorCode> {
+        let index = coordinators::coordinating_partition::<M>(self.view, key)?.index;
+        self.call_shard(place, (index, intent), act)?
+    }
+
+    /// Runs `act` on each of this broker's shards of one kind, and joins the results.
+    pub fn call_all_coordinators<M: Coordinator, T>(
+        &mut self,
+        mut act: impl FnMut(&mut M, &mut ShardContext) -> Vec<T>,
+    ) -> Result<Vec<T>, ErrorCode> {
+        let led = coordinators::partitions_led::<M>(self.view);
+        let parts: Vec<_> =
+            led.map(|index| self.call_shard(0, (index, Intent::Read), &mut act)).collect();
+        let all: Result<Vec<_>, _> = parts.into_iter().collect();
+        Ok(all?.into_iter().flatten().collect())
+    }
+
+    fn call_shard<M: Coordinator, T>(
+        &mut self,
+        place: usize,
+        shard: (u32, Intent),
+        act: impl FnOnce(&mut M, &mut ShardContext) -> T,
+    ) -> Result<T, ErrorCode> {
+        let caller = Some(RequestItem { key: self.key, place });
+        let result = self.coordinators.call(&mut self.env, self.replicas, shard, caller, act);
+        result.inspect(|_| self.waits += 1)
+    }
+
+    /// Gives the coordinator of `key` a request that it may reply to later, and waits for that.
+    pub fn call_deferred<M: Coordinator>(
+        &mut self,
+        key: &str,
+        act: impl FnOnce(&mut M, &mut ShardContext, Ticket),
+    ) {
+        let waiter = self.begin_wait(0).into();
+        self.coordinators.call_deferred(&mut self.env, self.replicas, key, waiter, act);
+    }
+
+    pub fn call_transactions(&mut self, id: &str, call: Call) {
+        let waiter = self.begin_wait(0).into();
+        self.coordinators.call_transactions(&mut self.env, self.replicas, id, call, waiter);
+    }
+
+    pub fn add_to_transaction(&mut self, place: usize, writer: Writer, partition: PartitionId) {
+        let waiter = self.begin_wait(place);
+        self.coordinators.add_to_transaction(
+            &mut self.env,
+            self.replicas,
+            writer,
+            partition,
+            waiter,
+        );
+    }
+
+    pub fn append_marker(&mut self, place: usize, partition: PartitionId, marker: Marker) {
+        let waiter = self.begin_wait(place).into();
+        self.coordinators.append_marker(&mut self.env, self.replicas, partition, marker, waiter);
+    }
+}

@@ -1,0 +1,79 @@
+//! Remembers the retriable errors that producers were given, for the sake of the batches that are
+//! pipelined behind the refused ones, and of the retries.
+
+use hawser_model::{Instant, Map, PartitionId, Sequence};
+use hawser_protocol::batch::Stamp;
+use hawser_protocol::kafka::{ErrorCode, TopicRef};
+
+use super::resume_points::ResumePoints;
+use super::retriable_errors::{RetriableErrors, Writer};
+use crate::event::ConnectionId;
+
+/// Who sent a batch, and to which partition.
+#[derive(Debug)]
+pub struct Origin {
+    pub connection: ConnectionId,
+    pub topic: TopicRef,
+    pub index: i32,
+    pub stamp: Option<Stamp>,
+}
+
+#[derive(Default)]
+pub struct Refusals {
+    by_connection: Map<ConnectionId, RetriableErrors>,
+    resume_points: ResumePoints,
+}
+
+impl Origin {
+    fn writer(&self) -> Option<(Writer, Sequence)> {
+        let stamp = self.stamp?;
+        Some((Writer::new(&self.topic, self.index, stamp.id), stamp.sequence?))
+    }
+}
+
+impl Refusals {
+    pub fn connect(&mut self, connection: ConnectionId) {
+        self.by_connection.insert(connection, RetriableErrors::default());
+    }
+
+    pub fn disconnect(&mut self, connection: ConnectionId) {
+        self.by_connection.remove(&connection);
+    }
+
+    pub fn record(
+        &mut self,
+        origin: &Origin,
+        partition: Option<PartitionId>,
+        code: ErrorCode,
+        now: Instant,
+    ) {
+        let Some(stamp) = origin.stamp.filter(|_| code.is_retriable()) else { return };
+        if let Some((errors, (writer, sequence))) =
+            self.by_connection.get_mut(&origin.connection).zip(origin.writer())
+        {
+            errors.record(writer, sequence, code, now);
+        }
+        if let Some(partition) = partition {
+            self.resume_points.refused(partition, stamp, origin.connection);
+        }
+    }
+
+    pub fn inherited(&self, origin: &Origin, now: Instant) -> Option<ErrorCode> {
+        let (writer, sequence) = origin.writer()?;
+        self.by_connection.get(&origin.connection)?.inherited(writer, sequence, now)
+    }
+
+    /// Notes that the batch is refused with the error that it has inherited.
+    pub fn record_heir(&mut self, origin: &Origin) {
+        if let Some((errors, (writer, sequence))) =
+            self.by_connection.get_mut(&origin.connection).zip(origin.writer())
+        {
+            errors.record_heir(writer, sequence);
+        }
+    }
+
+    /// Whether this batch begins a retry. If not, the caller must refuse it.
+    pub fn begins_retry(&mut self, origin: &Origin, partition: PartitionId) -> bool {
+        origin.stamp.is_none_or(|it| self.resume_points.admit(partition, it, origin.connection))
+    }
+}

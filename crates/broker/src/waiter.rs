@@ -1,0 +1,202 @@
+//! Everything that can wait inside a broker, and the ways in which a wait can end.
+//!
+//! A part that cannot finish something at once is given a [`Waiter`], which it only stores. When
+//! the wait is over, it puts the waiter in the outbox with an [`Outcome`], and the broker hands both
+//! to the part that the waiter names. So no part needs to know who waits for it.
+//!
+//! # Invariant
+//!
+//! Each wait ends exactly once, unless it is a timer that is cancelled.
+
+use hawser_coordinator::{Granted, Reply};
+use hawser_model::{Compaction, LeaderEpoch, NodeId, Offset, ReplicaId};
+use hawser_protocol::kafka::ErrorCode;
+use hawser_protocol::peer::admin;
+use hawser_protocol::peer::backfill::Chunk;
+use hawser_protocol::peer::control::AskId;
+use hawser_protocol::peer::transaction::Delivery;
+use hawser_storage::{Headers, ReadError, TimeMatch};
+
+use crate::event::ConnectionId;
+
+#[derive(Debug)]
+pub enum Waiter {
+    Request(RequestItem),
+    /// A Fetch request that has found too few records, and waits for its `max_wait_ms`.
+    Fetch(SessionKey),
+    /// A request from the HTTP interface, by the id of its event.
+    Operator(u64),
+    Replicas(ReplicaTask),
+    Coordinators(CoordinatorTask),
+    /// The outcome is of no interest.
+    Nobody,
+}
+
+/// One item of a request in the purgatory, such as one partition of a Produce request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RequestItem {
+    /// The request's key in the purgatory.
+    pub key: usize,
+    /// The item's position in the request.
+    pub place: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct SessionKey {
+    pub connection: ConnectionId,
+    pub serial: u64,
+}
+
+/// What the replica manager does when one of its own waits is over.
+#[derive(Debug)]
+pub enum ReplicaTask {
+    /// Looks at a replica again, since its next pass of compaction is due.
+    Compact(ReplicaId),
+    /// Makes sure that a compacted topic's settings are current, before tombstones are deleted.
+    ConfirmSettings(ReplicaId),
+    RaiseCompactionGoal {
+        replica_id: ReplicaId,
+        before: Offset,
+        settings: Compaction,
+    },
+    /// Takes the batch headers that were read from this offset on, or retries a failed read.
+    Scan {
+        replica_id: ReplicaId,
+        from: Offset,
+    },
+    ResumeBackfill,
+    /// Sends a chunk that was read for another replica's backfill.
+    ServeChunk {
+        key: usize,
+    },
+    /// Takes the controller's answer on behalf of the confirmations up to this serial number.
+    ConfirmLeaders {
+        through: u64,
+    },
+    AdvanceLogStarts,
+}
+
+/// What the coordinators do when one of their own waits is over.
+#[derive(Debug)]
+pub enum CoordinatorTask {
+    Shard(InternalTopic, ShardTask),
+    /// Releases a shard's replies and markers, once it is safe to send them.
+    Release {
+        key: usize,
+    },
+    Deliver(Delivery),
+    /// Notes whether one partition of another broker's delivery has committed its marker.
+    NoteMarker {
+        key: usize,
+        place: usize,
+    },
+    /// Repeats a request to add partitions to a transaction.
+    RepeatAdd {
+        serial: u64,
+    },
+    /// Admits or refuses the next write whose transaction coordinator has answered.
+    AdmitWrite,
+    /// Tells a partition's leader whether the partition was added to a transaction.
+    AnswerAdd {
+        to: NodeId,
+        id: AskId,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum InternalTopic {
+    Groups,
+    Transactions,
+}
+
+#[derive(Debug)]
+pub enum ShardTask {
+    CreateTopic,
+    /// Replays the shard's log from this offset on.
+    Load(ShardId, Offset),
+    /// Handles the shard's expired timers.
+    Wake(ShardId),
+}
+
+/// Identifies a coordinator shard: one leader epoch of one partition of an internal topic.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ShardId {
+    pub index: u32,
+    pub replica_id: ReplicaId,
+    pub epoch: LeaderEpoch,
+}
+
+#[derive(Debug)]
+pub enum Outcome {
+    /// A timer has expired, or a wait that has no result of its own is over.
+    Due,
+    Committed(Result<(), InDoubt>),
+    /// Whether a replica is confirmed to have been the leader when the wait began.
+    Confirmed(bool),
+    Read(Chunk),
+    ReadHeaders(Headers),
+    FoundTime(Option<TimeMatch>),
+    ReadFailed(ReadError),
+    /// The controller's reply. Without one, the request may still take effect.
+    Answered(Option<admin::Reply>),
+    /// Whether the result that a coordinator gave earlier may now be sent.
+    Released(Result<(), ErrorCode>),
+    /// A coordinator's reply to a deferred request.
+    Replied(Box<Reply>),
+    /// Whether a transactional write may be appended.
+    Admitted(Result<(), ErrorCode>),
+}
+
+/// The write may or may not commit. The variants map to the two error codes that every client
+/// understands that way.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum InDoubt {
+    UnderMinIsr,
+    Unknown,
+}
+
+impl InDoubt {
+    pub fn code(self) -> ErrorCode {
+        match self {
+            Self::UnderMinIsr => ErrorCode::NotEnoughReplicasAfterAppend,
+            Self::Unknown => ErrorCode::RequestTimedOut,
+        }
+    }
+}
+
+impl Outcome {
+    /// The controller's reply.
+    pub fn answer(self) -> Option<admin::Reply> {
+        match self {
+            Self::Answered(reply) => reply,
+            other => unreachable!("the controller does not answer with {other:?}"),
+        }
+    }
+
+    /// A transaction coordinator's reply.
+    pub fn granted(self) -> Result<Granted, ErrorCode> {
+        match self {
+            Self::Replied(reply) if let Reply::Granted(granted) = *reply => Ok(granted),
+            Self::Replied(reply) if let Reply::Refused(code) = *reply => Err(code),
+            other => unreachable!("a transaction coordinator does not reply with {other:?}"),
+        }
+    }
+}
+
+impl From<RequestItem> for Waiter {
+    fn from(item: RequestItem) -> Self {
+        Self::Request(item)
+    }
+}
+
+impl From<ReplicaTask> for Waiter {
+    fn from(task: ReplicaTask) -> Self {
+        Self::Replicas(task)
+    }
+}
+
+impl From<CoordinatorTask> for Waiter {
+    fn from(task: CoordinatorTask) -> Self {
+        Self::Coordinators(task)
+    }
+}
