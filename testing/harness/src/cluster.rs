@@ -5,6 +5,8 @@
 //! No node outlives its [`Cluster`]. Unless [`Cluster::finish`] was called, the end of each log is
 //! printed on the way out, which the test runner shows only for a test that failed.
 
+mod builder;
+
 use std::collections::BTreeMap;
 use std::fs;
 use std::os::unix::process::CommandExt;
@@ -15,9 +17,10 @@ use anyhow::{Context, Result, bail, ensure};
 use rustix::process::Signal;
 use serde::Deserialize;
 
+pub use self::builder::Builder;
 use crate::process::Process;
 use crate::sweeper::Sweeper;
-use crate::{Builder, Node, Ports, run, wait_until};
+use crate::{Node, Ports, run, wait_until};
 
 const LOG_TAIL_LINES: usize = 25;
 
@@ -45,7 +48,7 @@ impl Cluster {
         Builder::default()
     }
 
-    pub(crate) fn start(shape: Builder) -> Result<Self> {
+    fn start(shape: Builder) -> Result<Self> {
         let binary = shape.binary.clone().map_or_else(crate::binary, Ok)?;
         let ports = Ports::reserve(shape.port_count())?;
         let dir = match &shape.dir {

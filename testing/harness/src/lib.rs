@@ -17,9 +17,9 @@
 
 mod authority;
 mod binary;
-mod builder;
 mod clocks;
 mod cluster;
+mod http;
 mod kafka;
 mod metrics;
 mod node;
@@ -33,9 +33,8 @@ mod wait;
 
 pub use authority::Authority;
 pub use binary::binary;
-pub use builder::Builder;
 pub use clocks::Clocks;
-pub use cluster::Cluster;
+pub use cluster::{Builder, Cluster};
 pub use hawser_stock::run;
 pub use kafka::{Kafka, KafkaShape};
 pub use metrics::Metrics;

@@ -1,10 +1,17 @@
 //! One reading of a node's `/metrics`.
 
+use anyhow::Result;
+
 /// Prometheus text.
 #[derive(Clone, Debug)]
 pub struct Metrics(pub String);
 
 impl Metrics {
+    /// From any node, given its HTTP address.
+    pub fn read(http: &str) -> Result<Self> {
+        crate::http::get(http, "/metrics").map(Self)
+    }
+
     /// The sum of the series of this name, or `None` if there is none.
     pub fn sum(&self, name: &str) -> Option<f64> {
         self.series(name).map(|(_, value)| value).reduce(|sum, value| sum + value)

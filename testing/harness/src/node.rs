@@ -2,14 +2,12 @@
 
 use std::fs;
 use std::path::PathBuf;
-use std::time::Duration;
 
 use anyhow::{Context, Result};
 use serde::Deserialize;
 
 use crate::Metrics;
-
-const HTTP_TIMEOUT: Duration = Duration::from_secs(10);
+use crate::http::{agent, get};
 
 #[derive(Clone, Debug, Deserialize)]
 pub struct Node {
@@ -76,24 +74,7 @@ impl Node {
     }
 }
 
-impl Metrics {
-    /// From any node, given its HTTP address.
-    pub fn read(http: &str) -> Result<Self> {
-        get(http, "/metrics").map(Self)
-    }
-}
-
 pub fn last_lines(text: &str, count: usize) -> String {
     let all: Vec<&str> = text.lines().collect();
     all[all.len().saturating_sub(count)..].join("\n")
-}
-
-fn get(http: &str, path: &str) -> Result<String> {
-    let url = format!("http://{http}{path}");
-    let body = agent().get(&url).call().and_then(|reply| reply.into_body().read_to_string());
-    body.with_context(|| format!("GET {url}"))
-}
-
-fn agent() -> ureq::Agent {
-    ureq::Agent::config_builder().proxy(None).timeout_global(Some(HTTP_TIMEOUT)).build().into()
 }

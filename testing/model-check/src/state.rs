@@ -1,11 +1,14 @@
 //! One moment of the model, small enough to keep millions of.
 
+mod controller;
+mod replica;
+
 use hawser_model::metadata::ReplicaState;
 use hawser_model::{LeaderEpoch, LogPosition, Offset};
 
-use crate::controller::{ControllerAction, Metadata};
-use crate::replica::{Reign, ReplicaAction};
-use crate::{BROKERS, Bounds};
+use self::controller::{ControllerAction, Metadata};
+use self::replica::{Reign, ReplicaAction};
+use crate::check::{BROKERS, Bounds};
 
 const LONGEST_LOG: usize = 3;
 

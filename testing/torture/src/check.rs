@@ -7,7 +7,6 @@
 
 mod answers;
 mod facts;
-mod lifetimes;
 mod policy;
 mod readers;
 mod replicas;

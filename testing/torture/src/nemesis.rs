@@ -23,23 +23,9 @@ use anyhow::{Context, Result};
 pub use hawser_harness::Mishap;
 use hawser_harness::{Builder, Clocks, Cluster, Node, Sandbox, Volumes, wait_until};
 
-pub use fault::{Cut, DiskAt, Fault, FileKind, Misbehaviour};
+pub use fault::{CONTROLLERS, Cut, DISKS_PER_BROKER, DiskAt, Disks, Fault, FileKind, Misbehaviour};
 use network::Network;
 use plan::Scope;
-
-pub const DISKS_PER_BROKER: usize = 2;
-pub const CONTROLLERS: [u32; 3] = [1001, 1002, 1003];
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Disks {
-    Folders,
-    /// Each is a loop-mounted file system of its own.
-    Ext4,
-    /// The same without direct I/O, so that a power loss takes every write that was not synced.
-    BufferedExt4,
-    /// Large enough that a disk may defer on its default settings.
-    RoomyExt4,
-}
 
 pub struct Nemesis {
     cluster: Cluster,

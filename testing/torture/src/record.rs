@@ -6,6 +6,7 @@
 //! runs as well against machines that something else is breaking.
 
 mod auditor;
+mod drawn_configs;
 mod gambler;
 mod health;
 mod intruder;
@@ -189,7 +190,7 @@ impl Recorder {
         self.writers.extend(gambled.map(|it| self.runtime.spawn(gambler::run(site.clone(), it))));
         let naps = topics::kept_whole().filter(|_| load.topic_seed.is_some() || load.never_retries);
         self.writers.extend(naps.map(|it| self.runtime.spawn(napper::run(site.clone(), it))));
-        let stewards = topics::stewards(load);
+        let stewards = steward::Steward::all(load);
         self.writers.extend(stewards.map(|it| self.runtime.spawn(it.run(site.clone()))));
         self.writers.extend(
             offsets::groups().map(|it| self.runtime.spawn(offsets::commit(site.clone(), it))),

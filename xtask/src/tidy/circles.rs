@@ -31,10 +31,7 @@ const EXEMPT: &[&str] = &[
     "crates/protocol",
     "crates/replication",
     "crates/storage",
-    "testing/harness",
-    "testing/model-check",
     "testing/sim",
-    "testing/torture",
 ];
 
 /// Describes the circles in every library and program of the workspace.

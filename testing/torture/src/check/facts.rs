@@ -1,9 +1,11 @@
 //! A history, indexed for the checks.
 
+mod lifetimes;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use super::lifetimes::{self, Lifetime};
+pub use self::lifetimes::Lifetime;
 use super::policy::Policy;
 use crate::history::{Entry, Event, Log, Moment, PASSING, Partition, Stored, Tag};
 

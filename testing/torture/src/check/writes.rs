@@ -2,8 +2,7 @@
 
 use std::collections::{HashMap, HashSet};
 
-use super::facts::{Facts, FinalLog, Write};
-use super::lifetimes::Lifetime;
+use super::facts::{Facts, FinalLog, Lifetime, Write};
 use crate::history::{Content, Entry, Event, Moment, Stored, Tag};
 
 /// Every acknowledged record is at its offset, in the served log and in each replica, unless its

@@ -2,6 +2,20 @@
 
 use hawser_harness::Mishap;
 
+pub const DISKS_PER_BROKER: usize = 2;
+pub const CONTROLLERS: [u32; 3] = [1001, 1002, 1003];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Disks {
+    Folders,
+    /// Each is a loop-mounted file system of its own.
+    Ext4,
+    /// The same without direct I/O, so that a power loss takes every write that was not synced.
+    BufferedExt4,
+    /// Large enough that a disk may defer on its default settings.
+    RoomyExt4,
+}
+
 /// Each lasts from when it is injected until it is lifted.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Fault {

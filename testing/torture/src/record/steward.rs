@@ -10,13 +10,13 @@ use kafka_protocol::messages::delete_records_request::{
 };
 use kafka_protocol::messages::describe_configs_request::DescribeConfigsResource;
 use kafka_protocol::messages::{DeleteRecordsRequest, DescribeConfigsRequest};
+use rand::Rng;
 use rand::rngs::StdRng;
-use rand::seq::IndexedRandom;
-use rand::{Rng, SeedableRng};
 
+use super::drawn_configs::{draw, first_configs};
 use super::producer::rest;
-use super::topics::{self, DRAWN_PARTITIONS, TOPIC_RESOURCE};
-use super::{BACKOFF, Site};
+use super::topics::{self, DRAWN, DRAWN_PARTITIONS, TOPIC_RESOURCE};
+use super::{BACKOFF, Load, Site};
 use crate::history::{Configs, Event, Moment, Partition};
 use crate::wire::{text, topic_name};
 
@@ -28,30 +28,20 @@ const MEAN_TIME_BETWEEN_DELETIONS: Duration = Duration::from_millis(100);
 /// A deletion spares up to this many of the acknowledged records.
 const MOST_SPARED: i64 = 50;
 
-/// Each age either passes within a run, or is six hours and passes only on a wrong clock.
-const CHOICES: &[(&str, &[&str])] = &[
-    ("cleanup.policy", &["delete", "compact", "compact,delete", "compact,delete"]),
-    ("retention.ms", &["1000", "10000", "21600000", "21600000", "-1"]),
-    ("retention.bytes", &["20000", "200000", "-1", "-1", "-1"]),
-    ("segment.ms", &["300", "1000", "5000"]),
-    ("segment.bytes", &["2048", "16384", "524288", "1073741824"]),
-    ("delete.retention.ms", &["0", "3000", "21600000"]),
-    ("min.compaction.lag.ms", &["0", "0", "0", "3000", "21600000"]),
-    ("min.cleanable.dirty.ratio", &["0.01", "0.5"]),
-    ("message.timestamp.type", &["CreateTime", "LogAppendTime"]),
-];
-
 pub struct Steward {
-    pub topic: &'static str,
+    topic: &'static str,
     rng: StdRng,
-    pub configs: Configs,
+    configs: Configs,
 }
 
 impl Steward {
-    pub fn new(topic: &'static str, seed: u64) -> Self {
-        let seed = topic.bytes().fold(seed, |seed, byte| seed.rotate_left(8) ^ u64::from(byte));
-        let mut rng = StdRng::seed_from_u64(seed);
-        Self { topic, configs: draw(&mut rng), rng }
+    /// One for each drawn topic, if the load has those.
+    pub fn all(load: &Load) -> impl Iterator<Item = Self> + use<> {
+        let of_topic = |topic, seed| {
+            let (configs, rng) = first_configs(topic, seed);
+            Self { topic, rng, configs }
+        };
+        load.topic_seed.into_iter().flat_map(move |seed| DRAWN.map(|topic| of_topic(topic, seed)))
     }
 
     /// Most topics are left alone, since each change gives the cluster more that it may remove.
@@ -107,13 +97,6 @@ impl Steward {
         }
         Ok(())
     }
-}
-
-fn draw(rng: &mut StdRng) -> Configs {
-    let choose = |&(name, values): &(&str, &[&str])| {
-        (name.to_owned(), (*values.choose(rng).expect("there are choices")).to_owned())
-    };
-    CHOICES.iter().map(choose).collect()
 }
 
 async fn delete_records(site: &Site, partition: Partition) -> Result<()> {

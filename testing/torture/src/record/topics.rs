@@ -10,8 +10,7 @@ use kafka_protocol::messages::incremental_alter_configs_request::{
 };
 use kafka_protocol::messages::{CreateTopicsRequest, IncrementalAlterConfigsRequest};
 
-use super::steward::Steward;
-use super::{BACKOFF, Load, PATIENCE, Site};
+use super::{BACKOFF, Load, PATIENCE, Site, drawn_configs};
 use crate::history::{Configs, Event, Moment, Partition};
 use crate::wire::{Connection, View, text, topic_name, topic_number};
 
@@ -26,7 +25,7 @@ pub const LATEST: &str = "latest";
 /// Compacted, and written in transactions. Only some loads have it.
 pub const BALANCES: &str = "balances";
 /// A seed draws their configs. Only some loads have them.
-const DRAWN: [&str; 6] = ["drawn-0", "drawn-1", "drawn-2", "drawn-3", "drawn-4", "drawn-5"];
+pub const DRAWN: [&str; 6] = ["drawn-0", "drawn-1", "drawn-2", "drawn-3", "drawn-4", "drawn-5"];
 pub const DRAWN_PARTITIONS: i32 = 2;
 
 const REPLICAS: i16 = 3;
@@ -89,11 +88,6 @@ pub fn has_hot_keys(partition: &Partition) -> bool {
 
 pub fn is_drawn(partition: &Partition) -> bool {
     DRAWN.contains(&partition.topic.as_str())
-}
-
-/// One for each drawn topic, if the load has those.
-pub fn stewards(load: &Load) -> impl Iterator<Item = Steward> + use<> {
-    load.topic_seed.into_iter().flat_map(|seed| DRAWN.map(|topic| Steward::new(topic, seed)))
 }
 
 fn topics(load: &Load) -> impl Iterator<Item = Topic> + Clone + use<> {
@@ -196,8 +190,8 @@ impl Topic {
 
     /// Those that it is created with.
     fn first_configs(&self, load: &Load) -> Configs {
-        if let Some(steward) = stewards(load).find(|steward| steward.topic == self.name) {
-            return steward.configs;
+        if let Some(seed) = load.topic_seed.filter(|_| DRAWN.contains(&self.name)) {
+            return drawn_configs::first_configs(self.name, seed).0;
         }
         let compacts_late = load.compacts_late && self.name == LATEST;
         owned(self.configs.iter().filter(|&&it| it != COMPACT || !compacts_late))

@@ -6,7 +6,7 @@ use std::process::Command;
 
 use anyhow::Result;
 
-use crate::Cluster;
+use super::Cluster;
 
 /// Three brokers with two disks each, and three controllers, unless told otherwise.
 #[derive(Clone, Debug)]
@@ -16,8 +16,8 @@ pub struct Builder {
     controllers: u16,
     racks: Option<u16>,
     settings: Vec<String>,
-    pub(crate) binary: Option<PathBuf>,
-    pub(crate) dir: Option<PathBuf>,
+    pub(super) binary: Option<PathBuf>,
+    pub(super) dir: Option<PathBuf>,
 }
 
 impl Default for Builder {
@@ -71,11 +71,11 @@ impl Builder {
         Cluster::start(self)
     }
 
-    pub(crate) fn port_count(&self) -> u16 {
+    pub(super) fn port_count(&self) -> u16 {
         3 * (self.brokers + self.controllers)
     }
 
-    pub(crate) fn up_command(&self, binary: &Path, dir: &Path, base_port: u16) -> Command {
+    pub(super) fn up_command(&self, binary: &Path, dir: &Path, base_port: u16) -> Command {
         let mut command = Command::new(binary);
         command.args(["cluster", "up", "--detach", "--dir"]).arg(dir);
         command.arg(format!("--brokers={}", self.brokers));

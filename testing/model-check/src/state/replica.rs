@@ -4,8 +4,8 @@ use hawser_model::Offset;
 use hawser_model::metadata::ReplicaState;
 use hawser_replication::commit;
 
-use crate::state::{Action, Broker, Log, Position, Record, State, brokers};
-use crate::{BROKERS, Check, Weakness};
+use super::{Action, Broker, Log, Position, Record, State, brokers};
+use crate::check::{BROKERS, Check, Weakness};
 
 /// What a leader holds in memory. It outlives its epoch for as long as the leader is not told.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]

@@ -4,8 +4,8 @@ use hawser_controller::rules::{self, Environment, Health, Reopening, Report};
 use hawser_model::metadata::{Move, MoveReason, Partition, Replica, ReplicaState};
 use hawser_model::{DiskId, LeaderEpoch, LogPosition, NodeId, ReplicaId};
 
-use crate::state::{Action, Broker, Disk, ModelReplica, Position, State, brokers};
-use crate::{BROKERS, Check, Weakness};
+use super::{Action, Broker, Disk, ModelReplica, Position, State, brokers};
+use crate::check::{BROKERS, Check, Weakness};
 
 const ORIGINAL: [Broker; 2] = [0, 1];
 const TARGET: [Broker; 2] = [1, 2];

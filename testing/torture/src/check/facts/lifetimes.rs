@@ -9,8 +9,8 @@
 use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
 
-use super::facts::{Facts, Write};
-use super::policy::Policy;
+use super::{Facts, Write};
+use crate::check::policy::Policy;
 use crate::history::{Event, Moment, Partition, Tag};
 
 /// The most that a record takes in a log beside its key and value: its tag, its batch's header and
