@@ -1,0 +1,226 @@
+//! Real brokers, a controller and storage in one thread, joined by a queue. Nothing here fails or
+//! takes time. The simulator would not do, because its checks know only its own clients.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::net::Ipv4Addr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::BytesMut;
+use hawser_access::{Rights, User};
+use hawser_broker::{Broker, Config, ConnectionId, DiskEvent, DiskSlot, Effect, Event};
+use hawser_broker::{ProducerIdKey, RecoveredDisk, RequestId};
+use hawser_controller::{Controller, Store};
+use hawser_model::metadata::{self, Address};
+use hawser_model::{DiskId, Instant, NodeId, Nonce, Now, Timestamp};
+use hawser_protocol::kafka::{Header, Request, Response};
+use hawser_protocol::peer::{Message, admin};
+use hawser_storage::fs::MemoryFileSystem;
+use hawser_storage::{Disk, Options, Owner, WorkQueue};
+
+use crate::requests::NAME;
+
+const CONTROLLER: NodeId = NodeId::new(1001);
+/// The broker that clients talk to.
+const FIRST: NodeId = NodeId::new(1);
+const CLIENT: ConnectionId = ConnectionId(0);
+const DISKS_PER_BROKER: u32 = 2;
+const TICK: Duration = Duration::from_millis(100);
+/// A cluster that is still busy after so many steps within one tick is in a loop.
+const MAX_STEPS_PER_TICK: usize = 10_000;
+const MAX_TICKS_TO_START: usize = 100;
+/// Large topics would only make the fuzzer slow.
+const MAX_REPLICAS: usize = 32;
+
+pub struct Cluster {
+    now: Now,
+    controller: Controller,
+    for_controller: Vec<hawser_controller::Event>,
+    brokers: BTreeMap<NodeId, Machine>,
+    in_transit: VecDeque<(NodeId, NodeId, Message)>,
+    requests: Vec<Option<Header>>,
+    pub responses: Vec<Response>,
+    pub replies: Vec<admin::Reply>,
+}
+
+struct Machine {
+    broker: Broker,
+    disks: Vec<Disk>,
+    inbox: Vec<Event>,
+    is_ready: bool,
+}
+
+impl Cluster {
+    /// Has one topic, whose one partition has a replica on each broker but the last of several.
+    pub fn start(brokers: u32) -> Self {
+        let now = Now { instant: Instant::default(), wall: Timestamp::new(1_800_000_000_000) };
+        let settings = hawser_controller::Settings {
+            default_replication_factor: (brokers as u16 - 1).max(1),
+            max_replicas: MAX_REPLICAS,
+            ..Default::default()
+        };
+        let store = Store::open(Arc::new(MemoryFileSystem::new()), &owner(CONTROLLER));
+        let stored = store.expect("an empty store opens").1;
+        let voters = vec![metadata::Controller::voter(CONTROLLER, address(CONTROLLER))];
+        let mut cluster = Self {
+            now,
+            controller: Controller::new(CONTROLLER, voters, settings, stored, 0, now),
+            for_controller: Vec::new(),
+            brokers: (1..=brokers).map(NodeId::new).map(|id| (id, Machine::new(id, now))).collect(),
+            in_transit: VecDeque::new(),
+            requests: Vec::new(),
+            responses: Vec::new(),
+            replies: Vec::new(),
+        };
+        for tick in 0.. {
+            assert!(tick < MAX_TICKS_TO_START, "the cluster does not start");
+            cluster.run_for(TICK);
+            if cluster.brokers.values().all(|machine| machine.is_ready) {
+                break;
+            }
+        }
+        let layout = admin::Layout::Counts { partitions: None, replicas: None };
+        let topic = admin::NewTopic { name: NAME.to_owned(), layout, settings: BTreeMap::new() };
+        cluster.ask(admin::Request::CreateTopics { topics: vec![topic], validate_only: false });
+        assert!(cluster.controller.cluster().topic_named(NAME).is_some(), "{:?}", cluster.replies);
+        let (client, user) = (Ipv4Addr::LOCALHOST.into(), User::anonymous());
+        cluster.tell(Event::Connected { connection: CLIENT, client, user });
+        cluster
+    }
+
+    pub fn request(&mut self, request: Request) {
+        let id = RequestId { connection: CLIENT, serial: self.requests.len() as u64 };
+        self.requests.push(Some(request.header.clone()));
+        self.tell(Event::Request { id, request });
+    }
+
+    pub fn ask(&mut self, request: admin::Request) {
+        let id = self.now.wall.get() as u64;
+        self.tell(Event::Ask { id, rights: Rights::UNLIMITED, request });
+    }
+
+    fn tell(&mut self, event: Event) {
+        self.brokers.get_mut(&FIRST).expect("there is a broker").inbox.push(event);
+        self.run_for(2 * TICK);
+    }
+
+    /// Gives periodic tasks and the shorter timers a chance to act on what the requests left.
+    pub fn finish(&mut self) {
+        self.run_for(20 * TICK);
+        self.controller.overview();
+    }
+
+    fn run_for(&mut self, duration: Duration) {
+        let end = self.now.instant + duration;
+        while self.now.instant < end {
+            assert!((0..MAX_STEPS_PER_TICK).any(|_| !self.step()), "the cluster never rests");
+            self.now = Now { instant: self.now.instant + TICK, wall: self.now.wall + TICK };
+        }
+    }
+
+    /// Steps every node once. False if that left nothing to do.
+    fn step(&mut self) -> bool {
+        self.step_controller();
+        for id in Vec::from_iter(self.brokers.keys().copied()) {
+            self.step_broker(id);
+        }
+        for (from, to, message) in self.in_transit.drain(..) {
+            if to == CONTROLLER {
+                self.for_controller.push(hawser_controller::Event::Message { from, message });
+            } else if let Some(machine) = self.brokers.get_mut(&to) {
+                machine.inbox.push(Event::Message { from, message });
+            }
+        }
+        !self.for_controller.is_empty() || self.brokers.values().any(|it| !it.inbox.is_empty())
+    }
+
+    fn step_controller(&mut self) {
+        use hawser_controller::{Effect, Event};
+        let mut effects = Vec::new();
+        self.controller.step(self.now, self.for_controller.drain(..), &mut effects);
+        for effect in effects {
+            match effect {
+                Effect::Send { to, message } => {
+                    self.in_transit.push_back((CONTROLLER, to, message))
+                }
+                Effect::Persist(_) => self.for_controller.push(Event::Persisted),
+                _ => {}
+            }
+        }
+    }
+
+    fn step_broker(&mut self, node: NodeId) {
+        let (machine, mut effects) = (self.brokers.get_mut(&node).expect("a broker"), Vec::new());
+        machine.broker.step(self.now, machine.inbox.drain(..), &mut effects);
+        for effect in effects {
+            match effect {
+                Effect::Send { to, message } => self.in_transit.push_back((node, to, message)),
+                Effect::Disk { slot, command } => machine.disks[slot.0 as usize].submit(command),
+                Effect::Ready => machine.is_ready = true,
+                Effect::Answer { reply, .. } => self.replies.extend(reply),
+                Effect::Respond { id, response } => {
+                    let header = self.requests[id.serial as usize].take();
+                    let header = header.expect("a request is answered once");
+                    let encoded = response.encode(&header, &mut BytesMut::new());
+                    encoded.expect("a response fits its request's version");
+                    self.responses.push(response);
+                }
+                _ => {}
+            }
+        }
+        machine.run_disks(self.now);
+    }
+}
+
+impl Machine {
+    fn new(id: NodeId, now: Now) -> Self {
+        let mut settings = hawser_broker::Settings::default();
+        settings.coordinator.partitions = 1;
+        settings.coordinator.initial_rebalance_delay = TICK;
+        let (mut disks, mut inbox) = (Vec::new(), Vec::new());
+        for slot in 0..DISKS_PER_BROKER {
+            let (files, disk_id) = (Arc::new(MemoryFileSystem::new()), DiskId::new(slot.into()));
+            let (disk, recovered) = Disk::open(files, &owner(id), disk_id, Options::tiny(), now)
+                .expect("an empty disk opens");
+            let events = [
+                DiskEvent::Opening { path: format!("/{slot}"), disk_session: Nonce::new(1) },
+                DiskEvent::Opened(Box::new(RecoveredDisk::new(recovered, &settings))),
+            ];
+            inbox.extend(events.map(|event| Event::Disk { slot: DiskSlot(slot), event }));
+            disks.push(disk);
+        }
+        let config = Config {
+            cluster: owner(id).cluster,
+            id,
+            boot: Nonce::new(id.get().into()),
+            producer_id_key: ProducerIdKey([0; 16]),
+            rack: None,
+            kafka: address(id),
+            peer: address(id),
+            http_port: 0,
+            controllers: vec![CONTROLLER],
+            security: Default::default(),
+            settings,
+        };
+        Self { broker: Broker::new(config, now), disks, inbox, is_ready: false }
+    }
+
+    fn run_disks(&mut self, now: Now) {
+        for (slot, disk) in (0..).map(DiskSlot).zip(&self.disks) {
+            let mut completions = Vec::new();
+            for queue in WorkQueue::ALL {
+                disk.work(queue, now, &mut completions);
+            }
+            let events = completions.into_iter().map(DiskEvent::Completed);
+            self.inbox.extend(events.map(|event| Event::Disk { slot, event }));
+        }
+    }
+}
+
+fn owner(node: NodeId) -> Owner {
+    Owner { cluster: "fuzzed".to_owned(), node }
+}
+
+fn address(id: NodeId) -> Address {
+    Address { host: format!("node-{id}"), port: 9092 }
+}
