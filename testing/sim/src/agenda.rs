@@ -10,6 +10,9 @@ use std::time::Duration;
 /// How long the simulation has run.
 pub type Time = Duration;
 
+/// The true wall-clock time when a simulation begins.
+pub const FIRST_WALL_MILLIS: i64 = 1_800_000_000_000;
+
 pub const fn micros(count: u64) -> Duration {
     Duration::from_micros(count)
 }

@@ -9,9 +9,10 @@
 
 mod adoption;
 mod answers;
-pub mod audit;
+mod commits;
 mod compaction;
 mod disks;
+mod entry;
 mod groups;
 mod history;
 mod metadata;
@@ -33,7 +34,9 @@ use hawser_protocol::peer::pull::{Feed, Step};
 
 pub use self::answers::Question;
 pub use self::disks::Tampering;
-pub use self::history::{Entry, Fingerprint, History};
+pub use self::entry::{Entry, Fingerprint};
+pub use self::history::History;
+pub(crate) use self::metadata::describe;
 pub use self::time::{RIGHT_CLOCK_ERROR_MILLIS, TrueTime};
 pub use self::transactions::{TransactionId, Transactions};
 use crate::agenda::Time;

@@ -19,7 +19,6 @@ mod long_move;
 mod plan;
 mod run;
 mod setup;
-pub mod story;
 pub mod world;
 
 pub use campaign::{Campaign, Findings};
@@ -28,4 +27,4 @@ pub use dice::Dice;
 pub use long_move::LongMove;
 pub use run::{Outcome, run};
 pub use setup::{Setup, peer_address};
-pub use world::Sim;
+pub use world::{Sim, story};

@@ -3,33 +3,16 @@
 //! Each run turns most features off and shrinks some limits to almost nothing. A bug that hides
 //! behind one feature, or needs a limit to be reached, then shows in the runs that suit it.
 
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use hawser_storage::Options;
 
 use crate::agenda::{micros, millis, seconds};
-use crate::clients::{CONFIG_BYTES, TopicPlan};
+use crate::clients::{CONFIG_BYTES, TOPIC_SETTINGS, TopicPlan};
 use crate::dice::Dice;
 use crate::faults::{Fault, Forecast};
 use crate::setup::Setup;
 use crate::world::Weather;
-
-type DrawValue = fn(&mut Dice) -> String;
-
-/// The settings that bear on what a topic keeps. Each is drawn without regard to the others.
-pub const TOPIC_SETTINGS: [(&str, DrawValue); 10] = [
-    ("cleanup.policy", |dice| dice.one_of(["delete", "compact", "compact,delete"]).to_owned()),
-    ("retention.ms", |dice| limit(dice, 500..=60_000)),
-    ("retention.bytes", |dice| limit(dice, 1..=400_000)),
-    ("segment.ms", |dice| dice.size(100..=5_000).to_string()),
-    ("segment.bytes", |dice| dice.size(500..=100_000).to_string()),
-    ("message.timestamp.type", |dice| dice.one_of(["CreateTime", "LogAppendTime"]).to_owned()),
-    ("delete.retention.ms", |dice| dice.size(1..=10_000).to_string()),
-    ("min.compaction.lag.ms", |dice| dice.size(1..=5_000).to_string()),
-    ("max.compaction.lag.ms", |dice| dice.size(500..=10_000).to_string()),
-    ("min.cleanable.dirty.ratio", |dice| dice.one_of(["0", "0.1", "0.5"]).to_owned()),
-];
 
 #[derive(Clone, Debug)]
 pub struct Plan {
@@ -214,15 +197,4 @@ fn topic(dice: &mut Dice, number: u32, setup: &Setup, loses_disks: bool) -> Topi
     }
     let (name, partitions) = (format!("lasting-{number}"), dice.number(1..=3));
     TopicPlan { name, partitions, replicas: replicas as i16, brokers: Vec::new(), settings }
-}
-
-/// A setting that bears on what a topic keeps, and a value for it.
-pub fn draw_topic_setting(dice: &mut Dice) -> (&'static str, String) {
-    let (name, draw) = dice.one_of(TOPIC_SETTINGS);
-    (name, draw(dice))
-}
-
-/// Sometimes -1, which is no limit.
-fn limit(dice: &mut Dice, range: RangeInclusive<u64>) -> String {
-    if dice.chance(0.25) { "-1".to_owned() } else { dice.size(range).to_string() }
 }

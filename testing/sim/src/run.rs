@@ -7,15 +7,12 @@ use hawser_model::metadata::ControllerState;
 use tracing::info;
 
 use crate::agenda::{millis, seconds};
-use crate::checks::audit;
-use crate::clients::{
-    self, Admin, Claim, Consumer, Keys, Operator, Prober, Producer, QuorumOperator,
-};
+use crate::clients::{self, Admin, Claim, Consumer, Operator, Prober, Producer, QuorumOperator};
 use crate::coverage::Coverage;
 use crate::dice::Dice;
 use crate::faults::Storm;
 use crate::plan::{Plan, Workload};
-use crate::world::Sim;
+use crate::world::{Keys, Sim, audit};
 
 /// How long each stage of recovery may take once faults have stopped, beyond what it would take to
 /// copy all that was written, one batch at a time.

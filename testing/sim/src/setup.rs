@@ -6,6 +6,7 @@ use std::time::Duration;
 use hawser_broker::Config;
 use hawser_model::metadata::{Address, Controller};
 use hawser_model::{NodeId, Nonce};
+use hawser_storage::Owner;
 
 use crate::agenda::{micros, millis};
 
@@ -51,6 +52,10 @@ impl Default for Setup {
             disk_time: micros(300)..millis(2),
         }
     }
+}
+
+pub fn owner(node: NodeId) -> Owner {
+    Owner { cluster: CLUSTER_NAME.to_owned(), node }
 }
 
 pub fn peer_address(id: NodeId) -> Address {

@@ -4,32 +4,47 @@
 //!
 //! All that happens is an action on the one agenda, and all chance comes from the one pair of dice.
 //! So a seed decides everything.
+//!
+//! # Layers
+//!
+//! Each module calls only those before it: `device`, `process`, the wires (`network`, `connection`),
+//! `node`, `drive`, and the two roles (`broker`, `controller`). The three calls that go the other way
+//! are in this file: to start a process, to step it, and to give a client its reply.
 
+pub mod audit;
 mod broker;
+mod calls;
 mod connection;
 mod controller;
+mod device;
 mod drive;
+mod lookups;
 mod network;
 mod node;
+mod port;
+mod process;
 mod questions;
+pub mod story;
 mod tampering;
 
 use std::collections::BTreeMap;
 use std::hash::{Hash, Hasher};
 use std::time::Duration;
 
-use hawser_model::NodeId;
 use hawser_model::metadata::Cluster;
+use hawser_model::{Instant, NodeId};
 use rustc_hash::FxHasher;
+use tracing::info;
 
-pub use self::connection::{CallId, Reply};
-pub use self::drive::{Bay, Drive, Pace};
+pub use self::connection::{CallId, ClientId, Reply};
+pub use self::device::{Bay, Drive, Pace};
 pub use self::network::{ObstacleId, Packet, Weather};
-pub use self::node::{Death, FIRST_WALL_MILLIS, owner};
+pub(crate) use self::port::Keys;
+pub use self::port::{Client, Port};
+pub use self::process::Death;
 pub use self::tampering::Backup;
-use crate::agenda::{Agenda, Time};
+use crate::agenda::{Agenda, Time, micros, millis, seconds};
 use crate::checks::Checks;
-use crate::clients::Clients;
 use crate::coverage::Coverage;
 use crate::dice::Dice;
 use crate::log;
@@ -40,6 +55,9 @@ use crate::setup::Setup;
 /// 100,000, and one in a thousand takes a million.
 const MOST_STEPS: u64 = 20_000_000;
 
+/// How long a story waits for anything before it fails.
+const PATIENCE: Duration = seconds(90);
+
 type Action = Box<dyn FnOnce(&mut Sim)>;
 
 /// A cluster, its clients, and the checks that watch both.
@@ -48,9 +66,9 @@ pub struct Sim {
     pub checks: Checks,
     pub weather: Weather,
     pub(crate) setup: Setup,
-    pub(crate) clients: Clients,
+    pub(crate) clients: port::Clients,
     agenda: Agenda<Action>,
-    nodes: BTreeMap<NodeId, node::Node>,
+    nodes: BTreeMap<NodeId, process::Node>,
     network: network::Network,
     connections: connection::Connections,
     answers: questions::Answers,
@@ -61,13 +79,14 @@ pub struct Sim {
 impl Sim {
     /// Starts every node. No time has passed yet.
     pub fn new(setup: Setup, mut dice: Dice) -> Self {
-        let nodes = setup.nodes().map(|id| (id, node::Node::new(id, &setup, &mut dice))).collect();
+        let nodes =
+            setup.nodes().map(|id| (id, process::Node::new(id, &setup, &mut dice))).collect();
         let mut sim = Self {
             dice,
             checks: Checks::new(setup.clone()),
             weather: Weather::CALM,
             setup,
-            clients: Clients::default(),
+            clients: port::Clients::default(),
             agenda: Agenda::default(),
             nodes,
             network: network::Network::default(),
@@ -80,6 +99,34 @@ impl Sim {
             sim.start(node);
         }
         sim
+    }
+
+    /// Does nothing if the node is running.
+    pub fn start(&mut self, id: NodeId) {
+        if self.is_running(id) {
+            return;
+        }
+        info!("start node {id}");
+        let process = process::Process {
+            broker: None,
+            controller: None,
+            lost_its_store: false,
+            located: self.setup.controllers().collect(),
+            clock_origin: Instant::new(self.dice.size(1..=1 << 40)),
+            next_step: None,
+            backlog: None,
+            doom: None,
+            epilogues: Vec::new(),
+        };
+        let node = self.node(id);
+        (node.process, node.life, node.powered) = (Some(process), node.life + 1, true);
+        let (is_broker, is_controller) = (!node.drives.is_empty(), node.store.is_some());
+        if is_broker {
+            self.start_broker(id);
+        }
+        if is_controller {
+            self.start_controller(id);
+        }
     }
 
     pub fn now(&self) -> Time {
@@ -112,6 +159,11 @@ impl Sim {
         self.run_at_most(duration, |_| false);
     }
 
+    #[track_caller]
+    pub fn run_until(&mut self, done: impl FnMut(&Self) -> bool) {
+        assert!(self.run_at_most(PATIENCE, done), "what the story waits for did not happen");
+    }
+
     /// Asks after every action whether to stop. False if the time ran out first.
     pub fn run_at_most(&mut self, duration: Duration, mut done: impl FnMut(&Self) -> bool) -> bool {
         let limit = self.now() + duration;
@@ -125,6 +177,21 @@ impl Sim {
             self.count_steps(1);
         }
         true
+    }
+
+    fn step(&mut self, id: NodeId) {
+        log::set_scene(self.now(), Some(id));
+        self.process(id).next_step = None;
+        let now = self.clocks(id);
+        let deadlines = [self.step_broker(id, now), self.step_controller(id, now)];
+        if let Some(deadline) = deadlines.into_iter().flatten().min() {
+            let lateness = self.dice.time(micros(50)..millis(1));
+            self.step_within(id, (deadline - now.instant).min(seconds(3600)) + lateness);
+        }
+    }
+
+    fn give_reply(&mut self, id: ClientId, reply: Reply) {
+        self.take_turn(id, |client, port| client.receive(port, reply));
     }
 
     fn count_steps(&mut self, steps: u64) {

@@ -31,7 +31,6 @@ const EXEMPT: &[&str] = &[
     "crates/protocol",
     "crates/replication",
     "crates/storage",
-    "testing/sim",
 ];
 
 /// Describes the circles in every library and program of the workspace.

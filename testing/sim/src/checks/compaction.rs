@@ -14,26 +14,8 @@ use std::ops::Range;
 use hawser_model::{Offset, PartitionId, Timestamp};
 use hawser_protocol::batch::{Batch, Kind, Outcome};
 
+use super::entry::{Written, records_of};
 use super::{Checks, Entry};
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Written {
-    pub offset: Offset,
-    pub time: Timestamp,
-    key: Option<Vec<u8>>,
-    value: Option<Vec<u8>>,
-}
-
-pub(super) fn records_of(batch: &Batch) -> Vec<Written> {
-    let records = batch.records().expect("well-formed records");
-    let written = records.iter().map(|record| Written {
-        offset: record.offset,
-        time: record.timestamp,
-        key: record.key.map(Vec::from),
-        value: record.value.map(Vec::from),
-    });
-    written.collect()
-}
 
 fn is_marker(entry: &Entry) -> bool {
     matches!(entry.contents.kind, Kind::Marker { .. })
@@ -87,7 +69,7 @@ impl Checks {
     }
 
     /// Checks all that a replica holds, given from its start on.
-    pub(super) fn check_compacted_replica(&self, id: PartitionId, start: Offset, held: &[Batch]) {
+    pub(crate) fn check_compacted_replica(&self, id: PartitionId, start: Offset, held: &[Batch]) {
         let history = self.history(id).into_iter().flat_map(|history| history.from(start));
         let all = history.map(|it| (*it, self.written(id, it).to_vec()));
         let held: Vec<_> = held.iter().map(|it| (self.original(id, it), records_of(it))).collect();

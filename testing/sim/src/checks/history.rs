@@ -3,39 +3,20 @@
 //!
 //! # Invariant
 //!
-//! All those claims agree. When the first is made of a batch, every replica that may lead has had
-//! it on disk, on enough brokers. [`super::producers`] checks that each commits once and in order.
+//! All those claims agree. [`super::commits`] checks each as it is first made.
 
 use std::cell::OnceCell;
 use std::collections::BTreeMap;
-use std::hash::BuildHasher;
 
 use hawser_model::{
-    LeaderEpoch, Map, NodeId, Offset, PartitionId, ProducerId, ReplicaId, Timestamp,
+    LeaderEpoch, Map, NodeId, Offset, PartitionId, ProducerEpoch, ProducerId, ReplicaId, Sequence,
+    Timestamp,
 };
-use hawser_protocol::batch::{Batch, Contents, Kind};
-use rustc_hash::FxBuildHasher;
+use hawser_protocol::batch::Batch;
 
 use super::Checks;
-use super::compaction::{Written, records_of};
-use super::producers::Writer;
+use super::entry::{Entry, Written, records_of};
 use crate::agenda::Time;
-
-/// Where a body's producer id begins. A broker may rewrite the times and the CRC before it.
-const UNCHANGING_FROM: usize = 27;
-
-/// Tells a batch from every other. Clients see to it that no two hold the same records.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct Fingerprint(u64);
-
-/// A batch at its place in a log.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Entry {
-    pub base: Offset,
-    pub epoch: LeaderEpoch,
-    pub contents: Contents,
-    pub fingerprint: Fingerprint,
-}
 
 /// The replicas that have had a batch on disk.
 type Keepers = Vec<(NodeId, ReplicaId)>;
@@ -54,7 +35,7 @@ pub struct Appended {
 #[derive(Default)]
 pub struct History {
     /// By base. It has gaps for as long as later batches have been claimed and earlier ones not.
-    committed: BTreeMap<Offset, Entry>,
+    pub(super) committed: BTreeMap<Offset, Entry>,
     /// Every batch that any leader has appended.
     pub(super) appended: BTreeMap<(Offset, LeaderEpoch), Appended>,
     /// There is no gap before this.
@@ -67,7 +48,7 @@ pub struct History {
     pub(super) deleted_end: Offset,
     /// The latest start that a disk was given or a client told. [`super::retention`] has allowed
     /// it.
-    pub(super) start: Offset,
+    pub(crate) start: Offset,
     /// A client has been told that all before this is gone.
     pub told_start: Offset,
     /// An unclean election may choose a replica with gaps up to here. Only a story sets this.
@@ -82,7 +63,18 @@ pub struct Fate {
     pub timestamp: Timestamp,
     /// Each place at which a leader has appended it.
     pub places: Vec<(PartitionId, Offset)>,
-    committed_at: Option<(PartitionId, Offset)>,
+    pub committed_at: Option<(PartitionId, Offset)>,
+}
+
+/// A producer in one partition, as far as the history has no gap.
+#[derive(Clone, Default)]
+pub struct Writer {
+    pub epoch: ProducerEpoch,
+    pub due: Sequence,
+    /// When its last batch was appended.
+    pub seen_at: Option<Time>,
+    /// The last batch that followed a silence long enough to be forgotten in, and its epoch.
+    pub returned: Option<(Offset, ProducerEpoch)>,
 }
 
 impl Appended {
@@ -92,23 +84,6 @@ impl Appended {
 
     pub fn records(&self) -> &[Written] {
         self.records.get_or_init(|| records_of(&self.batch))
-    }
-}
-
-impl Fingerprint {
-    pub fn of(body: &[u8]) -> Self {
-        Self(FxBuildHasher.hash_one(&body[UNCHANGING_FROM..]))
-    }
-}
-
-impl Entry {
-    pub fn of(batch: &Batch) -> Self {
-        let (header, fingerprint) = (batch.header, Fingerprint::of(&batch.body));
-        Self { base: header.base, epoch: header.epoch, contents: header.contents, fingerprint }
-    }
-
-    pub fn end(&self) -> Offset {
-        self.base + u64::from(self.contents.span)
     }
 }
 
@@ -149,7 +124,7 @@ impl History {
     }
 
     /// Moves `gapless_end` past one more batch, if there is one.
-    fn close_gap(&mut self) -> Option<Entry> {
+    pub(super) fn close_gap(&mut self) -> Option<Entry> {
         let entry = *self.committed.get(&self.gapless_end)?;
         self.gapless_end = entry.end();
         Some(entry)
@@ -213,44 +188,6 @@ impl Checks {
         } else {
             let is_a_clients = entry.contents.producer.is_some_and(|it| it.sequence.is_some());
             assert!(!is_a_clients, "no client sent {entry:?}");
-        }
-    }
-
-    /// Someone has claimed that this is committed.
-    pub(super) fn committed(&mut self, partition: PartitionId, entry: Entry) {
-        let history = self.histories.entry(partition).or_default();
-        if let Some(known) = history.from(entry.base).next().filter(|it| it.base < entry.end()) {
-            return assert!(*known == entry, "{partition} committed both {known:?} and {entry:?}");
-        }
-        history.committed.insert(entry.base, entry);
-        self.check_durable(partition, &entry);
-        while let Some(next) = self.histories.entry(partition).or_default().close_gap() {
-            let fate = self.fates.get_mut(&next.fingerprint);
-            let earlier = fate.and_then(|fate| fate.committed_at.replace((partition, next.base)));
-            // A retry may follow its original into the next life of a re-created topic.
-            let earlier = earlier.filter(|(id, _)| *id == partition || !self.has_resumed(&next));
-            let earlier = earlier.map(|(_, base)| base);
-            self.follow_producer(partition, &next, earlier);
-        }
-        self.coverage.count("log: batch committed");
-        let is_marker = matches!(entry.contents.kind, Kind::Marker { .. });
-        self.coverage.count_if(is_marker, "log: marker committed");
-    }
-
-    fn check_durable(&mut self, id: PartitionId, entry: &Entry) {
-        let Some(partition) = self.metadata.cluster.partition(id) else { return };
-        let keepers = self.histories.entry(id).or_default().keepers(entry);
-        let mut brokers: Vec<NodeId> = keepers.iter().map(|(node, _)| *node).collect();
-        brokers.sort_unstable();
-        brokers.dedup();
-        assert!(
-            brokers.len() >= self.metadata.least_required(id),
-            "{entry:?} of {id} committed while only {brokers:?} had it on disk"
-        );
-        for holder in partition.replicas.iter().filter(|replica| replica.state.is_holder()) {
-            let has_it = keepers.contains(&(holder.node, holder.id))
-                || self.reaches.get(&holder.id).is_some_and(|it| it.committed >= entry.end());
-            assert!(has_it, "{entry:?} of {id} committed before {holder:?} had it on disk");
         }
     }
 }

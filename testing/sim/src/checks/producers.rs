@@ -7,22 +7,12 @@
 //! batch stored twice. Even then it skips no sequence, and an older epoch stays fenced: no run has
 //! so many producers that a partition may forget those.
 
-use hawser_model::{Offset, PartitionId, ProducerEpoch, ProducerId, Sequence};
+use hawser_model::{Offset, PartitionId, ProducerId, Sequence};
 use hawser_protocol::batch::Stamp;
 
+use super::history::Writer;
 use super::{Checks, Entry};
 use crate::agenda::Time;
-
-/// A producer in one partition, as far as the history has no gap.
-#[derive(Clone, Default)]
-pub struct Writer {
-    epoch: ProducerEpoch,
-    due: Sequence,
-    /// When its last batch was appended.
-    seen_at: Option<Time>,
-    /// The last batch that followed a silence long enough to be forgotten in, and its epoch.
-    returned: Option<(Offset, ProducerEpoch)>,
-}
 
 impl Checks {
     /// Whether a partition may have forgotten what came before a batch with this stamp.

@@ -12,8 +12,8 @@ use hawser_model::{Offset, PartitionId};
 
 use super::policy::Policy;
 use super::{Checks, Entry, History};
+use crate::agenda::FIRST_WALL_MILLIS;
 use crate::agenda::{Time, seconds};
-use crate::world::FIRST_WALL_MILLIS;
 
 /// A record that is dated later than this after its append counts as dated then.
 const MOST_TIMESTAMP_LEAD: Duration = seconds(3600);

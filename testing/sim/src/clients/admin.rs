@@ -8,65 +8,22 @@
 
 use std::time::Duration;
 
-use hawser_model::NodeId;
-use hawser_protocol::kafka::StrBytes;
 use hawser_protocol::kafka::messages::create_partitions_request::CreatePartitionsTopic;
-use hawser_protocol::kafka::messages::create_topics_request::{
-    CreatableReplicaAssignment, CreatableTopic, CreatableTopicConfig,
-};
 use hawser_protocol::kafka::messages::incremental_alter_configs_request::{
     AlterConfigsResource, AlterableConfig,
 };
 use hawser_protocol::kafka::messages::{
     CreatePartitionsRequest, CreateTopicsRequest, DeleteTopicsRequest,
-    IncrementalAlterConfigsRequest, TopicName,
+    IncrementalAlterConfigsRequest,
 };
 
 use super::operator::MINIMUMS;
+use super::topic_plan::{TIMEOUT_MS, TOPIC_SETTINGS, TopicPlan, draw_topic_setting, name};
 use super::{Client, Port};
 use crate::agenda::{millis, seconds};
-use crate::plan::{TOPIC_SETTINGS, draw_topic_setting};
 use crate::world::{CallId, Reply, Sim};
 
-const TIMEOUT_MS: i32 = 3000;
 const TOPIC_RESOURCE: i8 = 2;
-
-#[derive(Clone, Debug, Default)]
-pub struct TopicPlan {
-    pub name: String,
-    pub partitions: i32,
-    pub replicas: i16,
-    /// If there are any, the brokers of the one partition.
-    pub brokers: Vec<NodeId>,
-    /// Under Kafka's names.
-    pub settings: Vec<(&'static str, String)>,
-}
-
-impl TopicPlan {
-    pub fn request(&self) -> CreateTopicsRequest {
-        let settings = self.settings.iter().map(|(name, value)| {
-            let value = Some(StrBytes::from_string(value.clone()));
-            CreatableTopicConfig::default().with_name((*name).into()).with_value(value)
-        });
-        let topic =
-            CreatableTopic::default().with_name(name(&self.name)).with_configs(settings.collect());
-        let topic = if self.brokers.is_empty() {
-            topic.with_num_partitions(self.partitions).with_replication_factor(self.replicas)
-        } else {
-            let brokers = self.brokers.iter().map(|node| node.to_wire().into()).collect();
-            let assignment = CreatableReplicaAssignment::default().with_broker_ids(brokers);
-            topic
-                .with_num_partitions(-1)
-                .with_replication_factor(-1)
-                .with_assignments(vec![assignment])
-        };
-        CreateTopicsRequest::default().with_topics(vec![topic]).with_timeout_ms(TIMEOUT_MS)
-    }
-}
-
-fn name(name: &str) -> TopicName {
-    TopicName(StrBytes::from_string(name.to_owned()))
-}
 
 pub struct Admin {
     lasting: Vec<TopicPlan>,

@@ -172,7 +172,7 @@ impl Consumer {
     }
 
     fn take(&mut self, port: &mut Port, target: &Target, data: PartitionData) {
-        let Some(id) = target.id(port.sim) else { return };
+        let Some(id) = port.sim.id_of(target) else { return };
         let cursor = self.cursors.entry(target.clone()).or_default();
         let mut position = cursor.position.expect("it fetched from its position");
         match ErrorCode::try_from_code(data.error_code) {
@@ -220,7 +220,7 @@ impl Consumer {
         };
         port.sim.coverage().count("client: validated its position");
         let (position, end) = (cursor.position, Offset::from_wire(result.end_offset));
-        let is_live = target.id(port.sim).is_some();
+        let is_live = port.sim.id_of(target).is_some();
         assert!(end >= position || !is_live, "{target:?} was cut from {position:?} to {end:?}");
         cursor.validated_in = epoch;
     }
@@ -261,7 +261,7 @@ impl Client for Consumer {
 
     fn is_done(&self, sim: &Sim) -> Result<(), String> {
         let behind = self.cursors.iter().find(|(target, cursor)| {
-            let history = target.id(sim).and_then(|id| sim.checks.history(id));
+            let history = sim.id_of(target).and_then(|id| sim.checks.history(id));
             history.is_some_and(|history| cursor.position < Some(History::end(history)))
         });
         behind.map_or(Ok(()), |(target, cursor)| {

@@ -56,7 +56,7 @@ impl Client for Prober {
         self.routes.tick(port);
         let target = port.sim.dice.pick(self.routes.targets()).cloned();
         if let Some(target) = target.filter(|_| !port.is_finishing())
-            && let Some(id) = target.id(port.sim)
+            && let Some(id) = port.sim.id_of(&target)
         {
             let believed = self.routes.get(&target).filter(|_| port.sim.dice.chance(0.7));
             let node = believed.map_or_else(|| port.any_broker(), |route| route.leader);

@@ -167,7 +167,7 @@ impl Producer {
         stamp: Option<Stamp>,
         count: u32,
     ) -> Submitted {
-        let id = target.id(port.sim);
+        let id = port.sim.id_of(target);
         let keys: Vec<_> = (0..count).map(|_| port.draw_key(id?)).collect();
         let date = self.draw_date(port.sim);
         let dice = &mut port.sim.dice;
@@ -221,7 +221,7 @@ impl Producer {
 
     fn make_burst(&mut self, port: &mut Port) {
         let target = port.sim.dice.pick(self.routes.targets()).cloned();
-        let Some(target) = target.filter(|it| it.id(port.sim).is_some()) else { return };
+        let Some(target) = target.filter(|it| port.sim.id_of(it).is_some()) else { return };
         for _ in 0..port.sim.dice.size(1..=6) {
             if self.queues.get(&target).is_none_or(|queue| queue.batches.len() <= IN_FLIGHT) {
                 let batch = self.make_batch(port, &target);
@@ -287,7 +287,8 @@ impl Producer {
         });
         let pending = &mut queue.batches[place];
         if let Some(code) = code.filter(|code| FORGOTTEN.contains(code))
-            && let (Some(id), Some(stamp)) = (target.id(port.sim), pending.batch.contents.producer)
+            && let (Some(id), Some(stamp)) =
+                (port.sim.id_of(target), pending.batch.contents.producer)
         {
             port.check_forgotten(id, stamp, code);
             return self.bump_epoch(port);
@@ -297,14 +298,14 @@ impl Producer {
         if let Some(code) = code {
             assert!(
                 RETRIABLE.contains(&code)
-                    || FORGOTTEN.contains(&code) && target.id(port.sim).is_none(),
+                    || FORGOTTEN.contains(&code) && port.sim.id_of(target).is_none(),
                 "a correct batch for {target:?} was refused with {code:?}: {:?}",
                 pending.batch.contents
             );
             queue.resume_at = Some(port.sim.now() + port.sim.dice.time(millis(10)..millis(200)));
             self.routes.doubt(port);
         } else if let Some(zombie) = queue.zombie.take()
-            && let (Some(id), Some(stamp)) = (target.id(port.sim), zombie.contents.producer)
+            && let (Some(id), Some(stamp)) = (port.sim.id_of(target), zombie.contents.producer)
         {
             let request = requests::produce(&[(target, &zombie)], self.habits.timeouts.1);
             let (node, version) = (queue.node, self.habits.version);
@@ -320,7 +321,7 @@ impl Producer {
 impl Client for Producer {
     fn tick(&mut self, port: &mut Port) -> Duration {
         self.routes.tick(port);
-        self.queues.retain(|target, _| target.id(port.sim).is_some());
+        self.queues.retain(|target, _| port.sim.id_of(target).is_some());
         if self.habits.idempotent && self.identity.is_none() {
             if self.calls.is_empty() {
                 let (node, version) = (port.any_broker(), port.sim.dice.number(0..=5));

@@ -24,10 +24,24 @@ use hawser_protocol::kafka::messages::produce_request::{PartitionProduceData, To
 use hawser_protocol::kafka::messages::{
     BrokerId, DeleteRecordsRequest, FetchRequest, InitProducerIdRequest, ListOffsetsRequest,
     OffsetCommitRequest, OffsetFetchRequest, OffsetFetchResponse, OffsetForLeaderEpochRequest,
-    ProduceRequest,
+    ProduceRequest, TopicName,
 };
+use uuid::Uuid;
 
-use super::Target;
+/// A partition, as clients name it.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Target {
+    pub topic: TopicName,
+    pub topic_id: Uuid,
+    pub index: i32,
+}
+
+impl Target {
+    /// An answer names a topic in one way or the other, by its version.
+    pub fn is(&self, topic: &TopicName, topic_id: Uuid, index: i32) -> bool {
+        self.index == index && (self.topic == *topic || self.topic_id == topic_id)
+    }
+}
 
 /// In place of a timestamp, these ask for a log's end and its start.
 pub const LATEST: i64 = -1;

@@ -14,13 +14,11 @@ use hawser_protocol::batch::{Builder, Stamp, Submitted};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::messages::DeleteTopicsRequest;
 
+use super::RECREATED_TOPIC;
 use super::script::{Actor, Role, Script};
 use super::{Target, TopicPlan, requests};
 use crate::agenda::{millis, seconds};
 use crate::dice::Dice;
-
-/// No other client writes to it.
-pub const RECREATED_TOPIC: &str = "re-created";
 
 const IN_FLIGHT: usize = 5;
 /// Names the topic by its id, so that the checks know which of its lives a request is for.

@@ -2,21 +2,15 @@
 
 use std::collections::BTreeMap;
 
-use hawser_model::{NodeId, PartitionId};
+use hawser_model::NodeId;
 use hawser_protocol::kafka::messages::{MetadataRequest, MetadataResponse, TopicName};
-use uuid::Uuid;
 
-use super::{Port, RECREATED_TOPIC};
+use super::{Port, Target};
 use crate::agenda::{Time, millis, seconds};
-use crate::world::{CallId, Reply, Sim};
+use crate::world::{CallId, Reply};
 
-/// A partition, as clients name it.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Target {
-    pub topic: TopicName,
-    pub topic_id: Uuid,
-    pub index: i32,
-}
+/// Only the resequencer writes to this topic.
+pub const RECREATED_TOPIC: &str = "re-created";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Route {
@@ -30,18 +24,6 @@ pub struct Routes {
     heeds_epochs: bool,
     asking: Option<CallId>,
     next_refresh: Time,
-}
-
-impl Target {
-    /// `None` once its topic has been deleted.
-    pub fn id(&self, sim: &Sim) -> Option<PartitionId> {
-        sim.checks.partition_of(&self.topic, self.topic_id, self.index)
-    }
-
-    /// An answer names a topic in one way or the other, by its version.
-    pub fn is(&self, topic: &TopicName, topic_id: Uuid, index: i32) -> bool {
-        self.index == index && (self.topic == *topic || self.topic_id == topic_id)
-    }
 }
 
 impl Routes {
@@ -82,7 +64,7 @@ impl Routes {
             Some(response) => self.learn_all(response),
             None => self.doubt(port),
         }
-        self.routes.retain(|target, _| target.id(port.sim).is_some());
+        self.routes.retain(|target, _| port.sim.id_of(target).is_some());
         true
     }
 

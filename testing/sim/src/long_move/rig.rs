@@ -24,9 +24,8 @@ use super::model_disk::{Pattern, Queue};
 use super::{BATCH_BYTES, LongMove};
 use crate::agenda::{Agenda, Time, micros, millis, seconds};
 use crate::dice::Dice;
-use crate::setup::Setup;
+use crate::setup::{Setup, owner};
 use crate::story::{A, D};
-use crate::world::owner;
 
 const CONTROLLER: NodeId = NodeId::new(1001);
 const SLOT: DiskSlot = DiskSlot(0);

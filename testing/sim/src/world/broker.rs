@@ -2,38 +2,14 @@
 
 use std::collections::BTreeMap;
 
-use hawser_broker::{Broker, DiskSlot, Effect, Event};
+use hawser_broker::{Broker, Effect};
 use hawser_model::{Instant, NodeId, Nonce, Now};
 use tracing::info;
 
-use super::drive::OpenDisk;
+use super::process::BrokerRole;
 use super::{Bay, Sim};
 
-pub struct BrokerRole {
-    machine: Broker,
-    inbox: Vec<Event>,
-    /// Clients are let in.
-    pub ready: bool,
-    exited: bool,
-    pub disks: BTreeMap<DiskSlot, OpenDisk>,
-    /// The drives that are open or being opened.
-    pub claimed: Vec<Bay>,
-    pub openings: u32,
-}
-
 impl Sim {
-    pub fn is_ready(&self, node: NodeId) -> bool {
-        self.broker_if_running(node).is_some_and(|role| role.ready && !role.exited)
-    }
-
-    pub(super) fn broker(&mut self, node: NodeId) -> &mut BrokerRole {
-        self.process(node).broker.as_mut().expect("the node is a broker")
-    }
-
-    pub(super) fn broker_if_running(&self, node: NodeId) -> Option<&BrokerRole> {
-        self.nodes.get(&node)?.process.as_ref()?.broker.as_ref()
-    }
-
     pub(super) fn start_broker(&mut self, id: NodeId) {
         let config = self.setup.broker_config(id, Nonce::new(self.dice.seed()));
         self.process(id).broker = Some(BrokerRole {
@@ -47,13 +23,6 @@ impl Sim {
         });
         for bay in self.bays(id).filter(|bay| matches!(bay, Bay::Data(..))) {
             self.open_disk(bay);
-        }
-    }
-
-    pub(super) fn tell_broker(&mut self, node: NodeId, event: Event) {
-        if let Some(role) = self.process(node).broker.as_mut().filter(|role| !role.exited) {
-            role.inbox.push(event);
-            self.wake(node);
         }
     }
 

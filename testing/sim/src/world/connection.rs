@@ -20,10 +20,12 @@ use tracing::debug;
 use super::Sim;
 use crate::agenda::{Time, millis, seconds};
 use crate::checks::Question;
-use crate::clients::ClientId;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct CallId(i32);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ClientId(pub usize);
 
 /// How a call ended.
 #[derive(Clone, Debug)]

@@ -1,23 +1,14 @@
 //! The I/O layer around a controller: feeds it events, and persists what it asks to, in order.
 
-use std::collections::VecDeque;
-
 use hawser_controller::{Controller, Effect, Event, Store, Write};
 use hawser_model::{Instant, NodeId, Now};
 use hawser_storage::WorkQueue;
 use tracing::info;
 
-use super::node::owner;
+use super::process::ControllerRole;
 use super::{Bay, Sim};
 use crate::agenda::{micros, millis};
-
-pub struct ControllerRole {
-    machine: Controller,
-    inbox: Vec<Event>,
-    store: Store,
-    unwritten: VecDeque<Write>,
-    writing: bool,
-}
+use crate::setup::owner;
 
 impl Sim {
     /// Whether some other controller has never had any metadata, and cannot join without this one.
@@ -57,13 +48,6 @@ impl Sim {
         self.process(node).controller =
             Some(ControllerRole { machine, inbox, store, unwritten, writing: false });
         self.wake(node);
-    }
-
-    pub(super) fn tell_controller(&mut self, node: NodeId, event: Event) {
-        if let Some(role) = &mut self.process(node).controller {
-            role.inbox.push(event);
-            self.wake(node);
-        }
     }
 
     pub(super) fn step_controller(&mut self, node: NodeId, now: Now) -> Option<Instant> {

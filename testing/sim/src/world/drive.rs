@@ -1,119 +1,25 @@
-//! A simulated device, and the threads that work on a broker's disk.
+//! The threads that work on a broker's disk.
 //!
 //! # Invariant
 //!
 //! Each work queue does one piece of work at a time and reports it later, in order. Work queues
 //! overtake one another freely, and a process may die between a piece of work and its report.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use hawser_broker::{DiskEvent, DiskSlot, Event, RecoveredDisk};
 use hawser_model::{DiskId, NodeId, Nonce};
-use hawser_storage::fs::{
-    Fault, FaultyFileSystem, FileSystem, MemoryFileSystem, RetryingFileSystem,
-};
+use hawser_storage::fs::Fault;
 use hawser_storage::{Command, Completion, Disk, WorkQueue};
 use tracing::{debug, info};
 
 use super::Sim;
-use super::node::owner;
+use super::device::{Bay, OpenDisk, Pace, replace_fault};
 use crate::agenda::{micros, millis};
+use crate::setup::owner;
 
 /// How often idle work queues look for work that has come due, and hung ones for their release.
 const POLL_INTERVAL: Duration = millis(200);
-
-/// A disk with this much room cannot blame a lack of it.
-const AMPLE_BYTES: u64 = 1 << 30;
-
-/// The place of a drive in a machine.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Bay {
-    /// One of a broker's disks.
-    Data(NodeId, usize),
-    /// A controller's disk.
-    Store(NodeId),
-}
-
-pub struct Drive {
-    pub files: MemoryFileSystem,
-    /// What the process sees of `files`.
-    pub faults: FaultyFileSystem,
-    pub pace: Pace,
-    /// Until this time, its process has no file descriptor to spare.
-    pub shortage_ends: Option<Duration>,
-    /// Its identity when it was last opened.
-    pub id: Option<DiskId>,
-    /// It would not open when that was last tried, although it answered.
-    pub is_unreadable: bool,
-    pub(super) is_beyond_repair: bool,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Pace {
-    Normal,
-    /// Each piece of work takes up to this much longer.
-    Slow(Duration),
-    Hung,
-    /// One thread is stuck, and the others carry on.
-    WorkQueueHung(WorkQueue),
-}
-
-/// A disk that a broker has opened.
-pub struct OpenDisk {
-    id: DiskId,
-    disk: Disk,
-    bay: Bay,
-    busy: Vec<WorkQueue>,
-}
-
-impl Bay {
-    pub fn node(self) -> NodeId {
-        let (Self::Data(node, _) | Self::Store(node)) = self;
-        node
-    }
-
-    pub fn path(self) -> String {
-        match self {
-            Self::Data(_, index) => format!("/disk-{index}"),
-            Self::Store(_) => "/metadata".to_owned(),
-        }
-    }
-}
-
-impl Drive {
-    pub(super) fn new() -> Self {
-        let files = MemoryFileSystem::new();
-        let faults = FaultyFileSystem::new(Arc::new(files.clone()));
-        Self {
-            files,
-            faults,
-            pace: Pace::Normal,
-            shortage_ends: None,
-            id: None,
-            is_unreadable: false,
-            is_beyond_repair: false,
-        }
-    }
-
-    pub(super) fn note_opening(&mut self, opened: bool) {
-        let has_free_space = self.files.space().is_ok_and(|space| space.free_bytes > AMPLE_BYTES);
-        self.is_unreadable = !opened && has_free_space && self.faults.fault() == Fault::Heal;
-    }
-
-    /// The simulator's one thread cannot wait, so a shortage is lifted for the second attempt.
-    pub(super) fn mount(&self) -> Arc<dyn FileSystem> {
-        let faults = self.faults.clone();
-        let lift = move |_: &std::io::Error| replace_fault(&faults, Fault::Shortage, Fault::Heal);
-        Arc::new(RetryingFileSystem::new(Arc::new(self.faults.clone()), lift))
-    }
-}
-
-fn replace_fault(faults: &FaultyFileSystem, old: Fault, new: Fault) {
-    if faults.fault() == old {
-        faults.inject(new).expect("these faults need no I/O");
-    }
-}
 
 impl Sim {
     /// Does `work` on a drive. If it needs a file descriptor during a shortage, its first attempt
@@ -136,25 +42,6 @@ impl Sim {
         }
         self.coverage().count("disk: waited out a shortage");
         (outcome, ends - now)
-    }
-
-    pub fn drive(&mut self, bay: Bay) -> &mut Drive {
-        match bay {
-            Bay::Data(node, index) => &mut self.node(node).drives[index],
-            Bay::Store(node) => self.node(node).store.as_mut().expect("a controller"),
-        }
-    }
-
-    pub fn bays(&self, node: NodeId) -> impl Iterator<Item = Bay> + use<> {
-        let machine = &self.nodes[&node];
-        let data = (0..machine.drives.len()).map(move |index| Bay::Data(node, index));
-        data.chain(machine.store.is_some().then_some(Bay::Store(node)))
-    }
-
-    /// Where a disk is, unless it has been wiped.
-    pub fn bay_of(&self, node: NodeId, disk: DiskId) -> Option<Bay> {
-        let index = self.nodes[&node].drives.iter().position(|drive| drive.id == Some(disk))?;
-        Some(Bay::Data(node, index))
     }
 
     /// Whether a running broker has this disk open, or is opening it.

@@ -10,9 +10,9 @@ use hawser_protocol::batch::Batch;
 use hawser_storage::fs::MemoryFileSystem;
 use hawser_storage::{Command, Completion, Disk, Priority, ReadId, RecoveredReplica, WorkQueue};
 
-use super::metadata::describe;
-use super::{Entry, History};
-use crate::world::{Bay, Sim, owner};
+use super::{Bay, Sim};
+use crate::checks::{Entry, History, describe};
+use crate::setup::owner;
 
 /// Every broker is live, no move is under way, and every replica is in sync under a leader.
 pub fn is_settled(sim: &Sim) -> Result<(), String> {

@@ -11,11 +11,9 @@ use hawser_protocol::kafka::client::Call;
 use hawser_protocol::kafka::messages::ProduceRequest;
 use hawser_protocol::peer::admin::{self, Operation, Rejection};
 
-use super::PATIENCE;
-use crate::agenda::{millis, seconds};
+use super::{Client, PATIENCE, Port, Reply, Sim};
+use crate::agenda::{FIRST_WALL_MILLIS, millis, seconds};
 use crate::clients::requests::{self, EARLIEST, LATEST, NO_EPOCH, Want};
-use crate::clients::{Client, Port};
-use crate::world::{FIRST_WALL_MILLIS, Reply, Sim};
 
 /// How long a broker may hold on to a write.
 const WRITE_TIMEOUT: Duration = seconds(10);

@@ -2,23 +2,16 @@
 //!
 //! `SIM_LOG=info` or `debug` tells a story as it unfolds. `SIM_SEED` varies its timing.
 
-mod calls;
+use hawser_model::{NodeId, PartitionId};
+use hawser_protocol::kafka::messages::DeleteTopicsRequest;
 
-use std::time::Duration;
-
-use hawser_model::metadata::{Partition, Replica, ReplicaState};
-use hawser_model::{NodeId, Offset, PartitionId};
-use hawser_protocol::kafka::StrBytes;
-use hawser_protocol::kafka::messages::{DeleteTopicsRequest, TopicName};
-
-pub use self::calls::{Answer, Parcel, Pending, Sender};
-use crate::agenda::{millis, seconds};
-use crate::checks::audit;
-use crate::clients::{Target, TopicPlan};
+pub use super::calls::{Answer, Parcel, Pending, Sender};
+use super::{PATIENCE, Sim, audit};
+use crate::agenda::millis;
+use crate::clients::TopicPlan;
 use crate::dice::Dice;
 use crate::log;
 use crate::setup::Setup;
-use crate::world::{Bay, Sim};
 
 pub const A: NodeId = NodeId::new(1);
 pub const B: NodeId = NodeId::new(2);
@@ -26,10 +19,6 @@ pub const C: NodeId = NodeId::new(3);
 pub const D: NodeId = NodeId::new(4);
 pub const E: NodeId = NodeId::new(5);
 
-/// How long a story waits for anything before it fails.
-const PATIENCE: Duration = seconds(90);
-
-/// Setting the scene, and letting time pass.
 impl Sim {
     /// Brokers [`A`], [`B`] and so on, ready for clients. Nothing moves unless the story moves it.
     pub fn with_brokers(brokers: u32) -> Self {
@@ -101,11 +90,6 @@ impl Sim {
         PartitionId { topic, index: 0 }
     }
 
-    #[track_caller]
-    pub fn run_until(&mut self, done: impl FnMut(&Self) -> bool) {
-        assert!(self.run_at_most(PATIENCE, done), "what the story waits for did not happen");
-    }
-
     /// Until every running broker serves, and every replica is in sync.
     #[track_caller]
     pub fn run_until_settled(&mut self) {
@@ -129,42 +113,5 @@ impl Sim {
             assert!(self.now() - began < PATIENCE, "the cluster did not recover: {lack}");
             self.run_for(millis(500));
         }
-    }
-}
-
-/// Where things stand.
-impl Sim {
-    pub fn partition(&self, id: PartitionId) -> &Partition {
-        self.cluster().partition(id).expect("a known partition")
-    }
-
-    pub fn leader(&self, id: PartitionId) -> Option<NodeId> {
-        self.partition(id).leading_replica().map(|leader| leader.node)
-    }
-
-    pub fn replica_on(&self, id: PartitionId, node: NodeId) -> Option<Replica> {
-        self.partition(id).replicas.iter().find(|replica| replica.node == node).copied()
-    }
-
-    pub fn state(&self, id: PartitionId, node: NodeId) -> Option<ReplicaState> {
-        self.replica_on(id, node).map(|replica| replica.state)
-    }
-
-    pub fn disk_holding(&self, id: PartitionId, node: NodeId) -> Bay {
-        let replica = self.replica_on(id, node).expect("the broker has a replica");
-        self.bay_of(node, replica.disk).expect("its disk is still there")
-    }
-
-    /// How many offsets a broker's replica has on disk, committed or not.
-    pub fn on_disk(&self, id: PartitionId, node: NodeId) -> u64 {
-        let replica = self.replica_on(id, node);
-        replica.and_then(|it| self.checks.durable_end(it.disk, it.id)).map_or(0, Offset::get)
-    }
-
-    pub fn target(&self, id: PartitionId) -> Target {
-        let name = self.cluster().topic(id.topic).expect("a known topic").name.clone();
-        let topic_id =
-            id.topic.to_uuid(self.cluster().metadata_log_id().expect("the log has begun"));
-        Target { topic: TopicName(StrBytes::from_string(name)), topic_id, index: id.index as i32 }
     }
 }
