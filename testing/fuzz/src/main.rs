@@ -51,6 +51,7 @@ fn fuzz(target: &Target, arguments: &Arguments) -> Result<()> {
         .args(["--fuzz-dir".as_ref(), package, "--target-dir".as_ref(), &scratch.join(sanitizer)])
         .args(["libfuzzer".as_ref(), &*corpus, "--".as_ref()])
         .arg(format!("-artifact_prefix={}/", target.regressions().display()))
+        .arg(format!("-dict={}", package.join("extremes.dict").display()))
         .arg(format!("-max_total_time={}", arguments.seconds))
         .arg(format!("-max_len={MAX_INPUT_BYTES}"))
         .arg(format!("-timeout={TIMEOUT_SECONDS}"))
