@@ -145,6 +145,19 @@ impl Stored {
         with_data.try_for_each(|entry| Decisions::decode(&entry.data).map(drop))
     }
 
+    /// Whether the write's entries are consecutive, and begin within this log or just after it.
+    fn is_continued_by(&self, write: &Write) -> bool {
+        let (snapshot, held) = match &write.snapshot {
+            Some(snapshot) => (snapshot, 0),
+            None => (&self.snapshot, self.entries.len() as u64),
+        };
+        let numbers =
+            write.entries.iter().map(|it| it.position.index.checked_sub(snapshot.position.index));
+        let Some(first) = numbers.clone().next() else { return true };
+        let first = first.filter(|first| (1..=held + 1).contains(first));
+        first.is_some_and(|first| numbers.zip(first..).all(|(number, due)| number == Some(due)))
+    }
+
     pub(crate) fn apply(&mut self, write: Write) {
         if let Some(snapshot) = write.snapshot {
             *self = Self { snapshot, ..Self::default() };
@@ -190,6 +203,9 @@ fn recover(fs: &dyn FileSystem, expected: &Label) -> Result<Stored, OpenError> {
     if let Some(label) = take_frame::<Label>(&mut rest).map_err(unreadable)? {
         check_label(&label, expected)?;
         while let Some(write) = take_frame(&mut rest).map_err(unreadable)? {
+            if !stored.is_continued_by(&write) {
+                return Err(unreadable(Unreadable::Malformed));
+            }
             stored.apply(write);
             writes += 1;
         }
@@ -339,6 +355,14 @@ mod tests {
     fn a_later_entry_replaces_the_tail_that_it_conflicts_with() {
         let fs = disk_with([append(1, 1), append(1, 2), append(1, 3), append(2, 2)]);
         assert_eq!(terms(&fs), [1, 2]);
+    }
+
+    #[test]
+    fn an_intact_write_that_does_not_continue_the_log_is_refused() {
+        for index in [0, 5, 8] {
+            let fs = disk_with([snapshot(5), append(1, 6), append(1, index)]);
+            assert!(matches!(open(&fs, 1), Err(OpenError::Refused(_))), "index {index}");
+        }
     }
 
     #[test]

@@ -57,7 +57,12 @@ pub fn with_length_and_crc(input: &[u8]) -> Bytes {
     let length = (size_of::<i32>() + UNCHECKSUMMED_BYTES + input.len()) as u32;
     let mut bytes = vec![0; PREFIX_BYTES];
     bytes[8..12].copy_from_slice(&length.to_be_bytes());
-    [&bytes[..], &[2], &crc_fast::crc32_iscsi(input).to_be_bytes(), input].concat().into()
+    [bytes, body_with_crc(input)].concat().into()
+}
+
+pub fn body_with_crc(input: &[u8]) -> Vec<u8> {
+    const MAGIC: u8 = 2;
+    [&[MAGIC][..], &crc_fast::crc32_iscsi(input).to_be_bytes(), input].concat()
 }
 
 pub fn input_for(batch: &Submitted) -> Vec<u8> {

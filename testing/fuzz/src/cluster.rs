@@ -182,9 +182,10 @@ impl Machine {
             let (files, disk_id) = (Arc::new(MemoryFileSystem::new()), DiskId::new(slot.into()));
             let (disk, recovered) = Disk::open(files, &owner(id), disk_id, Options::tiny(), now)
                 .expect("an empty disk opens");
+            let found = RecoveredDisk::new(recovered, &settings).expect("it holds nothing");
             let events = [
                 DiskEvent::Opening { path: format!("/{slot}"), disk_session: Nonce::new(1) },
-                DiskEvent::Opened(Box::new(RecoveredDisk::new(recovered, &settings))),
+                DiskEvent::Opened(Box::new(found)),
             ];
             inbox.extend(events.map(|event| Event::Disk { slot: DiskSlot(slot), event }));
             disks.push(disk);
@@ -221,6 +222,6 @@ fn owner(node: NodeId) -> Owner {
     Owner { cluster: "fuzzed".to_owned(), node }
 }
 
-fn address(id: NodeId) -> Address {
+pub fn address(id: NodeId) -> Address {
     Address { host: format!("node-{id}"), port: 9092 }
 }

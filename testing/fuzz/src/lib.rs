@@ -10,8 +10,11 @@ mod admin;
 mod batches;
 mod cluster;
 mod conversation;
+mod golden;
 mod logins;
+mod peers;
 mod requests;
+mod stored;
 
 use std::path::{Path, PathBuf};
 
@@ -27,6 +30,11 @@ pub const TARGETS: &[Target] = &[
     batches::RECORD_BATCH,
     logins::SASL,
     admin::HTTP_BODY,
+    peers::PEER_MESSAGE,
+    peers::QUORUM_MESSAGE,
+    stored::CONTROLLER_LOG,
+    stored::CONTROLLER_METADATA,
+    stored::PRODUCER_STATE,
     conversation::SERVED_REQUESTS,
     admin::SERVED_ADMIN,
 ];
