@@ -225,3 +225,10 @@ and 63,900,000). None timed out, and one failed.
 active again in the same term. It had discarded its steady time with the rest of its state, so it started from its last note, and believed a leap of 185 s
 that all clocks had made meanwhile. The controller had not changed, so the documented allowance did not apply. It now keeps the time through a handover.
 Test: `a_controller_whose_handover_fails_does_not_take_a_leap_for_an_outage`.
+
+The next 204,000 were run on `4289c68`, in the same pattern from 65,000,000. None timed out, and one failed.
+
+**A transaction timed out early** (seed 67604694 on `4289c68`). A new controller had heard only its own clock and a wrong one when every clock fell three days behind.
+It rightly did not follow them, but stamped with the steady time that it had inherited, which was 1.4 s old. We had mended this interval twice for leaps ahead, and never
+for leaps back. Until the first majority, the floor for stamps now rises to any plausible clock, and that majority does not lower it by a leap that the controller's own clock shared.
+Test: `a_leap_before_the_first_majority_is_discounted_whichever_one_clock_is_wrong`.

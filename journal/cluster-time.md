@@ -57,5 +57,5 @@ These cures were weighed, and only the last was built.
 | A floor that always follows the median up at once, within five minutes | Any leap ahead of two minutes, however brief, leaves `LogAppendTime` wrong for over an hour |
 | **A floor that does so for a minute after the steady time was set, and otherwise moves at the steady time's rate** | Chosen |
 
-The floor is not written to the metadata log: a successor that hears right clocks finds it again, and one that hears wrong clocks has its five minutes'
-allowance. A takeover also no longer moves the steady time back, since no outage has a negative length.
+The floor is not written to the metadata log. A successor raises it to the latest clock that it hears within five minutes of the steady time, until
+its first majority says otherwise. A takeover also no longer moves the steady time back, since no outage has a negative length.

@@ -156,25 +156,59 @@ impl Timekeeper {
 
         let elapsed = Duration::from_millis((self.awake - self.steady_at).as_millis() as u64);
         (self.steady.time, self.steady_at) = (self.steady.time + elapsed, self.steady_at + elapsed);
-        if let Some(majority) = self.review.majority {
-            self.correct_steady_time(majority, elapsed);
-            self.settle(elapsed);
+        if self.is_inherited {
+            // Until a majority has spoken, any one clock may be the right one.
+            clocks.values().for_each(|&time| self.allow_for(time));
         }
+        let Some(majority) = self.review.majority else { return };
+        let is_inherited = std::mem::take(&mut self.is_inherited);
+        if self.is_overruled_by(majority) {
+            self.trust_clocks();
+        } else if is_inherited {
+            self.make_up_outage(majority);
+        } else {
+            self.correct_steady_time(majority, elapsed);
+        }
+        if !self.settling.is_zero() {
+            self.allow_for(self.review.median);
+        }
+        self.settling = self.settling.saturating_sub(elapsed);
+    }
+
+    /// Keeps stamps from falling behind `time`, if a short outage could have led to it.
+    fn allow_for(&mut self, time: Timestamp) {
+        let lag = time - self.steady.time;
+        if lag <= LONGEST_BELIEVED_OUTAGE {
+            self.lag = self.lag.max(lag);
+        }
+    }
+
+    fn is_overruled_by(&self, majority: Timestamp) -> bool {
+        let SteadyTime { time, agreeing_clocks } = self.steady;
+        self.review.agreeing_clocks > agreeing_clocks && (agreeing_clocks == 0 || majority <= time)
+    }
+
+    /// Moves an inherited time to the first majority's, less any leap that the clocks have made
+    /// while this controller waited for it. Such a leap is no part of the outage.
+    fn make_up_outage(&mut self, majority: Timestamp) {
+        let first = self.took_over_at.unwrap_or(self.now);
+        let expected = first.wall + (self.now.instant - first.instant);
+        let (forwards, backwards) = (self.now.wall - expected, expected - self.now.wall);
+        let floor = (self.steady.time + self.lag).min(self.review.median + backwards);
+
+        let mut reached = majority - forwards;
+        if expected.distance(majority) <= LONGEST_BELIEVED_OUTAGE {
+            // Its own clock was plausible at the takeover, and the others may have leapt without it.
+            reached = reached.min(expected);
+        }
+        if majority.distance(self.steady.time) <= LONGEST_BELIEVED_OUTAGE {
+            self.steady.time = self.steady.time.max(reached);
+        }
+        self.lag = floor - self.steady.time;
     }
 
     fn correct_steady_time(&mut self, majority: Timestamp, elapsed: Duration) {
         let SteadyTime { time, agreeing_clocks } = self.steady;
-        let is_inherited = std::mem::take(&mut self.is_inherited);
-        let is_overruled = self.review.agreeing_clocks > agreeing_clocks
-            && (agreeing_clocks == 0 || majority <= time);
-        if is_overruled {
-            return self.trust_clocks();
-        }
-        if is_inherited && majority.distance(time) <= LONGEST_BELIEVED_OUTAGE {
-            self.trust_clocks();
-            self.steady.time = time.max(self.discount_leap(majority));
-            return;
-        }
         let has_gap = majority.distance(time) > AGREEMENT;
         if !has_gap {
             self.steady.agreeing_clocks = agreeing_clocks.max(self.review.agreeing_clocks);
@@ -186,26 +220,6 @@ impl Timekeeper {
         let approach = |from: Timestamp, to: Timestamp| to.clamp(from - most, from + most);
         self.steady.time = approach(time, majority);
         self.lag = approach(time + self.lag, self.review.median) - self.steady.time;
-    }
-
-    /// The majority's time, less any leap ahead that the clocks have made while this controller
-    /// waited for a majority. Such a leap is no part of the outage.
-    fn discount_leap(&self, majority: Timestamp) -> Timestamp {
-        let first = self.took_over_at.unwrap_or(self.now);
-        let expected = first.wall + (self.now.instant - first.instant);
-        if expected.distance(majority) <= LONGEST_BELIEVED_OUTAGE {
-            // Its clock was plausible at the takeover, whatever has happened to it since.
-            return majority.min(expected);
-        }
-        majority - (self.now.wall - expected)
-    }
-
-    fn settle(&mut self, elapsed: Duration) {
-        let lag = self.review.median - self.steady.time;
-        if !self.settling.is_zero() && lag <= LONGEST_BELIEVED_OUTAGE {
-            self.lag = self.lag.max(lag);
-        }
-        self.settling = self.settling.saturating_sub(elapsed);
     }
 
     /// Sets the steady time to the majority's time at once, if there is a majority.

@@ -267,3 +267,41 @@ fn stamps_are_right_again_as_soon_as_a_leap_ahead_is_undone() {
 
     assert_eq!(cluster.errors_told(), (Some(0), 0));
 }
+
+/// The simulator found this as seed 67604694.
+#[test]
+fn a_leap_before_the_first_majority_is_discounted_whichever_one_clock_is_wrong() {
+    let wrong_clocks =
+        [0, 100_000, -100_000, DAY_MS, -DAY_MS].map(|it| [(0, it), (CONTROLLER, it)]);
+    for (wrong, error) in wrong_clocks.into_iter().flatten() {
+        for leap in [40_000, -40_000, DAY_MS, -DAY_MS] {
+            let mut cluster = Cluster::new();
+            cluster.errors = [Some(0), None, None, Some(0)];
+            cluster.errors[wrong] = Some(error);
+            cluster.restart_after(30 * SECOND);
+            cluster.run_for(SECOND);
+
+            cluster.errors = cluster.errors.map(|error| Some(error.unwrap_or(0) + leap));
+            cluster.run_for(SECOND);
+
+            let (earliest, latest) = cluster.errors_told();
+            assert!(earliest.unwrap() <= 0 && latest >= 0, "{wrong} off by {error}, then {leap}");
+        }
+    }
+}
+
+#[test]
+fn one_clock_that_is_ahead_at_a_takeover_does_not_leave_stamps_ahead() {
+    for wrong in [0, CONTROLLER] {
+        let mut cluster = Cluster::new();
+        cluster.errors = [Some(0), None, None, Some(0)];
+        cluster.errors[wrong] = Some(100_000);
+        cluster.restart_after(30 * SECOND);
+        cluster.run_for(SECOND);
+
+        cluster.errors = cluster.errors.map(|error| error.or(Some(0)));
+        cluster.run_for(SECOND);
+
+        assert_eq!(cluster.errors_told(), (Some(0), 0));
+    }
+}
