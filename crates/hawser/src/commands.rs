@@ -9,6 +9,7 @@ mod fault;
 mod group;
 mod node;
 mod operate;
+mod pair;
 mod produce;
 mod quota;
 mod status;
@@ -88,10 +89,4 @@ fn print_completions(shell: clap_complete::Shell) -> anyhow::Result<()> {
     let mut script = Vec::new();
     clap_complete::generate(shell, &mut Command::command(), "hawser", &mut script);
     Ok(crate::output::write_data(&script)?)
-}
-
-/// Reads `NAME=VALUE`.
-fn parse_pair(text: &str) -> Result<(String, String), &'static str> {
-    let (name, value) = text.split_once('=').ok_or("write it as NAME=VALUE")?;
-    Ok((name.to_owned(), value.to_owned()))
 }

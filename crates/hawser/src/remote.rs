@@ -2,13 +2,10 @@
 
 mod brokers;
 mod connection;
-mod fetch;
 mod group;
 pub mod http;
 mod login;
-mod partitions;
 mod producer;
-mod sasl;
 mod target;
 
 use anyhow::{Context, Result};
@@ -16,11 +13,10 @@ use hawser_model::TopicId;
 use hawser_protocol::kafka::messages::metadata_response::MetadataResponseTopic;
 use hawser_protocol::kafka::{ErrorCode, StrBytes};
 
-pub use brokers::Brokers;
+pub use brokers::{Brokers, Isolation, Offsets, Position};
 pub use connection::{Connection, Resource};
 pub use group::{Group, Member, Membership};
 pub use login::Login;
-pub use partitions::{Isolation, Offsets, Position};
 pub use producer::{Producer, record_time};
 pub use target::Target;
 

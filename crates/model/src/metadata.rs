@@ -9,7 +9,6 @@ mod access;
 mod acl;
 mod broker;
 mod cluster;
-mod config_bytes;
 mod controller;
 mod partition;
 mod quotas;

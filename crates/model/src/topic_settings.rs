@@ -62,6 +62,12 @@ pub struct Compaction {
 }
 
 impl TopicSettings {
+    /// The size in bytes of the config overrides of this topic, with their length prefixes.
+    pub fn config_bytes(&self) -> usize {
+        const LENGTHS_BYTES: usize = 4;
+        self.overrides.iter().map(|(name, value)| name.len() + value.len() + LENGTHS_BYTES).sum()
+    }
+
     /// The retention limits apply only if the cleanup policy includes `delete`.
     pub fn effective_retention(&self) -> Retention {
         match self.cleanup.delete {

@@ -132,6 +132,12 @@ impl BadSetting {
     }
 }
 
+type Checked = Result<(), BadSetting>;
+
+fn require(holds: bool, key: &str, advice: &str) -> Checked {
+    if holds { Ok(()) } else { Err(BadSetting::new(key, advice)) }
+}
+
 impl Config {
     pub fn has_role(&self, role: Role) -> bool {
         self.roles.contains(&role)

@@ -49,6 +49,10 @@ pub struct Http {
 type Node = State<Arc<Http>>;
 type Refusal = (StatusCode, String);
 
+fn forbid(why: impl Into<String>) -> Refusal {
+    (StatusCode::FORBIDDEN, why.into())
+}
+
 impl Http {
     /// Every POST must have a JSON body, which a browser does not send across origins without our
     /// consent.
@@ -116,7 +120,7 @@ async fn ask(
 ) -> Result<Json<admin::Reply>, Refusal> {
     let silence = "no controller answered in time; the request may or may not have taken effect";
     match node.broker()?.0.ask(rights, request).await {
-        Some(admin::Reply::Forbidden(why)) => Err(guard::forbid(why.message)),
+        Some(admin::Reply::Forbidden(why)) => Err(forbid(why.message)),
         Some(reply) => Ok(Json(reply)),
         None => Err((StatusCode::SERVICE_UNAVAILABLE, silence.to_owned())),
     }

@@ -120,6 +120,17 @@ impl Peers {
         })
     }
 
+    /// A peer has answered one of our links with the [`Hello`] of another process that has our id.
+    fn take_refusal(&self, from: NodeId, Hello { node, address, .. }: &Hello) {
+        // A broker may have been given a wrong address for one of several controllers.
+        if self.is_controller(from) || self.controllers() == [self.id] {
+            self.refusal.send_replace(Some(format!(
+                "another process is running as node {node} at {address}, and node {from} can reach \
+                 it; give this one another id, or stop the other first"
+            )));
+        }
+    }
+
     pub fn controllers(&self) -> Vec<NodeId> {
         self.controllers.lock().clone()
     }

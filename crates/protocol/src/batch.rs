@@ -6,18 +6,21 @@
 //! they are shared by reference and never rewritten: what the leader decides (offset, epoch, time)
 //! lies beside them in the [`BatchHeader`], and is put in front of them again on the way out.
 
+mod allowance;
 mod blocks;
 mod build;
 mod check;
 mod compression;
 mod fingerprint;
+mod invalid;
 mod layout;
 mod record;
 
+pub use allowance::Allowance;
 pub use build::Builder;
-pub use check::{Allowance, Invalid};
 pub use compression::Compression;
 pub use fingerprint::{Fingerprint, Fingerprints};
+pub use invalid::Invalid;
 pub use record::{Record, RecordHeader, Records};
 
 use bytes::{Buf, BufMut, Bytes};
@@ -220,7 +223,7 @@ impl Contents {
     /// Checks a stored body's CRC, and reads what it says about itself.
     pub fn of(body: &[u8]) -> Result<Self, Invalid> {
         let (fields, records) = Fields::verify(body)?;
-        fields.contents(records)
+        record::contents(&fields, records)
     }
 }
 

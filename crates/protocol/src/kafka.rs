@@ -6,6 +6,7 @@
 mod api;
 pub mod client;
 mod client_software;
+mod codec;
 pub mod consumer;
 pub mod fetch;
 mod field_limited;
@@ -16,16 +17,15 @@ pub mod produce;
 mod versions;
 pub mod wire;
 
-pub use api::{Header, Request, RequestBody, Response, SERVED};
+pub use api::{RequestBody, Response, SERVED};
 pub use client_software::ClientSoftware;
+pub use codec::{Header, MAX_STRING_BYTES, Malformed, Unencodable};
 pub use frame::{
-    Malformed, Unencodable, WRITE_HEADING_BYTES, request_heading, request_size, split_request,
-    write_timeout,
+    Request, WRITE_HEADING_BYTES, request_heading, request_size, split_request, write_timeout,
 };
 pub use kafka_protocol::error::ResponseError as ErrorCode;
 pub use kafka_protocol::messages;
 pub use kafka_protocol::protocol::StrBytes;
-pub use limits::MAX_STRING_BYTES;
 pub use versions::api_versions;
 
 use std::time::Duration;

@@ -10,7 +10,7 @@ use hawser_node::api::{self, DiskToOpen};
 use hawser_protocol::kafka::messages::BrokerId;
 use serde_json::json;
 
-use crate::remote::Target;
+use crate::remote::{Brokers, Target};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -45,7 +45,7 @@ pub fn run(command: Command) -> Result<ExitCode> {
 fn open(Open { target, broker, http, path }: Open) -> Result<()> {
     ensure!(path.is_absolute(), "give the folder's absolute path, as the broker sees it");
     let address = match broker {
-        Some(id) => target.http_address_of(BrokerId(id))?,
+        Some(id) => Brokers::of(&target)?.http_address(BrokerId(id))?,
         None => http.expect("one of the two is required"),
     };
     target

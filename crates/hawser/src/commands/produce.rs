@@ -12,7 +12,7 @@ use std::sync::mpsc::{self, Receiver};
 use anyhow::{Context, Result};
 use hawser_protocol::batch::{Builder, Compression};
 
-use super::parse_pair;
+use super::pair::parse_pair;
 use crate::remote::{self, Brokers, Producer, Target};
 use crate::show;
 

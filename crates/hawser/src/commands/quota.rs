@@ -10,7 +10,7 @@ use hawser_protocol::kafka::messages::alter_client_quotas_request::{
 use hawser_protocol::kafka::messages::{AlterClientQuotasRequest, DescribeClientQuotasRequest};
 use serde::Serialize;
 
-use super::parse_pair;
+use super::pair::parse_pair;
 use crate::remote::{self, Brokers, Target};
 use crate::show;
 

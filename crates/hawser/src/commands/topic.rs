@@ -8,7 +8,7 @@ use hawser_protocol::kafka::messages::BrokerId;
 use hawser_protocol::peer::admin::{Layout, NewPartitions, NewTopic, Reply, Request};
 use serde::Serialize;
 
-use super::parse_pair;
+use super::pair::parse_pair;
 use crate::remote::{self, Brokers, Position, Target};
 use crate::show;
 

@@ -5,6 +5,9 @@
 //! After any failure the cached metadata and connections are dropped, so no retry uses a stale
 //! leader or reads a late response from an old connection.
 
+mod fetch;
+mod partitions;
+
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
@@ -13,6 +16,8 @@ use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::client::Call;
 use hawser_protocol::kafka::messages::BrokerId;
 
+pub use self::partitions::{Isolation, Offsets, Position};
+use super::target::http_address;
 use super::{Connection, Target};
 
 /// Outlasts any failover, and a restart of the whole cluster.
@@ -62,6 +67,10 @@ impl<'a> Brokers<'a> {
             sorted.entry(*leader).or_default().push(index);
         }
         Ok(sorted)
+    }
+
+    pub fn http_address(&mut self, id: BrokerId) -> Result<String> {
+        http_address(self.connection(id)?)
     }
 
     pub fn connection(&mut self, id: BrokerId) -> Result<&mut Connection> {

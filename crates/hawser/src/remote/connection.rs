@@ -1,5 +1,7 @@
 //! A blocking connection to one broker, for one request at a time.
 
+mod sasl;
+
 use std::io::{ErrorKind, Read, Write};
 use std::net::{TcpStream, ToSocketAddrs};
 use std::time::Duration;

@@ -12,7 +12,7 @@ use hawser_protocol::kafka::messages::{BrokerId, MetadataRequest, MetadataRespon
 use hawser_protocol::kafka::{ErrorCode, StrBytes};
 use hawser_protocol::peer::admin::{Operation, Plan, Reply, Request, Status};
 
-use super::{Brokers, Connection, Login, Resource, http, id_of, name_of};
+use super::{Connection, Login, Resource, http, id_of, name_of};
 
 const METADATA_VERSION: i16 = 12;
 
@@ -114,10 +114,6 @@ impl Target {
         http::Client::logging_in(address, &self.login)
     }
 
-    pub fn http_address_of(&self, broker: BrokerId) -> Result<String> {
-        http_address(Brokers::of(self)?.connection(broker)?)
-    }
-
     pub fn status(&self) -> Result<Status> {
         match self.ask(&Request::Status)? {
             Reply::Status(status) => Ok(*status),
@@ -143,7 +139,7 @@ fn metadata_request(topics: Option<Vec<MetadataRequestTopic>>) -> MetadataReques
 }
 
 /// A broker names itself as the controller, and lists its HTTP port among its settings.
-fn http_address(broker: &mut Connection) -> Result<String> {
+pub(super) fn http_address(broker: &mut Connection) -> Result<String> {
     let id = broker.call(&metadata_request(Some(Vec::new())), METADATA_VERSION)?.controller_id;
     let port = broker.setting(Resource::Broker, &id.to_string(), "hawser.http.port")?;
     Ok(join(broker.host(), &port.context("that broker is not Hawser")?))

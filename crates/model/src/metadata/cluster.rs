@@ -1,5 +1,6 @@
 //! The whole of the metadata at one position of its log.
 
+mod config_bytes;
 mod snapshot;
 
 use std::collections::BTreeMap;
@@ -8,8 +9,8 @@ use indexmap::IndexMap;
 use rustc_hash::FxBuildHasher;
 use uuid::Uuid;
 
+use self::config_bytes::config_bytes_of;
 use super::Controller;
-use super::config_bytes::config_bytes_of;
 use super::{
     Access, Broker, BrokerState, DiskState, Partition, Position, Quotas, Record, Replica,
     ReusedNames, Throttles, Witness,

@@ -19,6 +19,7 @@ use super::Clients;
 use super::budget::Charge;
 use super::bulk_limiter::Kind;
 use super::frames::{End, Frames};
+use super::login::{self, Failure};
 use super::pipeline::Pipeline;
 use super::quotas::Meter;
 use crate::eviction_pool::PoolEntry;
@@ -71,6 +72,27 @@ impl Connection<'_> {
             }
             Err(_) => {}
         }
+    }
+
+    /// `None` if the connection must close.
+    async fn log_in(
+        &self,
+        stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+        certificate: Option<Vec<u8>>,
+    ) -> Option<User> {
+        let Some(authenticator) = &self.clients.authenticator else {
+            return Some(User::anonymous());
+        };
+        let outcome =
+            login::identify(stream, certificate, authenticator, self.client, &self.software).await;
+        match &outcome {
+            Ok(_) | Err(Failure::Closed(_) | Failure::Refused) => {}
+            Err(failure) => {
+                self.clients.metrics.logins_refused.inc();
+                self.complain(failure);
+            }
+        }
+        outcome.ok()
     }
 
     pub(super) async fn converse(

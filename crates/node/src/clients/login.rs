@@ -20,7 +20,6 @@ use hawser_protocol::kafka::{
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::timeout;
 
-use super::connection::Connection;
 use crate::authenticator::Authenticator;
 
 const TIMEOUT: Duration = Duration::from_secs(20);
@@ -29,42 +28,8 @@ const EXPECTED: [ApiKey; 3] =
     [ApiKey::ApiVersions, ApiKey::SaslHandshake, ApiKey::SaslAuthenticate];
 const REFUSAL: &str = "Authentication failed: wrong user name or password";
 
-impl Connection<'_> {
-    /// `None` if the connection must close.
-    pub async fn log_in(
-        &self,
-        stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
-        certificate: Option<Vec<u8>>,
-    ) -> Option<User> {
-        let Some(authenticator) = &self.clients.authenticator else {
-            return Some(User::anonymous());
-        };
-        let outcome = match certificate {
-            Some(certificate) => authenticator.certified(&certificate).ok_or(Failure::Nameless),
-            None => {
-                let login = Login {
-                    stream,
-                    authenticator,
-                    client: self.client,
-                    software: &self.software,
-                    is_bare: false,
-                };
-                Box::pin(timeout(TIMEOUT, login.run())).await.unwrap_or(Err(Failure::TooSlow))
-            }
-        };
-        match &outcome {
-            Ok(_) | Err(Failure::Closed(_) | Failure::Refused) => {}
-            Err(failure) => {
-                self.clients.metrics.logins_refused.inc();
-                self.complain(failure);
-            }
-        }
-        outcome.ok()
-    }
-}
-
 #[derive(Debug, thiserror::Error)]
-enum Failure {
+pub enum Failure {
     #[error(transparent)]
     Closed(#[from] io::Error),
     #[error("its login was refused")]
@@ -77,6 +42,21 @@ enum Failure {
     TooSlow,
     #[error("its certificate has no subject to name it by")]
     Nameless,
+}
+
+/// Finds out who the client is: by its certificate if it has shown one, or else by a SASL login.
+pub async fn identify(
+    stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+    certificate: Option<Vec<u8>>,
+    authenticator: &Arc<Authenticator>,
+    client: IpAddr,
+    software: &ClientSoftware,
+) -> Result<User, Failure> {
+    if let Some(certificate) = certificate {
+        return authenticator.certified(&certificate).ok_or(Failure::Nameless);
+    }
+    let login = Login { stream, authenticator, client, software, is_bare: false };
+    Box::pin(timeout(TIMEOUT, login.run())).await.unwrap_or(Err(Failure::TooSlow))
 }
 
 struct Login<'a, S> {

@@ -10,6 +10,8 @@
 //! Other responses cannot be shortened. They may overdraw the budget, but a large one that finds
 //! [`OVERDRAFT_FACTOR`] times the budget taken is dropped, and its connection closed.
 
+mod held;
+
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
@@ -17,6 +19,7 @@ use std::time::Duration;
 use hawser_protocol::kafka::{Request, RequestBody, Response};
 use tokio::time::sleep;
 
+pub use self::held::Held;
 use super::pipeline::Pipeline;
 
 /// Responses up to this size are neither counted nor shortened, since the kernel buffers more than
@@ -32,12 +35,6 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 pub struct Unread {
     limit_bytes: usize,
     held_bytes: Arc<AtomicUsize>,
-}
-
-/// One response's share of the budget, which is given back when this is dropped.
-pub struct Held {
-    bytes: usize,
-    total: Arc<AtomicUsize>,
 }
 
 /// The response is large, cannot be shortened, and must be dropped.
@@ -105,11 +102,5 @@ impl Unread {
 
     fn free_bytes(&self) -> usize {
         self.limit_bytes.saturating_sub(self.held_bytes.load(Ordering::Relaxed))
-    }
-}
-
-impl Drop for Held {
-    fn drop(&mut self) {
-        self.total.fetch_sub(self.bytes, Ordering::Relaxed);
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use hawser_model::metadata::Address;
 
-use super::{BadSetting, Config, Role, TlsFiles, security};
+use super::{BadSetting, Checked, Config, Role, TlsFiles, require, security};
 
 const MAX_CLUSTER_NAME_BYTES: usize = 100;
 const MIN_REQUEST_BYTES: u32 = 1 << 10;
@@ -14,8 +14,6 @@ const MIN_REQUEST_MEMORY_BYTES: u32 = 1 << 20;
 const MAX_BACKFILL_CHUNK_BYTES: u32 = 64 << 20;
 const MAX_NETWORK_THREADS: u32 = 64;
 const MAX_BATCHING_INTERVAL: Duration = Duration::from_millis(20);
-
-pub type Checked = Result<(), BadSetting>;
 
 pub fn whole(config: &Config) -> Checked {
     identity(config)?;
@@ -26,10 +24,6 @@ pub fn whole(config: &Config) -> Checked {
     times(config)?;
     coordinator(config)?;
     config.controller.check().map_err(|advice| BadSetting::new("controller", advice))
-}
-
-pub fn require(holds: bool, key: &str, advice: &str) -> Checked {
-    if holds { Ok(()) } else { Err(BadSetting::new(key, advice)) }
 }
 
 fn are_distinct<T: Ord>(items: impl IntoIterator<Item = T>) -> bool {

@@ -12,8 +12,7 @@ use std::path::PathBuf;
 use hawser_access::sasl::Mechanism;
 use hawser_model::metadata::Address;
 
-use super::check::{Checked, require};
-use super::{Config, Role};
+use super::{Checked, Config, Role, require};
 
 #[derive(Clone, Debug)]
 pub struct Security {

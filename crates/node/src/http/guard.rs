@@ -11,7 +11,7 @@ use std::sync::Arc;
 use axum::body::HttpBody;
 use axum::extract::{Request, State};
 use axum::http::request::Parts;
-use axum::http::{HeaderMap, StatusCode, header};
+use axum::http::{HeaderMap, header};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Router};
@@ -19,7 +19,7 @@ use hawser_access::{Operation, Resource, Rights};
 
 use super::listener::Visitor;
 use super::login::Login;
-use super::{Refusal, browsers};
+use super::{Refusal, browsers, forbid};
 use crate::api;
 use crate::authenticator::Authenticator;
 use crate::config::Config;
@@ -101,8 +101,4 @@ async fn pass(
     response.headers_mut().extend(reply);
     browsers::protect(response.headers_mut());
     response
-}
-
-pub fn forbid(why: impl Into<String>) -> Refusal {
-    (StatusCode::FORBIDDEN, why.into())
 }

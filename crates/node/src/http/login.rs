@@ -14,9 +14,8 @@ use hawser_access::sasl::{Mechanism, Proving, Step};
 use hawser_access::{Secret, User, http};
 use hawser_model::metadata::ScramHash;
 
-use super::Refusal;
-use super::guard::forbid;
 use super::listener::Visitor;
+use super::{Refusal, forbid};
 use crate::api;
 use crate::authenticator::Authenticator;
 

@@ -1,12 +1,17 @@
-//! The exchange in which the two ends of a link agree on the feature level of its messages.
+//! How a link opens: its two ends agree on the feature level of its messages, and then a hello is read.
 
 use std::io;
 
+use anyhow::Result;
+use bytes::BytesMut;
 use hawser_model::FeatureLevel;
-use hawser_protocol::peer::Greeting;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use hawser_protocol::peer::{Greeting, Hello};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 
 use super::Stream;
+use crate::socket;
+
+const HELLO_CHUNK_BYTES: usize = 1 << 10;
 
 /// Each end sends its greeting before it reads the other's, so both can report a mismatch.
 pub async fn agree_on_level(stream: &mut impl Stream) -> io::Result<FeatureLevel> {
@@ -16,4 +21,16 @@ pub async fn agree_on_level(stream: &mut impl Stream) -> io::Result<FeatureLevel
     stream.read_exact(&mut theirs).await?;
     let agreed = Greeting::decode(theirs).and_then(Greeting::agreed_level);
     agreed.map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
+}
+
+pub async fn read_hello(
+    stream: &mut (impl AsyncRead + Unpin),
+    unread: &mut BytesMut,
+) -> Result<Hello> {
+    loop {
+        match Hello::split(unread)? {
+            Some(hello) => return Ok(hello),
+            None => socket::read_more(stream, unread, HELLO_CHUNK_BYTES).await?,
+        }
+    }
 }

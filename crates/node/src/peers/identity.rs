@@ -18,17 +18,16 @@ use bytes::BytesMut;
 use hawser_model::metadata::Address;
 use hawser_model::{FeatureLevel, NodeId};
 use hawser_protocol::peer::{Channel, Hello};
-use tokio::io::{AsyncRead, AsyncWriteExt};
+use tokio::io::AsyncWriteExt;
 use tokio::time::{sleep, timeout};
 
+use super::greeting::read_hello;
 use super::{Peer, Peers, Stream};
-use crate::socket;
 
 /// A process that answers no probe for this long is taken for dead. By default the controller has
 /// fenced it by then.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 const PROBE_RETRY: Duration = Duration::from_millis(50);
-const HELLO_CHUNK_BYTES: usize = 1 << 10;
 
 impl Peers {
     /// Whether the sender of `hello` is the process that speaks for its node.
@@ -78,17 +77,6 @@ impl Peers {
         drop(say_last(stream, &self.hello(probe.node, probe.channel), level).await);
     }
 
-    /// A peer has answered one of our links with the [`Hello`] of another process that has our id.
-    pub(super) fn take_refusal(&self, from: NodeId, Hello { node, address, .. }: &Hello) {
-        // A broker may have been given a wrong address for one of several controllers.
-        if self.is_controller(from) || self.controllers() == [self.id] {
-            self.refusal.send_replace(Some(format!(
-                "another process is running as node {node} at {address}, and node {from} can reach \
-                 it; give this one another id, or stop the other first"
-            )));
-        }
-    }
-
     /// Returns, with the reason, once it turns out that another process has this node's id.
     pub async fn until_refused(&self) -> String {
         let mut refusal = self.refusal.subscribe();
@@ -126,18 +114,6 @@ impl Peers {
         let probe = Hello { is_probe: true, ..self.hello(node, Channel::Control) };
         say(&mut stream, &probe, level).await?;
         read_hello(&mut stream, &mut BytesMut::new()).await.context("no answer")
-    }
-}
-
-pub async fn read_hello(
-    stream: &mut (impl AsyncRead + Unpin),
-    unread: &mut BytesMut,
-) -> Result<Hello> {
-    loop {
-        match Hello::split(unread)? {
-            Some(hello) => return Ok(hello),
-            None => socket::read_more(stream, unread, HELLO_CHUNK_BYTES).await?,
-        }
     }
 }
 

@@ -20,8 +20,7 @@ use tokio::io::AsyncReadExt;
 use tokio::net::TcpListener;
 use tokio::time::timeout;
 
-use super::greeting::agree_on_level;
-use super::identity::read_hello;
+use super::greeting::{agree_on_level, read_hello};
 use super::{Peers, Stream, proof};
 use crate::eviction_pool::EvictionPool;
 use crate::socket::{self, Socket};

@@ -22,8 +22,7 @@ use tokio::net::TcpStream;
 use tokio::sync::{oneshot, watch};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::greeting::agree_on_level;
-use super::identity::read_hello;
+use super::greeting::{agree_on_level, read_hello};
 use super::unsent::Unsent;
 use super::{Peers, Stream, proof};
 use crate::mailbox::Mailbox;

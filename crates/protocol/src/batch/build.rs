@@ -97,7 +97,8 @@ impl Builder {
     /// If it holds no record.
     pub fn finish(self) -> Submitted {
         let fields = self.fields.with_compression(self.compression);
-        let contents = fields.contents(&self.records).expect("a batch has at least one record");
+        let contents =
+            record::contents(&fields, &self.records).expect("a batch has at least one record");
         let body = fields.encode_body(&self.compression.compress(&self.records));
         let summary = summarize(&self.records[..], &fields).expect("its records are well formed");
         Submitted {

@@ -13,69 +13,7 @@ use hawser_model::Timestamp;
 use super::fingerprint::{Digest, Fingerprints};
 use super::layout::{self, Fields};
 use super::record::{self, Skim, Source};
-use super::{Compression, PREFIX_BYTES, Submitted};
-
-/// What is wrong with a batch.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("{}", self.message())]
-pub enum Invalid {
-    NotOneBatch,
-    Length,
-    Format,
-    Checksum,
-    Attributes,
-    Codec,
-    Compression,
-    TooLarge,
-    Count,
-    Offsets,
-    Record,
-    Producer,
-}
-
-impl Invalid {
-    pub fn message(self) -> &'static str {
-        match self {
-            Self::NotOneBatch => "send exactly one whole batch for each partition",
-            Self::Length => "the batch is shorter than its own header",
-            Self::Format => "only batches of format 2 (Kafka 0.11 and later) are accepted",
-            Self::Checksum => "the batch does not match its CRC",
-            Self::Attributes => "the batch has an attribute that only a broker may set",
-            Self::Codec => "the batch's compression is unknown, or too new for this request",
-            Self::Compression => "the records cannot be decompressed",
-            Self::TooLarge => "the records are too large once decompressed: send smaller batches",
-            Self::Count => "the batch does not hold the number of records that it declares",
-            Self::Offsets => "the records' offsets must count up from 0 to the batch's last",
-            Self::Record => "a record is malformed",
-            Self::Producer => "the producer's id, epoch and sequence must be given together",
-        }
-    }
-}
-
-/// How many bytes the batches of one request may still decompress to.
-#[derive(Debug)]
-pub struct Allowance {
-    bytes: usize,
-}
-
-impl Allowance {
-    /// No batch may decompress to more.
-    pub const BATCH_BYTES: usize = 64 << 20;
-    /// Beyond one full batch, a request earns this much for each byte that it sent.
-    const RATIO: usize = 16;
-
-    pub fn of(bytes: usize) -> Self {
-        Self { bytes }
-    }
-
-    pub fn is_spent(&self) -> bool {
-        self.bytes == 0
-    }
-
-    pub fn for_request(request_bytes: usize) -> Self {
-        Self { bytes: Self::BATCH_BYTES + Self::RATIO * request_bytes }
-    }
-}
+use super::{Allowance, Compression, Invalid, PREFIX_BYTES, Submitted};
 
 impl Submitted {
     /// Checks what a Produce request carries for one partition. The body shares `bytes`.
@@ -93,7 +31,7 @@ impl Submitted {
 
         // Some clients leave the greatest timestamp unset, and lookups by time depend on it.
         let corrected = Fields { max_timestamp, ..fields };
-        let contents = corrected.contents(records)?;
+        let contents = record::contents(&corrected, records)?;
         let body = if max_timestamp == fields.max_timestamp {
             bytes.slice(PREFIX_BYTES..)
         } else {

@@ -9,7 +9,7 @@ use bytes::{Buf, BufMut, Bytes};
 use crc_fast::crc32_iscsi as crc32c;
 use hawser_model::{Offset, ProducerEpoch, ProducerId, Sequence, Timestamp, TransactionSerial};
 
-use super::{Compression, Contents, Invalid, Kind, Outcome, PREFIX_BYTES, Stamp, record};
+use super::{Compression, Invalid, Outcome, PREFIX_BYTES, Stamp};
 
 const MAGIC: u8 = 2;
 const CRC_AT: usize = 1;
@@ -105,19 +105,7 @@ impl Fields {
         Self { attributes: self.attributes & !COMPRESSION | compression as u16, ..self }
     }
 
-    pub fn contents(&self, records: &[u8]) -> Result<Contents, Invalid> {
-        let span = u32::try_from(self.last_offset_delta).map_err(|_| Invalid::Offsets)? + 1;
-        let producer = self.stamp()?;
-        let kind = match (self.has(CONTROL), self.has(TRANSACTIONAL)) {
-            (false, false) => Kind::Plain,
-            _ if producer.is_none() => return Err(Invalid::Producer),
-            (false, true) => Kind::Transactional,
-            (true, _) => read_marker(records).ok_or(Invalid::Record)?,
-        };
-        Ok(Contents { span, max_timestamp: self.max_timestamp, producer, kind })
-    }
-
-    fn stamp(&self) -> Result<Option<Stamp>, Invalid> {
+    pub fn stamp(&self) -> Result<Option<Stamp>, Invalid> {
         let Some(id) = ProducerId::from_wire(self.producer_id) else { return Ok(None) };
         let epoch = ProducerEpoch::from_wire(self.producer_epoch).ok_or(Invalid::Producer)?;
         Ok(Some(Stamp { id, epoch, sequence: Sequence::from_wire(self.base_sequence) }))
@@ -128,17 +116,6 @@ impl Fields {
 pub fn marker_record(outcome: Outcome, serial: TransactionSerial) -> ([u8; 4], [u8; 6]) {
     let [a, b, c, d] = serial.get().to_be_bytes();
     ([0, 0, 0, u8::from(outcome == Outcome::Commit)], [0, 0, a, b, c, d])
-}
-
-fn read_marker(mut records: &[u8]) -> Option<Kind> {
-    let record = record::read(&mut records).ok()?;
-    let outcome = match record.key?.get(2..4)? {
-        [0, 0] => Outcome::Abort,
-        [0, 1] => Outcome::Commit,
-        _ => return None,
-    };
-    let serial = TransactionSerial::new(record.value?.get(2..6)?.get_u32());
-    Some(Kind::Marker { outcome, serial })
 }
 
 pub fn prefix(base: Offset, epoch: i32, body: &[u8]) -> [u8; PREFIX_BYTES] {

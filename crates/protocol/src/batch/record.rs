@@ -6,12 +6,12 @@
 
 use std::io::BufRead;
 
-use bytes::{BufMut, Bytes};
-use hawser_model::{Offset, Timestamp};
+use bytes::{Buf, BufMut, Bytes};
+use hawser_model::{Offset, Timestamp, TransactionSerial};
 
 use super::fingerprint::Digest;
 use super::layout::{self, Fields};
-use super::{Allowance, Compression, Invalid};
+use super::{Allowance, Compression, Contents, Invalid, Kind, Outcome};
 use crate::varint;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -76,6 +76,30 @@ impl Records {
             })
         })
     }
+}
+
+/// What a batch says about itself in its fields and, if it is a marker, in its one record.
+pub fn contents(fields: &Fields, records: &[u8]) -> Result<Contents, Invalid> {
+    let span = u32::try_from(fields.last_offset_delta).map_err(|_| Invalid::Offsets)? + 1;
+    let producer = fields.stamp()?;
+    let kind = match (fields.has(layout::CONTROL), fields.has(layout::TRANSACTIONAL)) {
+        (false, false) => Kind::Plain,
+        _ if producer.is_none() => return Err(Invalid::Producer),
+        (false, true) => Kind::Transactional,
+        (true, _) => read_marker(records).ok_or(Invalid::Record)?,
+    };
+    Ok(Contents { span, max_timestamp: fields.max_timestamp, producer, kind })
+}
+
+fn read_marker(mut records: &[u8]) -> Option<Kind> {
+    let record = read(&mut records).ok()?;
+    let outcome = match record.key?.get(2..4)? {
+        [0, 0] => Outcome::Abort,
+        [0, 1] => Outcome::Commit,
+        _ => return None,
+    };
+    let serial = TransactionSerial::new(record.value?.get(2..6)?.get_u32());
+    Some(Kind::Marker { outcome, serial })
 }
 
 /// What records are parsed from.

@@ -10,23 +10,12 @@ use std::ops::RangeInclusive;
 use bytes::{BufMut, Bytes, BytesMut};
 use kafka_protocol::messages::{self as m, ApiKey};
 
-use super::frame::{Decode, Encode};
-use super::{Malformed, StrBytes, Unencodable, fetch, produce};
+use super::codec::{Decode, Encode, framed};
+use super::{Header, Malformed, Unencodable, fetch, produce};
 use crate::batch::Allowance;
 
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Header {
-    pub key: ApiKey,
-    pub version: i16,
-    pub correlation_id: i32,
-    pub client_id: Option<StrBytes>,
-}
-
-#[derive(Clone, Debug)]
-pub struct Request {
-    pub header: Header,
-    pub body: RequestBody,
-}
+/// Response headers of this version and later end in tagged fields.
+const FLEXIBLE_RESPONSE_HEADER: i16 = 1;
 
 macro_rules! served {
     ($($key:ident $versions:expr, $request:ty => $response:ty;)*) => {
@@ -143,4 +132,33 @@ served! {
     DescribeProducers 0..=0, m::DescribeProducersRequest => m::DescribeProducersResponse;
     DescribeClientQuotas 0..=1, m::DescribeClientQuotasRequest => m::DescribeClientQuotasResponse;
     AlterClientQuotas 0..=1, m::AlterClientQuotasRequest => m::AlterClientQuotasResponse;
+}
+
+pub fn is_served(key: ApiKey, version: i16) -> bool {
+    SERVED.iter().any(|(served, versions)| *served == key && versions.contains(&version))
+}
+
+impl Response {
+    /// Appends the frame that answers `request`: nothing for `Silence`, `HangUp`, or on error.
+    pub fn encode(&self, request: &Header, out: &mut BytesMut) -> Result<(), Unencodable> {
+        if matches!(self, Self::Silence | Self::HangUp) {
+            return Ok(());
+        }
+        let &Header { key, version, correlation_id, .. } = request;
+        let version = if is_served(key, version) { version } else { 0 };
+        framed(out, |out| {
+            out.put_i32(correlation_id);
+            if key.response_header_version(version) >= FLEXIBLE_RESPONSE_HEADER {
+                out.put_u8(0);
+            }
+            self.write_body(version, out)
+        })
+    }
+
+    /// Encodes only the body, for use in a [`Response::Encoded`].
+    pub fn encode_body(&self, version: i16) -> Result<Bytes, Unencodable> {
+        let mut body = BytesMut::new();
+        self.write_body(version, &mut body)?;
+        Ok(body.freeze())
+    }
 }

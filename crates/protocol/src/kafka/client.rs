@@ -6,7 +6,8 @@ use kafka_protocol::messages::{ProduceRequest, RequestHeader, ResponseHeader};
 pub use kafka_protocol::protocol::Request as Call;
 use kafka_protocol::protocol::{Decodable, HeaderVersion};
 
-use super::frame::{self, Encode, LENGTH_BYTES};
+use super::codec::{self, Encode, LENGTH_BYTES};
+use super::frame;
 use super::{Malformed, StrBytes, Unencodable};
 use crate::batch::Submitted;
 
@@ -22,7 +23,7 @@ pub fn encode_request<C: Call>(
         .with_request_api_version(version)
         .with_correlation_id(correlation_id)
         .with_client_id(Some(StrBytes::from_static_str("hawser")));
-    frame::framed(out, |out| {
+    codec::framed(out, |out| {
         header.write_body(C::header_version(version), out)?;
         request.write_body(version, out)
     })

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::BytesMut;
 use hawser_model::{NodeId, Offset, ProducerId};
 
-use super::frame::Encode;
+use super::codec::Encode;
 use super::wire::Writer;
 use super::{ErrorCode, LeaderHint, TopicRef, Unencodable};
 use crate::batch::Batch;

@@ -1,20 +1,20 @@
-//! From a connection's bytes to requests, and from responses to bytes.
+//! From a connection's bytes to requests.
 //!
 //! A frame is a length of four bytes, a header and a body. Kafka has no answer for one that it
 //! cannot read, so any [`Malformed`] closes the connection.
 
 use std::time::Duration;
 
-use bytes::{Buf, BufMut, Bytes, BytesMut};
+use bytes::{Buf, Bytes, BytesMut};
 use kafka_protocol::messages::{ApiKey, ApiVersionsRequest};
-use kafka_protocol::protocol::{Decodable, Encodable, StrBytes};
+use kafka_protocol::protocol::StrBytes;
 
-use super::field_limited::FieldLimited;
+use super::api::is_served;
+use super::codec::LENGTH_BYTES;
 use super::wire::Reader;
-use super::{Header, Request, RequestBody, Response, limits, old_commit, versions};
+use super::{Header, Malformed, RequestBody, limits, old_commit};
 use crate::batch::Allowance;
 
-pub const LENGTH_BYTES: usize = 4;
 /// The same as the default of Kafka's `socket.request.max.bytes`.
 pub const MAX_PRODUCE_BYTES: usize = 100 << 20;
 /// The size limit for requests without records. The largest are the assignments of big groups.
@@ -26,28 +26,11 @@ const MIN_REQUEST_BYTES: usize = 10;
 pub const WRITE_HEADING_BYTES: usize = 1024;
 /// Headers of this version and later end in tagged fields.
 const FLEXIBLE_REQUEST_HEADER: i16 = 2;
-const FLEXIBLE_RESPONSE_HEADER: i16 = 1;
 
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Malformed {
-    #[error("a frame of {0} bytes is out of bounds; is the client speaking TLS or HTTP?")]
-    Length(i32),
-    #[error("request {key} version {version} is not served")]
-    Unsupported { key: i16, version: i16 },
-    #[error("the frame's header is unreadable")]
-    Header,
-    #[error("the frame's body is unreadable: {0}")]
-    Body(String),
-    #[error("the request has {count} {what}; send at most {most}")]
-    TooLarge { count: usize, most: usize, what: &'static str },
-}
-
-/// A message does not fit its version: a bug in whoever filled it in.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("cannot encode version {version}: {reason}")]
-pub struct Unencodable {
-    pub version: i16,
-    pub reason: String,
+#[derive(Clone, Debug)]
+pub struct Request {
+    pub header: Header,
+    pub body: RequestBody,
 }
 
 /// The size of the frame that begins `buffer`, length included, once its length has arrived. It is
@@ -131,7 +114,7 @@ impl Request {
         let key = ApiKey::try_from(key).map_err(|()| unsupported())?;
         let mut header = Header { key, version, correlation_id, client_id: None };
 
-        if !versions::is_served(key, version) {
+        if !is_served(key, version) {
             // A client must send ApiVersions before it can know which versions we serve.
             let name = software_name(reader).unwrap_or_default();
             let body = RequestBody::ApiVersions(
@@ -166,72 +149,4 @@ fn software_name(mut from_client_id: Reader) -> Option<StrBytes> {
     from_client_id.flexible = true;
     from_client_id.skip_tags()?;
     from_client_id.nullable_string()?
-}
-
-impl Response {
-    /// Appends the frame that answers `request`: nothing for `Silence`, `HangUp`, or on error.
-    pub fn encode(&self, request: &Header, out: &mut BytesMut) -> Result<(), Unencodable> {
-        if matches!(self, Self::Silence | Self::HangUp) {
-            return Ok(());
-        }
-        let &Header { key, version, correlation_id, .. } = request;
-        let version = if versions::is_served(key, version) { version } else { 0 };
-        framed(out, |out| {
-            out.put_i32(correlation_id);
-            if key.response_header_version(version) >= FLEXIBLE_RESPONSE_HEADER {
-                out.put_u8(0);
-            }
-            self.write_body(version, out)
-        })
-    }
-
-    /// Encodes only the body, for use in a [`Response::Encoded`].
-    pub fn encode_body(&self, version: i16) -> Result<Bytes, Unencodable> {
-        let mut body = BytesMut::new();
-        self.write_body(version, &mut body)?;
-        Ok(body.freeze())
-    }
-}
-
-/// Puts the length in front of what `write` appends, or takes it back if that fails.
-pub(super) fn framed(
-    out: &mut BytesMut,
-    write: impl FnOnce(&mut BytesMut) -> Result<(), Unencodable>,
-) -> Result<(), Unencodable> {
-    let start = out.len();
-    out.put_u32(0);
-    write(out).inspect_err(|_| out.truncate(start))?;
-    let (length, frame) = out[start..].split_at_mut(LENGTH_BYTES);
-    length.copy_from_slice(&(frame.len() as u32).to_be_bytes());
-    Ok(())
-}
-
-/// A request's body, whether the library's or our own.
-pub(super) trait Decode: Sized {
-    fn decode_body(
-        bytes: Bytes,
-        header: &Header,
-        allowance: &mut Allowance,
-    ) -> Result<Self, Malformed>;
-}
-
-/// A response's body, whether the library's or our own.
-pub(super) trait Encode {
-    fn write_body(&self, version: i16, out: &mut BytesMut) -> Result<(), Unencodable>;
-}
-
-impl<T: Decodable> Decode for T {
-    fn decode_body(bytes: Bytes, header: &Header, _: &mut Allowance) -> Result<Self, Malformed> {
-        let mut field_limited = FieldLimited::new(bytes);
-        let body = T::decode(&mut field_limited, header.version);
-        limits::check_longest_field(header.key, field_limited.longest_field)?;
-        body.map_err(|error| Malformed::Body(error.to_string()))
-    }
-}
-
-impl<T: Encodable> Encode for T {
-    fn write_body(&self, version: i16, out: &mut BytesMut) -> Result<(), Unencodable> {
-        self.encode(out, version)
-            .map_err(|error| Unencodable { version, reason: error.to_string() })
-    }
 }

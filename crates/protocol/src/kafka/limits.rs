@@ -2,17 +2,14 @@
 //!
 //! # Invariant
 //!
-//! No string in a request is longer than [`MAX_STRING_BYTES`], and every list that a broker walks
-//! in a nested loop is short. No stock client comes near these limits. One that breaks them has its
+//! No string in a request is longer than [`super::MAX_STRING_BYTES`], and every list that a broker
+//! walks in a nested loop is short. No stock client comes near these limits. One that breaks them has its
 //! connection closed, as Kafka closes it for an overlong string.
 
-use kafka_protocol::messages::ApiKey;
-
+use super::codec::{at_most, check_string};
 use super::field_limited::MAX_FIELDS;
 use super::{Malformed, RequestBody, StrBytes, TopicRef};
 
-/// Kafka's own limit, also in the flexible versions, whose lengths could say more.
-pub const MAX_STRING_BYTES: usize = i16::MAX as usize;
 /// Each of a member's protocols is looked up in every other member's.
 const MAX_PROTOCOLS: usize = 32;
 /// Each filter is compared with every group, transactional id or quota.
@@ -22,13 +19,6 @@ const MAX_QUOTA_CHANGES: usize = 8;
 /// A topic's name is looked up, compared or quoted once for each of its partitions in a request.
 /// Legal names have at most 249 bytes, so they never come to this much.
 const MAX_REPEATED_NAME_BYTES: usize = 256 * MAX_FIELDS;
-
-/// `longest` is the length of the longest string or byte array in a request.
-pub(super) fn check_longest_field(key: ApiKey, longest: usize) -> Result<(), Malformed> {
-    // Members' metadata and assignments may be long. [`check`] looks at these requests' strings.
-    let has_long_bytes = matches!(key, ApiKey::JoinGroup | ApiKey::SyncGroup);
-    if has_long_bytes { Ok(()) } else { check_string(longest) }
-}
 
 /// The bytes of topic names in a request, counting each name once for each of its partitions.
 macro_rules! repeated_names {
@@ -115,12 +105,4 @@ fn check_filters(count: usize) -> Result<(), Malformed> {
 
 fn check_strings<'a>(strings: impl Iterator<Item = &'a StrBytes>) -> Result<(), Malformed> {
     check_string(strings.map(|string| string.len()).max().unwrap_or(0))
-}
-
-fn check_string(bytes: usize) -> Result<(), Malformed> {
-    at_most(bytes, MAX_STRING_BYTES, "bytes in one id, name or value")
-}
-
-fn at_most(count: usize, most: usize, what: &'static str) -> Result<(), Malformed> {
-    if count <= most { Ok(()) } else { Err(Malformed::TooLarge { count, most, what }) }
 }

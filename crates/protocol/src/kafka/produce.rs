@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::{Bytes, BytesMut};
 use hawser_model::{Offset, Timestamp};
 
-use super::frame::{Decode, Encode};
+use super::codec::{Decode, Encode};
 use super::wire::{Reader, Writer};
 use super::{ErrorCode, Header, LeaderHint, Malformed, StrBytes, TopicRef, Unencodable};
 use crate::batch::{Allowance, Compression, Invalid, Submitted};
@@ -61,17 +61,6 @@ pub struct Refusal {
 impl From<ErrorCode> for Refusal {
     fn from(code: ErrorCode) -> Self {
         Self { code, message: None, leader: None }
-    }
-}
-
-impl Invalid {
-    pub fn code(self) -> ErrorCode {
-        match self {
-            Self::Length | Self::Checksum => ErrorCode::CorruptMessage,
-            Self::Codec => ErrorCode::UnsupportedCompressionType,
-            Self::TooLarge => ErrorCode::MessageTooLarge,
-            _ => ErrorCode::InvalidRecord,
-        }
     }
 }
 

@@ -5,14 +5,11 @@ use kafka_protocol::messages::api_versions_response::{
 };
 use kafka_protocol::messages::{ApiKey, ApiVersionsResponse};
 
+use super::api::is_served;
 use super::{ErrorCode, SERVED};
 
 /// Clients use transactions v2 and the KIP-848 consumer protocol only if they see these.
 const FEATURES: [(&str, i16); 2] = [("group.version", 1), ("transaction.version", 2)];
-
-pub fn is_served(key: ApiKey, version: i16) -> bool {
-    SERVED.iter().any(|(served, versions)| *served == key && versions.contains(&version))
-}
 
 /// The answer to an ApiVersions of `version`. One that is too new gets an error and the list all
 /// the same, encoded as version 0, so that the client can ask again.

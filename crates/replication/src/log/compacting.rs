@@ -149,14 +149,6 @@ impl Log {
         aborted
     }
 
-    /// Saves the producer state if the last save was before `offset`. Recovery replays the batches
-    /// since the last save, so those must not be compacted or deleted.
-    pub(super) fn save_beyond(&mut self, offset: Offset) {
-        if self.last_save.0 < offset {
-            self.save();
-        }
-    }
-
     fn note_marks(&mut self) {
         self.changes.push(Change::Mark { replica_id: self.replica_id, marks: self.marks() });
     }

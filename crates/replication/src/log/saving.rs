@@ -1,6 +1,6 @@
 //! Saves a log's producer state often enough that recovery has few batches to replay.
 
-use hawser_model::ClusterNow;
+use hawser_model::{ClusterNow, Offset};
 use hawser_storage::{Change, SavedState};
 
 use super::Log;
@@ -36,6 +36,14 @@ impl Log {
         self.last_save = (self.committed, self.committed_weight);
         self.noted = self.committed;
         cost
+    }
+
+    /// Saves the producer state if the last save was before `offset`. Recovery replays the batches
+    /// since the last save, so those must not be compacted or deleted.
+    pub(super) fn save_beyond(&mut self, offset: Offset) {
+        if self.last_save.0 < offset {
+            self.save();
+        }
     }
 
     /// Expires the producers that have not written for `producer_expiry`, if a sweep is due.

@@ -4,7 +4,7 @@ use anyhow::Result;
 use hawser_protocol::peer::admin::{ConfigChange, Edit, Request};
 use serde::Serialize;
 
-use crate::commands::parse_pair;
+use crate::commands::pair::parse_pair;
 use crate::remote::{self, Resource, Target};
 use crate::show;
 

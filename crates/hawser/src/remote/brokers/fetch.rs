@@ -5,7 +5,8 @@ use hawser_protocol::kafka::messages::fetch_request::{FetchPartition, FetchTopic
 use hawser_protocol::kafka::messages::fetch_response::PartitionData;
 use hawser_protocol::kafka::messages::{BrokerId, FetchRequest, TopicName};
 
-use super::{Brokers, Isolation, check};
+use super::{Brokers, Isolation};
+use crate::remote::check;
 
 const FETCH_VERSION: i16 = 12;
 const PARTITION_FETCH_BYTES: i32 = 1 << 20;

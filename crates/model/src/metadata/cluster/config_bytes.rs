@@ -5,8 +5,8 @@
 //! [`Cluster::config_bytes`] is the sum of the sizes of those entries, and each size is at least
 //! what its entry takes when it is encoded. So a limit on the sum bounds the metadata image.
 
-use super::{AccessChange, Acl, Cluster, Credential, Entity, Record};
-use crate::TopicSettings;
+use super::Cluster;
+use crate::metadata::{AccessChange, Acl, Credential, Entity, Record};
 
 /// What an entry costs beyond its strings.
 const ENTRY_BYTES: usize = 256;
@@ -68,14 +68,6 @@ pub(super) fn config_bytes_of(record: &Record) -> usize {
         Record::Quota(quota) => quota.per_second.map_or(0, |_| of_quota(&quota.entity)),
         Record::Throttle(throttle) => throttle.bytes_per_second.map_or(0, |_| ENTRY_BYTES),
         _ => 0,
-    }
-}
-
-impl TopicSettings {
-    /// The size in bytes of the config overrides of this topic, with their length prefixes.
-    pub fn config_bytes(&self) -> usize {
-        const LENGTHS_BYTES: usize = 4;
-        self.overrides.iter().map(|(name, value)| name.len() + value.len() + LENGTHS_BYTES).sum()
     }
 }
 

@@ -12,7 +12,8 @@ use hawser_protocol::kafka::messages::list_offsets_request::{
 };
 use hawser_protocol::kafka::messages::{BrokerId, ListOffsetsRequest, TopicName};
 
-use super::{Brokers, check};
+use super::Brokers;
+use crate::remote::check;
 
 const LIST_OFFSETS_VERSION: i16 = 7;
 const EARLIEST: i64 = -2;

@@ -7,7 +7,8 @@ use hawser_access::{Secret, scram};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::messages::{SaslAuthenticateRequest, SaslHandshakeRequest};
 
-use super::{Connection, check};
+use super::Connection;
+use crate::remote::check;
 
 const HANDSHAKE_VERSION: i16 = 1;
 const AUTHENTICATE_VERSION: i16 = 2;
