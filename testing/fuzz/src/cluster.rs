@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::BytesMut;
 use hawser_access::{Rights, User};
 use hawser_broker::{Broker, Config, ConnectionId, DiskEvent, DiskSlot, Effect, Event};
-use hawser_broker::{ProducerIdKey, RecoveredDisk, RequestId};
+use hawser_broker::{ProducerIdKey, RecoveredDisk, RequestId, Security};
 use hawser_controller::{Controller, Store};
 use hawser_model::metadata::{self, Address};
 use hawser_model::{DiskId, Instant, NodeId, Nonce, Now, Timestamp};
@@ -104,9 +104,12 @@ impl Cluster {
         self.run_for(2 * TICK);
     }
 
-    /// Gives periodic tasks and the shorter timers a chance to act on what the requests left.
+    /// Gives periodic tasks, timeouts and retention a chance to act on what the requests left.
     pub fn finish(&mut self) {
-        self.run_for(20 * TICK);
+        const MONTH: Duration = Duration::from_secs(30 * 24 * 3600);
+        self.run_for(15 * TICK);
+        self.pass(MONTH);
+        self.run_for(15 * TICK);
         self.controller.overview();
     }
 
@@ -114,8 +117,12 @@ impl Cluster {
         let end = self.now.instant + duration;
         while self.now.instant < end {
             assert!((0..MAX_STEPS_PER_TICK).any(|_| !self.step()), "the cluster never rests");
-            self.now = Now { instant: self.now.instant + TICK, wall: self.now.wall + TICK };
+            self.pass(TICK);
         }
+    }
+
+    fn pass(&mut self, time: Duration) {
+        self.now = Now { instant: self.now.instant + time, wall: self.now.wall + time };
     }
 
     /// Steps every node once. False if that left nothing to do.
@@ -200,7 +207,7 @@ impl Machine {
             peer: address(id),
             http_port: 0,
             controllers: vec![CONTROLLER],
-            security: Default::default(),
+            security: Security { authenticates: true, sasl: true, ..Security::default() },
             settings,
         };
         Self { broker: Broker::new(config, now), disks, inbox, is_ready: false }

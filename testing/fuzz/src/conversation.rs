@@ -18,7 +18,7 @@ pub const SERVED_REQUESTS: Target =
 const BATCH: u8 = 0xff;
 const MAX_REQUESTS: usize = 12;
 
-fn serve(input: &[u8]) -> Option<Cluster> {
+pub fn serve(input: &[u8]) -> Option<Cluster> {
     let requests: Vec<_> = split(input).into_iter().take(MAX_REQUESTS).map_while(decode).collect();
     let mut cluster = (!requests.is_empty()).then(|| Cluster::start(1))?;
     // These have the broker create the topics of both coordinators.
@@ -57,7 +57,7 @@ fn seeds() -> Vec<Vec<u8>> {
     singles.chain(conversations()).map(|parts| join(&parts)).collect()
 }
 
-fn conversations() -> [Vec<Vec<u8>>; 5] {
+pub fn conversations() -> [Vec<Vec<u8>>; 5] {
     [classic_group(), consumer_group(), transaction(), expiring_topic(), fetch_session()]
 }
 

@@ -10,6 +10,7 @@ mod admin;
 mod batches;
 mod cluster;
 mod conversation;
+mod coordinators;
 mod golden;
 mod logins;
 mod peers;
@@ -35,6 +36,7 @@ pub const TARGETS: &[Target] = &[
     stored::CONTROLLER_LOG,
     stored::CONTROLLER_METADATA,
     stored::PRODUCER_STATE,
+    coordinators::COORDINATOR_RECORDS,
     conversation::SERVED_REQUESTS,
     admin::SERVED_ADMIN,
 ];
