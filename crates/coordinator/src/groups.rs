@@ -12,6 +12,7 @@ mod classic;
 mod client;
 mod commit;
 mod consumer;
+mod generation;
 mod group;
 mod key;
 mod membership;

@@ -99,6 +99,23 @@ mod tests {
         }
     }
 
+    /// libFuzzer can take very long to put such a number in just the right place.
+    #[test]
+    fn no_number_at_the_end_of_its_range_breaks_a_seed() {
+        let extremes =
+            [&i32::MAX.to_be_bytes()[..], &i32::MIN.to_be_bytes(), &i64::MAX.to_be_bytes()];
+        // These have Kafka's fixed-width numbers, and need no cluster.
+        for target in [requests::REQUEST, batches::RECORD_BATCH, coordinators::COORDINATOR_RECORDS]
+        {
+            for (seed, extreme) in (target.seeds)().iter().flat_map(|it| extremes.map(|n| (it, n)))
+            {
+                for at in 0..seed.windows(extreme.len()).len() {
+                    target.check(&[&seed[..at], extreme, &seed[at + extreme.len()..]].concat());
+                }
+            }
+        }
+    }
+
     #[test]
     fn no_input_that_once_failed_fails_again() {
         for target in TARGETS {

@@ -30,6 +30,7 @@ use hawser_protocol::kafka::messages::consumer_group_describe_response::Describe
 use self::assignor::{Assignor, Reader};
 use self::member::{Member, Profile};
 use self::subscription::Resolver;
+use super::generation::next_generation;
 use super::memory_size::RECORDS_PER_MEMBER;
 use super::offsets::Commit;
 use super::scope::Scope;
@@ -177,7 +178,8 @@ impl Consumer {
     }
 
     fn begin_epoch(&mut self, scope: &mut Scope) {
-        self.revision = Revision { epoch: self.revision.epoch + 1, changed_at: scope.now.latest };
+        let epoch = next_generation(self.revision.epoch);
+        self.revision = Revision { epoch, changed_at: scope.now.latest };
         self.reassigned_at = Some(scope.now.instant);
         record::save_epoch(scope, &self.revision);
     }

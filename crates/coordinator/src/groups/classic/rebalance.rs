@@ -14,6 +14,7 @@ use hawser_protocol::kafka::messages::join_group_response::JoinGroupResponseMemb
 
 use super::member::Member;
 use super::{Classic, Phase};
+use crate::groups::generation::next_generation;
 use crate::groups::scope::Scope;
 use crate::wire::text;
 use crate::{Name, Reply, Ticket};
@@ -62,7 +63,7 @@ impl Classic {
         self.initial_delay_ends_at = None;
         if !self.has_members() {
             self.deadline = None;
-            self.generation.number += 1;
+            self.generation.number = next_generation(self.generation.number);
             (self.generation.protocol, self.generation.leader) = Default::default();
             return self.enter(scope, Phase::Empty);
         }
@@ -70,7 +71,7 @@ impl Classic {
         // Without a leader, only static members that have not rejoined are left. They stay until
         // their sessions expire.
         let Some(leader) = self.choose_leader() else { return };
-        self.generation.number += 1;
+        self.generation.number = next_generation(self.generation.number);
         self.generation.leader = leader;
         self.generation.protocol = self.vote();
         self.enter(scope, Phase::Syncing);
