@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use hawser_model::metadata::{Controller, Position};
-use hawser_model::{BrokerEpoch, Instant, NodeId};
+use hawser_model::{BrokerEpoch, FeatureLevels, Instant, NodeId};
 use hawser_protocol::peer::Message;
 use hawser_protocol::peer::admin::{Reply, Request};
 use hawser_protocol::peer::control::{AskId, FromBroker, Heartbeat, Registration, WitnessReport};
@@ -175,6 +175,7 @@ impl ControllerLink {
                 peer: config.peer.clone(),
                 witness_report,
                 clock,
+                feature_levels: FeatureLevels::SUPPORTED,
             }));
         };
         self.serial += 1;

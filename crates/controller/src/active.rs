@@ -144,7 +144,7 @@ impl Active {
     }
 
     fn answer(&mut self, now: Instant, Ask { from, id, request }: Ask, quorum: &Quorum) {
-        let mut reply = self.state_machine.ask(now, id, request, &quorum.missing(now));
+        let mut reply = self.state_machine.ask(now, id, request, &quorum.heard(now));
         if let Reply::Status(status) = &mut reply {
             self.add_controllers(now, status, quorum);
         }
@@ -157,7 +157,7 @@ impl Active {
     }
 
     pub fn overview(&self, now: Instant, quorum: &Quorum) -> Overview {
-        let (mut status, image) = (self.state_machine.status(), quorum.image());
+        let (mut status, image) = (self.state_machine.status(&quorum.heard(now)), quorum.image());
         self.add_controllers(now, &mut status, quorum);
         let running = image.cluster.brokers().filter(|it| it.is_up());
         Overview {

@@ -84,6 +84,11 @@ impl Controller {
         self.quorum.has_caught_up()
     }
 
+    /// Why this build cannot take part in the cluster, if it cannot. The process should then exit.
+    pub fn refusal(&self) -> Option<&str> {
+        self.quorum.refusal()
+    }
+
     /// The metadata, as far as this controller knows it to be committed.
     pub fn cluster(&self) -> &Cluster {
         &self.quorum.image().cluster

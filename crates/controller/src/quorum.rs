@@ -24,7 +24,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use hawser_model::metadata::{BrokerState, Position, Witness};
-use hawser_model::{Instant, NodeId, Nonce};
+use hawser_model::{FeatureLevels, Instant, NodeId, Nonce};
 use hawser_protocol::peer::Message;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -59,6 +59,8 @@ pub struct Quorum {
     guard: Guard,
     inquest: Option<Inquest>,
     accept_loss: Option<u64>,
+    /// Why this build cannot join the quorum, once that is known.
+    refusal: Option<String>,
     reported_members: Option<ReportedMembers>,
     /// Tells this run from others, on the links.
     boot: Nonce,
@@ -97,6 +99,7 @@ impl Quorum {
             pre_votes: None,
             guard: Guard::new(id),
             inquest: None,
+            refusal: None,
             accept_loss: settings.accept_loss,
             reported_members: None,
             boot: Nonce::new(rng.random()),
@@ -140,6 +143,18 @@ impl Quorum {
         self.peers()
             .filter(|&id| last_heard(id).is_none_or(|at| now - at > MISSING_AFTER))
             .collect()
+    }
+
+    /// This controller and those that are not missing, with the feature levels that each supports.
+    pub fn heard(&self, now: Instant) -> Vec<(NodeId, FeatureLevels)> {
+        let missing = self.missing(now);
+        let others = self.peers().filter(|id| !missing.contains(id));
+        let others = others.filter_map(|id| Some((id, self.links.get(&id)?.their_levels?)));
+        others.chain([(self.raft.id(), FeatureLevels::SUPPORTED)]).collect()
+    }
+
+    pub fn refusal(&self) -> Option<&str> {
+        self.refusal.as_deref()
     }
 
     pub fn persisted(&mut self, out: &mut Vec<Effect>) {

@@ -19,6 +19,7 @@ mod brokers;
 mod controllers;
 mod disks;
 mod drain;
+mod features;
 mod index;
 mod leadership;
 mod limits;
@@ -48,7 +49,7 @@ mod unclean;
 use std::time::Duration;
 
 use hawser_model::metadata::{Controller, Record};
-use hawser_model::{Instant, MetadataLogId, NodeId, Now};
+use hawser_model::{FeatureLevel, Instant, MetadataLogId, NodeId, Now};
 use hawser_protocol::peer::admin::{Reply, Request, Status};
 use hawser_protocol::peer::control::{AskId, ClockReading, Heartbeat, Registration, TimeReply};
 
@@ -57,6 +58,7 @@ use self::balance::Balancer;
 pub use self::brokers::Admission;
 use self::brokers::Sessions;
 use self::disks::Disks;
+pub use self::features::HeardControllers;
 use self::limits::record_configs;
 use self::operations::Operator;
 pub use self::pending::PendingImage;
@@ -115,6 +117,7 @@ impl StateMachine {
         let now = pending.now();
         if image.cluster.metadata_log_id().is_none() {
             pending.record(Record::Genesis(metadata_log_id));
+            pending.record(Record::FeatureLevel(FeatureLevel::NEWEST));
         }
         topics::refresh_defaults(&mut pending);
         pending.refresh_racks(placement::usable_brokers(&pending));
@@ -205,15 +208,21 @@ impl StateMachine {
     }
 
     /// Serves an admin request. A request that changed something gets the same reply if it is
-    /// repeated. `missing` are the controllers that the quorum has not heard from lately.
-    pub fn ask(&mut self, now: Instant, id: AskId, request: Request, missing: &[NodeId]) -> Reply {
+    /// repeated.
+    pub fn ask(
+        &mut self,
+        now: Instant,
+        id: AskId,
+        request: Request,
+        heard: &HeardControllers,
+    ) -> Reply {
         self.pending.advance(now);
         let remembered = self.pending.notes().answer(id);
         if let Some(reply) = remembered.and_then(|bytes| hawser_format::decode(bytes).ok()) {
             return reply;
         }
         let records_before = self.pending.unproposed().len();
-        let reply = self.serve(request, missing);
+        let reply = self.serve(request, heard);
         // A request that has only one possible reply is safe to serve again.
         if self.pending.unproposed().len() > records_before && reply != Reply::Done {
             let bytes = hawser_format::encode(&reply, self.pending.cluster().feature_level());
@@ -224,7 +233,7 @@ impl StateMachine {
         reply
     }
 
-    fn serve(&mut self, request: Request, missing: &[NodeId]) -> Reply {
+    fn serve(&mut self, request: Request, heard: &HeardControllers) -> Reply {
         let Self { pending, progress, disks, clocks, .. } = self;
         match request {
             Request::Barrier => Reply::Done,
@@ -245,13 +254,13 @@ impl StateMachine {
                 Reply::Done
             }
             Request::Operate { operations, dry_run } => {
-                let mut operator = Operator { progress, disks, clocks, missing, dry_run };
+                let mut operator = Operator { progress, disks, clocks, heard, dry_run };
                 Reply::Plans(operator.operate(pending, &operations))
             }
             Request::ChangeAccess(lists) => {
                 Reply::Each(lists.into_iter().map(|it| change_access(pending, it)).collect())
             }
-            Request::Status => Reply::Status(Box::new(self.status())),
+            Request::Status => Reply::Status(Box::new(self.status(heard))),
             Request::SetQuotas(lists) => {
                 let records = |list: Vec<_>| list.into_iter().map(Box::new).map(Record::Quota);
                 let set = |list| record_configs(pending, records(list).collect());
@@ -286,9 +295,10 @@ impl StateMachine {
         controllers::finish_controller_change(&mut self.pending);
     }
 
-    pub fn status(&self) -> Status {
+    pub fn status(&self, heard: &HeardControllers) -> Status {
         let Self { pending, progress, repair, .. } = self;
-        StatusSources { pending, progress, repair }.status(self.clocks.status())
+        let features = features::feature_status(pending.cluster(), heard);
+        StatusSources { pending, progress, repair }.status(self.clocks.status(), features)
     }
 
     /// The metadata as it will be once all that was decided is committed. It is only for display.

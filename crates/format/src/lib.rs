@@ -59,14 +59,19 @@ pub fn encode_with(
     out.freeze()
 }
 
+/// Whether `value` can be written at `level`.
+pub fn check(value: &impl Format, level: FeatureLevel) -> Result<(), TooNew> {
+    let mut out = BytesMut::new();
+    let mut to = Writer::new(&mut out, level);
+    value.write(&mut to);
+    to.finish()
+}
+
 /// Decodes what [`encode`] wrote. Verify the checksum first: an error here means that the data is
 /// of another build, and not that it is corrupt.
 pub fn decode<T: Format>(bytes: &[u8]) -> Result<T, Unreadable> {
     let mut from = Reader::new(bytes);
-    let level = FeatureLevel::read(&mut from)?;
-    if !FeatureLevels::SUPPORTED.contains(level) {
-        return Err(Unreadable::Level(level));
-    }
+    FeatureLevel::read(&mut from)?;
     let value = T::read(&mut from)?;
     from.rest().is_empty().then_some(value).ok_or(Unreadable::Malformed)
 }

@@ -6,6 +6,7 @@ mod controller;
 mod demo;
 mod disk;
 mod fault;
+mod features;
 mod group;
 mod node;
 mod operate;
@@ -47,6 +48,8 @@ pub enum Command {
     Quota(quota::Arguments),
     /// List, add or remove controllers
     Controller(controller::Arguments),
+    /// Show the cluster's feature level, or raise it after an upgrade
+    Features(features::Arguments),
     #[command(flatten)]
     Operate(operate::Command),
     /// Compare the committed contents of every replica
@@ -76,6 +79,7 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Group(arguments) => group::run(&arguments)?,
         Command::Quota(arguments) => quota::run(arguments)?,
         Command::Controller(arguments) => controller::run(arguments)?,
+        Command::Features(arguments) => features::run(arguments)?,
         Command::Operate(command) => operate::run(command)?,
         Command::Verify(arguments) => return verify::run(&arguments),
         Command::Disk(command) => return disk::run(command),

@@ -8,7 +8,7 @@ use std::num::{NonZeroU32, NonZeroU64};
 use std::ops::Range;
 use std::time::Duration;
 
-use hawser_format::{FeatureLevel, schema};
+use hawser_format::{FeatureLevel, FeatureLevels, schema};
 
 use crate::compaction::CompactionMarks;
 use crate::epoch::{BrokerEpoch, LeaderEpoch, LogPosition, PartitionEpoch};
@@ -62,6 +62,7 @@ schema! {
     struct Broker {
         0 id: NodeId, 1 broker_epoch: BrokerEpoch, 2 boot: Nonce, 3 state: BrokerState,
         4 rack: Option<String>, 5 kafka: Address, 6 peer: Address, 7 disks: BTreeMap<DiskId, Disk>,
+        8 feature_levels: FeatureLevels,
     }
     enum BrokerState { 0 Live, 1 Stopping, 2 Fenced }
     struct Disk {

@@ -82,7 +82,7 @@ impl ControllerLoop {
         }
     }
 
-    /// Returns when it has stopped as asked, or with `None` if the store never opened.
+    /// Returns when it has stopped as asked, or with `None` if it cannot run.
     async fn decide(
         &self,
         stored: oneshot::Receiver<Stored>,
@@ -101,6 +101,10 @@ impl ControllerLoop {
             }
             let next = controller.step(now, events.drain(..), &mut effects);
             effects.drain(..).for_each(|effect| self.carry_out(effect, writes));
+            if let Some(reason) = controller.refusal() {
+                self.lifecycle.fail(reason.to_owned());
+                return None;
+            }
             if controller.has_caught_up() && !std::mem::replace(&mut is_ready, true) {
                 self.lifecycle.advance(Role::Controller, Phase::Running);
             }

@@ -16,6 +16,7 @@ fn samples_at(shape: Shape, level: u16, place: u8) -> Vec<Vec<u8>> {
         |shapes: &[Shape]| Vec::from_iter(shapes.iter().zip(1..).map(|(it, nth)| of(it, nth)));
     let array = |length: usize| cbor(|to| to.array(length as u64).is_ok());
     match shape {
+        Shape::Integer { min: min @ 2.., .. } => vec![cbor(|to| to.i64(min).is_ok())],
         Shape::Integer { .. } => vec![cbor(|to| to.u8(place).is_ok())],
         Shape::Bool => vec![cbor(|to| to.bool(true).is_ok())],
         Shape::Text => vec![cbor(|to| to.str(&place.to_string()).is_ok())],

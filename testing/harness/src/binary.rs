@@ -2,7 +2,7 @@
 
 use std::env;
 use std::path::PathBuf;
-use std::process::Stdio;
+use std::process::{Command, Stdio};
 use std::sync::OnceLock;
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -14,13 +14,14 @@ pub fn binary() -> Result<PathBuf> {
     if let Some(path) = ["HAWSER_BIN", "CARGO_BIN_EXE_hawser"].iter().find_map(env::var_os) {
         return Ok(std::path::absolute(path)?);
     }
-    let built = BUILT.get_or_init(|| build().map_err(|error| format!("{error:#}")));
+    let built = BUILT.get_or_init(|| build(|_| {}).map_err(|error| format!("{error:#}")));
     built.clone().map_err(|reason| anyhow!("{reason}; HAWSER_BIN can name a binary instead"))
 }
 
-fn build() -> Result<PathBuf> {
+pub(crate) fn build(adjust: impl FnOnce(&mut Command)) -> Result<PathBuf> {
     let mut cargo =
         cargo("build --quiet --package=hawser --message-format=json-render-diagnostics");
+    adjust(&mut cargo);
     if !cfg!(debug_assertions) {
         cargo.arg("--release");
     }

@@ -157,6 +157,12 @@ impl Cluster {
         wait_until(&format!("node {id} to exit"), || !self.is_running(id))
     }
 
+    /// Makes a node run another build from its next start on.
+    pub fn install(&mut self, id: u32, binary: &Path) {
+        let node = self.manifest.nodes.iter_mut().filter(|node| node.id == id);
+        node.for_each(|node| node.command[0] = binary.display().to_string());
+    }
+
     /// Starts a node that is not running, and waits until it is ready.
     pub fn restart(&mut self, id: u32) -> Result<()> {
         self.spawn(id)?;

@@ -19,7 +19,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::TcpStream;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 pub use hawser_harness::Mishap;
 use hawser_harness::{Builder, Clocks, Cluster, Node, Sandbox, Volumes, wait_until};
 
@@ -193,6 +193,21 @@ impl Nemesis {
         let mut meant_to_run =
             self.cluster.nodes().iter().filter(|it| !self.stopped.contains(&it.id));
         meant_to_run.find(|node| !self.cluster.is_running(node.id))
+    }
+
+    pub fn install(&mut self, id: u32, binary: &Path) {
+        self.cluster.install(id, binary);
+    }
+
+    /// Starts a stopped node, which must exit with an error. Returns what it logged.
+    pub fn start_in_vain(&mut self, id: u32) -> Result<String> {
+        let logged = self.cluster.node(id).log_text().len();
+        self.start_node(id)?;
+        self.stopped.insert(id);
+        self.cluster.wait_for_exit(id)?;
+        let code = self.cluster.exit_status(id).and_then(|status| status.code());
+        ensure!(code == Some(1), "node {id} exited with {code:?}");
+        Ok(self.cluster.node(id).log_text().split_off(logged))
     }
 
     pub fn stop_all(&mut self) -> Result<()> {

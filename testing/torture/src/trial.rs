@@ -125,6 +125,11 @@ impl Trial {
         self.nemesis.lift(fault)
     }
 
+    /// For what a story does to the cluster that is not a fault.
+    pub fn nemesis(&mut self) -> &mut Nemesis {
+        &mut self.nemesis
+    }
+
     pub fn sleep(&self, time: Duration) -> Result<()> {
         std::thread::sleep(time);
         self.expect_no_casualty()

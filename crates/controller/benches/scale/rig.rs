@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use hawser_controller::{Controller, Effect, Event, Settings, Store};
 use hawser_model::metadata::{Address, Cluster, DiskState, Record, Replica, ReplicaState};
-use hawser_model::{DiskId, Instant, NodeId, Nonce, Now, PartitionId};
+use hawser_model::{DiskId, FeatureLevels, Instant, NodeId, Nonce, Now, PartitionId};
 use hawser_protocol::peer::Message;
 use hawser_protocol::peer::admin::{Reply, Request};
 use hawser_protocol::peer::control::*;
@@ -219,8 +219,16 @@ impl Rig {
             let kafka = Address { host: format!("broker-{id}.example.com"), port: 9092 };
             let (rack, peer) = (Some(format!("rack-{}", id.get() % RACKS)), kafka.clone());
             let (boot, replaces) = (Nonce::default(), None);
-            let registration =
-                Registration { boot, replaces, rack, kafka, peer, witness_report, clock };
+            let registration = Registration {
+                boot,
+                replaces,
+                rack,
+                kafka,
+                peer,
+                witness_report,
+                clock,
+                feature_levels: FeatureLevels::SUPPORTED,
+            };
             return FromBroker::Register(Box::new(registration));
         };
         let disks = (0..DISKS).map(|slot| DiskId::new(u64::MAX - slot));

@@ -1,6 +1,7 @@
 //! What another controller's message must get past, and where it then goes.
 
 use bytes::Bytes;
+use hawser_format::Unreadable;
 use hawser_model::{Instant, NodeId};
 
 use super::Quorum;
@@ -19,7 +20,8 @@ impl Quorum {
         bytes: &Bytes,
         out: &mut Vec<Effect>,
     ) -> Option<Complaint> {
-        let envelope: Envelope = hawser_format::decode(bytes).ok()?;
+        let envelope: Envelope =
+            hawser_format::decode(bytes).map_err(|why| self.note_unreadable(from, why)).ok()?;
         let lineages = self.image.cluster.metadata_log_id().zip(envelope.metadata_log_id);
         if lineages.is_some_and(|(ours, theirs)| ours != theirs) {
             tracing::debug!(%from, "ignoring a controller whose log began separately");
@@ -42,6 +44,20 @@ impl Quorum {
             }
         }
         None
+    }
+
+    /// Controllers write to each other at the cluster's feature level. One that has caught up knows
+    /// that level, and so does not give up on another's word.
+    fn note_unreadable(&mut self, from: NodeId, why: Unreadable) {
+        match why {
+            Unreadable::Level(level) if !self.has_caught_up() => {
+                self.refusal = Some(format!(
+                    "this build cannot read what controller {from} sends: {why}; start a release \
+                     that supports level {level}"
+                ));
+            }
+            _ => tracing::debug!(%from, "ignoring a message: {why}"),
+        }
     }
 
     fn dispatch(&mut self, now: Instant, from: NodeId, body: Body, out: &mut Vec<Effect>) {

@@ -8,7 +8,7 @@
 //! than the run that reads it.
 
 use bytes::Bytes;
-use hawser_model::{FeatureLevel, Instant, MetadataLogId, Nonce};
+use hawser_model::{FeatureLevel, FeatureLevels, Instant, MetadataLogId, Nonce};
 use rand::Rng;
 
 use super::message::Body;
@@ -19,6 +19,8 @@ pub struct Envelope {
     echo: Option<Nonce>,
     pub metadata_log_id: Option<MetadataLogId>,
     pub body: Body,
+    /// The feature levels that the sender supports.
+    levels: FeatureLevels,
 }
 
 /// Our end of the link with one other controller.
@@ -27,6 +29,7 @@ pub struct Link {
     our_token: Nonce,
     their_boot: Option<Nonce>,
     their_token: Option<Nonce>,
+    pub their_levels: Option<FeatureLevels>,
     pub last_heard: Option<Instant>,
 }
 
@@ -46,6 +49,7 @@ impl Link {
             our_token: our_boot,
             their_boot: None,
             their_token: None,
+            their_levels: None,
             last_heard: None,
         }
     }
@@ -57,7 +61,8 @@ impl Link {
         level: FeatureLevel,
     ) -> Bytes {
         let (boot, token, echo) = (self.our_boot, self.our_token, self.their_token);
-        let envelope = Envelope { boot, token, echo, metadata_log_id, body };
+        let envelope =
+            Envelope { boot, token, echo, metadata_log_id, body, levels: FeatureLevels::SUPPORTED };
         hawser_format::encode(&envelope, level)
     }
 
@@ -71,12 +76,13 @@ impl Link {
         self.their_token = Some(envelope.token);
         if self.their_boot.replace(envelope.boot) != Some(envelope.boot) {
             self.our_token = Nonce::new(rng.random());
+            self.their_levels = None;
             return Admission::Restarted;
         }
         if envelope.echo != Some(self.our_token) {
             return Admission::Stale;
         }
-        self.last_heard = Some(now);
+        (self.last_heard, self.their_levels) = (Some(now), Some(envelope.levels));
         Admission::Accepted
     }
 }
@@ -84,6 +90,6 @@ impl Link {
 hawser_format::schema! {
     struct Envelope {
         0 boot: Nonce, 1 token: Nonce, 2 echo: Option<Nonce>,
-        3 metadata_log_id: Option<MetadataLogId>, 4 body: Body,
+        3 metadata_log_id: Option<MetadataLogId>, 4 body: Body, 5 levels: FeatureLevels,
     }
 }

@@ -12,6 +12,7 @@ use hawser_model::metadata::{Broker, BrokerState, Cluster, DiskState, Position};
 use hawser_model::{BrokerEpoch, Instant, Map, NodeId};
 use hawser_protocol::peer::control::{Heartbeat, Registration};
 
+use super::features::refusal_of;
 use super::liveness::Contact;
 use super::pending::PendingImage;
 use super::reporter::{ChangeKind, EventText};
@@ -51,6 +52,9 @@ impl Sessions {
         id: NodeId,
         registration: &Registration,
     ) -> Admission {
+        if let Some(why) = refusal_of(pending.cluster(), registration.feature_levels) {
+            return Admission::Refused(why);
+        }
         let (now, known) = (pending.now(), pending.cluster().broker(id));
         match known {
             Some(known) if known.boot == registration.boot => {
@@ -74,7 +78,7 @@ impl Sessions {
         for disk in disks.values_mut().filter(|disk| disk.state != DiskState::Replaced) {
             disk.state = DiskState::Absent;
         }
-        let Registration { boot, rack, kafka, peer, .. } = registration.clone();
+        let Registration { boot, rack, kafka, peer, feature_levels, .. } = registration.clone();
         let broker_epoch = pending.cluster().next_broker_epoch();
         match known.map(|known| known.state) {
             None => pending.count_change(ChangeKind::BrokerJoined, id),
@@ -82,7 +86,17 @@ impl Sessions {
             Some(_) => pending.open_event(EventText::broker_restarted(id)),
         }
         let state = BrokerState::Live;
-        pending.put_broker(Broker { id, broker_epoch, boot, state, rack, kafka, peer, disks });
+        pending.put_broker(Broker {
+            id,
+            broker_epoch,
+            boot,
+            state,
+            rack,
+            kafka,
+            peer,
+            disks,
+            feature_levels,
+        });
         pending.review_broker(id);
         self.contacts.insert(id, new_contact(pending));
         Admission::Accepted

@@ -10,6 +10,7 @@ use hawser_model::metadata::{Address, Controller, ControllerState, Record};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::admin::Plan;
 
+use super::features::HeardControllers;
 use super::outcome::{Outcome, reject, remark};
 use super::pending::PendingImage;
 use super::reporter::EventText;
@@ -50,10 +51,9 @@ pub fn add_controller(
     Ok(remark(format!("Controller {id} becomes a voter once it runs at {peer} and has caught up.")))
 }
 
-/// `missing` are the controllers that the quorum has not heard from lately.
 pub fn remove_controller(
     pending: &mut PendingImage,
-    missing: &[NodeId],
+    heard: &HeardControllers,
     id: NodeId,
     dry_run: bool,
 ) -> Outcome<Plan> {
@@ -64,7 +64,7 @@ pub fn remove_controller(
     let others = pending.cluster().controllers().iter().filter(|it| it.id != id);
     let voters = others.filter(|it| it.state == ControllerState::Voter).map(|it| it.id.get());
     let (missing, running): (Vec<_>, Vec<_>) =
-        voters.partition(|&id| missing.contains(&NodeId::new(id)));
+        voters.partition(|&id| heard.iter().all(|it| it.0.get() != id));
     if running.len() <= missing.len() {
         let why = match missing.is_empty() {
             true => format!("controller {id} is the only voter; add another first"),

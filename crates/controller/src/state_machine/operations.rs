@@ -7,7 +7,7 @@
 use std::mem::discriminant;
 
 use hawser_model::metadata::{MoveReason, ReplicaState};
-use hawser_model::{NodeId, PartitionId};
+use hawser_model::{FeatureLevel, NodeId, PartitionId};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::admin::{Operation, Place, Plan};
 
@@ -15,6 +15,7 @@ use super::balance::{Tolerance, even_out_everything};
 use super::controllers::{add_controller, remove_controller};
 use super::disks::Disks;
 use super::drain::{drain, known_places, remove_broker, undrain};
+use super::features::{HeardControllers, raise_feature_level};
 use super::index::place;
 use super::leadership::elect_preferred;
 use super::mover::{Mover, Queue, cancel_move, plan_of, target_places};
@@ -42,8 +43,7 @@ pub struct Operator<'a> {
     pub progress: &'a ReplicaProgress,
     pub disks: &'a mut Disks,
     pub clocks: &'a mut Clocks,
-    /// The controllers that the quorum has not heard from lately.
-    pub missing: &'a [NodeId],
+    pub heard: &'a HeardControllers,
     pub dry_run: bool,
 }
 
@@ -78,7 +78,7 @@ impl Operator<'_> {
     }
 
     fn carry_out(&mut self, pending: &mut PendingImage, operation: &Operation) -> Outcome<Plan> {
-        let Self { progress, missing, dry_run, .. } = *self;
+        let Self { progress, heard, dry_run, .. } = *self;
         match *operation {
             Operation::Reassign { .. } => {
                 reassign_all(pending, std::slice::from_ref(operation)).remove(0)
@@ -98,9 +98,12 @@ impl Operator<'_> {
             Operation::Undrain { broker, disk } => undrain(pending, broker, disk),
             Operation::RemoveBroker(broker) => remove_broker(pending, self.disks, broker),
             Operation::AddController(id, ref peer) => add_controller(pending, id, peer, dry_run),
-            Operation::RemoveController(id) => remove_controller(pending, missing, id, dry_run),
+            Operation::RemoveController(id) => remove_controller(pending, heard, id, dry_run),
             Operation::Rebalance => Ok(rebalance(pending)),
             Operation::TrustClocks => self.clocks.trust_clocks(pending, dry_run),
+            Operation::RaiseFeatureLevel(level) => {
+                raise_feature_level(pending, heard, FeatureLevel::new(level), dry_run)
+            }
         }
     }
 }
@@ -207,7 +210,9 @@ fn subject_of(pending: &PendingImage, operation: &Operation) -> String {
         Operation::AddController(id, _) | Operation::RemoveController(id) => {
             format!("controller {id}")
         }
-        Operation::Rebalance | Operation::TrustClocks => "the cluster".to_owned(),
+        Operation::Rebalance | Operation::TrustClocks | Operation::RaiseFeatureLevel(_) => {
+            "the cluster".to_owned()
+        }
     }
 }
 

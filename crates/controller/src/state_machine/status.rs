@@ -5,7 +5,7 @@ use hawser_model::{NodeId, PartitionId};
 use hawser_protocol::peer::admin::{
     BrokerStatus, DiskStatus, MoveStatus, UnderReplicatedPartition,
 };
-use hawser_protocol::peer::admin::{ClockStatus, Place, Status, Totals};
+use hawser_protocol::peer::admin::{ClockStatus, FeatureStatus, Place, Status, Totals};
 use hawser_protocol::peer::control::ReplicaReport;
 
 use super::index::place;
@@ -31,7 +31,7 @@ pub struct StatusSources<'a> {
 impl StatusSources<'_> {
     /// The cluster's status. The caller fills in the fields about controllers, which only the
     /// quorum knows.
-    pub fn status(&self, clocks: ClockStatus) -> Status {
+    pub fn status(&self, clocks: ClockStatus, features: FeatureStatus) -> Status {
         let (pending, index) = (self.pending, self.pending.index());
         let mut under_replicated: Vec<_> = index.under_replicated.iter().copied().collect();
         under_replicated.extend(self.in_sync_but_incomplete());
@@ -68,6 +68,7 @@ impl StatusSources<'_> {
             moves: index.moving.iter().take(LONGEST_LIST).map(|&id| self.move_status(id)).collect(),
             rebalancing: pending.notes().is_rebalancing(),
             clocks,
+            features,
         }
     }
 

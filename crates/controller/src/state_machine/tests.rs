@@ -3,14 +3,15 @@
 use std::time::Duration;
 
 use hawser_model::metadata::{
-    Address, BrokerState, Disk, DiskState, Partition, Record, ReplicaState,
+    Address, BrokerState, Controller, Disk, DiskState, Partition, Record, ReplicaState,
 };
-use hawser_model::{DiskId, Instant, NodeId, Nonce, PartitionId};
+use hawser_model::{DiskId, FeatureLevel, FeatureLevels, Instant, NodeId, Nonce, PartitionId};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::admin::{Layout, NewTopic};
 use hawser_protocol::peer::control::{Registration, WitnessReport};
 
 use super::brokers::{Admission, Sessions};
+use super::features::raise_feature_level;
 use super::index::place;
 use super::outcome::{Outcome, reject};
 use super::repair::{Repair, RepairAction};
@@ -50,6 +51,7 @@ fn registration() -> Registration {
         peer: Address { host: "localhost".to_owned(), port: 9093 },
         witness_report: WitnessReport::Seen(None),
         clock: Default::default(),
+        feature_levels: FeatureLevels::SUPPORTED,
     }
 }
 
@@ -81,6 +83,43 @@ fn a_dead_brokers_replica_is_rebuilt_only_after_the_grace_period() {
     pending.advance(pending.now() + Duration::from_secs(1));
     repair.run(&mut pending);
     assert!(pending.partition(id).replicas.iter().any(|replica| replica.node == NodeId::new(4)));
+}
+
+const NEXT: FeatureLevel = FeatureLevel::new(FeatureLevel::NEWEST.get() + 1);
+const UPGRADED: FeatureLevels = FeatureLevels { oldest: FeatureLevel::OLDEST, newest: NEXT };
+
+fn restart_as(pending: &mut PendingImage, id: u32, feature_levels: FeatureLevels) -> Admission {
+    let known = pending.broker(NodeId::new(id)).clone();
+    let (boot, replaces) = (Nonce::new(known.boot.get() + 1), Some(known.broker_epoch));
+    let registration = Registration { boot, replaces, feature_levels, ..registration() };
+    Sessions::new(pending).register(pending, known.id, &registration)
+}
+
+#[test]
+fn the_feature_level_rises_only_once_every_node_supports_it_and_then_keeps_old_builds_out() {
+    let (mut pending, _) = cluster();
+    let controller = Controller::voter(NodeId::new(1001), registration().peer);
+    let (old, new) = ((controller.id, FeatureLevels::SUPPORTED), (controller.id, UPGRADED));
+    pending.record(Record::Controllers(vec![controller]));
+    let raise = |pending: &mut PendingImage, heard: &[_]| {
+        raise_feature_level(pending, &heard.to_vec(), NEXT, false).map_err(|it| it.message)
+    };
+
+    (1..=4).for_each(|id| _ = restart_as(&mut pending, id, UPGRADED));
+    assert!(raise(&mut pending, &[old]).unwrap_err().contains("controller 1001 supports"));
+    assert!(raise(&mut pending, &[]).unwrap_err().contains("controller 1001 does not answer"));
+
+    // A broker that was rolled back blocks the upgrade even while it is down.
+    assert_eq!(restart_as(&mut pending, 2, FeatureLevels::SUPPORTED), Admission::Accepted);
+    Sessions::new(&pending).peer_down(&mut pending, NodeId::new(2));
+    assert!(raise(&mut pending, &[new]).unwrap_err().contains("broker 2 supports"));
+    assert_eq!(pending.cluster().feature_level(), FeatureLevel::OLDEST);
+
+    restart_as(&mut pending, 2, UPGRADED);
+    raise(&mut pending, &[new]).unwrap();
+    assert_eq!(pending.cluster().feature_level(), NEXT);
+    assert!(matches!(restart_as(&mut pending, 2, FeatureLevels::SUPPORTED), Admission::Refused(_)));
+    assert!(raise_feature_level(&mut pending, &vec![new], FeatureLevel::OLDEST, false).is_err());
 }
 
 fn record_edited(edit: impl FnOnce(&mut Partition)) {

@@ -184,6 +184,8 @@ pub fn refresh_defaults(pending: &mut PendingImage) {
 fn resolve(pending: &PendingImage, overrides: BTreeMap<String, String>) -> Outcome<TopicSettings> {
     let invalid = |why| Rejection::new(ErrorCode::InvalidConfig, why);
     let settings = pending.topic_defaults().overridden(overrides).map_err(invalid)?;
+    hawser_format::check(&settings, pending.cluster().feature_level())
+        .map_err(|too_new| invalid(format!("{too_new}; see `hawser features upgrade`")))?;
     let longest = settings.overrides.values().map(String::len).max().unwrap_or(0);
     if longest > MAX_STRING_BYTES || settings.config_bytes() > MOST_CONFIG_BYTES_PER_TOPIC {
         return Err(invalid(format!(

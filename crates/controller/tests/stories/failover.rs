@@ -319,6 +319,7 @@ fn a_second_process_cannot_take_the_id_of_a_running_broker() {
         peer,
         witness_report,
         clock: Default::default(),
+        feature_levels: hawser_model::FeatureLevels::SUPPORTED,
     });
 
     for _ in 0..3 {

@@ -5,7 +5,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BrokerEpoch, DiskId, NodeId, Nonce};
+use crate::{BrokerEpoch, DiskId, FeatureLevels, NodeId, Nonce};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Broker {
@@ -20,6 +20,8 @@ pub struct Broker {
     /// Where other nodes connect.
     pub peer: Address,
     pub disks: BTreeMap<DiskId, Disk>,
+    /// The feature levels that the broker's build supports.
+    pub feature_levels: FeatureLevels,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

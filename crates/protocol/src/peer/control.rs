@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use hawser_model::metadata::{Address, Change, Cluster, Controller, DiskState, Position, Witness};
 use hawser_model::{
-    BrokerEpoch, DiskId, Instant, LeaderEpoch, LogPosition, Nonce, Offset, PartitionEpoch,
-    PartitionId, ReplicaId, Timestamp,
+    BrokerEpoch, DiskId, FeatureLevels, Instant, LeaderEpoch, LogPosition, Nonce, Offset,
+    PartitionEpoch, PartitionId, ReplicaId, Timestamp,
 };
 
 use super::admin;
@@ -74,6 +74,7 @@ pub struct Registration {
     pub peer: Address,
     pub witness_report: WitnessReport,
     pub clock: ClockReading,
+    pub feature_levels: FeatureLevels,
 }
 
 /// A reading of a broker's wall clock, from which the controller derives the cluster time.
@@ -278,6 +279,7 @@ hawser_format::schema! {
     struct Registration {
         0 boot: Nonce, 1 replaces: Option<BrokerEpoch>, 2 rack: Option<String>, 3 kafka: Address,
         4 peer: Address, 5 witness_report: WitnessReport, 6 clock: ClockReading,
+        7 feature_levels: FeatureLevels,
     }
     struct ClockReading { 0 wall: Timestamp, 1 boot: Nonce, 2 taken_at: Instant }
     struct TimeReply { 0 asked: ClockReading, 1 earliest: Option<Timestamp>, 2 latest: Timestamp }

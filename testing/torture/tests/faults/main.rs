@@ -13,6 +13,7 @@ mod piles;
 mod processes;
 mod seeds;
 mod unclean;
+mod upgrade;
 mod varieties;
 
 use std::time::Duration;

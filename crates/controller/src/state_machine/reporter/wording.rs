@@ -149,6 +149,7 @@ impl EventText {
             }
             Operation::Rebalance => (Severity::Routine, "rebalance"),
             Operation::TrustClocks => (Severity::Warning, "trust the clocks of"),
+            Operation::RaiseFeatureLevel(_) => (Severity::Warning, "raise the feature level of"),
         };
         Self::new(
             severity,

@@ -6,7 +6,9 @@ use std::time::Duration;
 use hawser_model::metadata::{
     Address, Cluster, DiskState, Partition, Replica, ReplicaState, Witness,
 };
-use hawser_model::{BrokerEpoch, DiskId, Instant, LogPosition, NodeId, Nonce, Offset, ReplicaId};
+use hawser_model::{
+    BrokerEpoch, DiskId, FeatureLevels, Instant, LogPosition, NodeId, Nonce, Offset, ReplicaId,
+};
 use hawser_model::{LeaderEpoch, PartitionId};
 use hawser_protocol::peer::control::ClockReading;
 use hawser_protocol::peer::control::*;
@@ -104,8 +106,16 @@ impl Broker {
             let address = Address { host: self.host.clone(), port: 1 };
             let (boot, replaces, rack) = (run.boot, run.replaces, self.rack.clone());
             let (kafka, peer) = (address.clone(), address);
-            let registration =
-                Registration { boot, replaces, rack, kafka, peer, witness_report, clock };
+            let registration = Registration {
+                boot,
+                replaces,
+                rack,
+                kafka,
+                peer,
+                witness_report,
+                clock,
+                feature_levels: FeatureLevels::SUPPORTED,
+            };
             return (to, FromBroker::Register(Box::new(registration)));
         };
         let mut heartbeat = Heartbeat {

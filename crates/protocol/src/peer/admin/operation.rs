@@ -46,6 +46,8 @@ pub enum Operation {
     Rebalance,
     /// Sets the cluster time to what a majority of the nodes' clocks say, however far off that is.
     TrustClocks,
+    /// Raises the cluster's feature level, if every node supports the new one. It cannot be undone.
+    RaiseFeatureLevel(u16),
 }
 
 /// One disk of one broker.
@@ -92,6 +94,7 @@ hawser_format::schema! {
         10 RemoveController(id: NodeId),
         11 Rebalance,
         12 TrustClocks,
+        13 RaiseFeatureLevel(level: u16),
     }
     fixed Place { broker: NodeId, disk: DiskId }
     struct Plan { 0 moves: Vec<PlannedMove>, 1 remarks: Vec<String> }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use hawser_model::metadata::{BrokerState, Controller, DiskState};
-use hawser_model::{DiskId, NodeId};
+use hawser_model::{DiskId, FeatureLevel, FeatureLevels, NodeId};
 use serde::{Deserialize, Serialize};
 
 use super::PlannedMove;
@@ -24,6 +24,31 @@ pub struct Status {
     /// An operator asked for a rebalance, and it has not finished yet.
     pub rebalancing: bool,
     pub clocks: ClockStatus,
+    pub features: FeatureStatus,
+}
+
+/// The cluster's feature level, and the levels that its nodes support.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FeatureStatus {
+    pub level: FeatureLevel,
+    /// `None` for a controller that the active one has not heard from lately.
+    pub controllers: Vec<(NodeId, Option<FeatureLevels>)>,
+    /// As of each broker's last registration, even if it is down now.
+    pub brokers: Vec<(NodeId, FeatureLevels)>,
+}
+
+impl FeatureStatus {
+    /// What keeps the cluster from moving to `level`, as one phrase for each node.
+    pub fn obstacles_to(&self, level: FeatureLevel) -> Vec<String> {
+        let controllers = self.controllers.iter().map(|&(id, it)| ("controller", id, it));
+        let brokers = self.brokers.iter().map(|&(id, it)| ("broker", id, Some(it)));
+        let obstacle = |(role, id, supported): (_, _, Option<FeatureLevels>)| match supported {
+            Some(levels) if levels.contains(level) => None,
+            Some(levels) => Some(format!("{role} {id} supports {levels}")),
+            None => Some(format!("{role} {id} does not answer")),
+        };
+        controllers.chain(brokers).filter_map(obstacle).collect()
+    }
 }
 
 /// What is wrong with the nodes' wall clocks. The default value means that nothing is.
@@ -141,6 +166,11 @@ hawser_format::schema! {
         2 missing_controllers: Vec<NodeId>, 3 totals: Totals, 4 brokers: Vec<BrokerStatus>,
         5 under_replicated: Vec<UnderReplicatedPartition>, 6 moves: Vec<MoveStatus>,
         7 rebalancing: bool, 8 clocks: ClockStatus,
+        9 features: FeatureStatus,
+    }
+    struct FeatureStatus {
+        0 level: FeatureLevel, 1 controllers: Vec<(NodeId, Option<FeatureLevels>)>,
+        2 brokers: Vec<(NodeId, FeatureLevels)>,
     }
     struct ClockStatus { 0 wrong_clocks: Vec<WrongClock>, 1 leap_ms: Option<i64> }
     struct WrongClock { 0 node: NodeId, 1 ahead_ms: i64 }

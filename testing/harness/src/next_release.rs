@@ -1,0 +1,51 @@
+//! Builds a stand-in for the next release: this source with `next-release.patch` applied.
+//!
+//! The patch adds a feature level, and fields at that level. It also changes the version and the
+//! binary's name, so the build can share the `target` folder, and the dependencies that are compiled
+//! there, without overwriting anything.
+
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::{env, fs};
+
+use anyhow::{Context, Result};
+
+use crate::binary::build;
+use crate::run;
+
+const SOURCES: [&str; 5] = ["Cargo.toml", "Cargo.lock", "crates", "testing", "xtask"];
+const PATCH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/next-release.patch");
+
+pub fn next_release() -> Result<PathBuf> {
+    // A test runs from target/PROFILE/deps.
+    let target = env::current_exe()?.ancestors().nth(3).context("no target folder")?.to_owned();
+    let (fresh, source) = (tempfile::tempdir_in(&target)?, target.join("next-release"));
+    run(Command::new("cp")
+        .current_dir(hawser_stock::root())
+        .arg("-R")
+        .args(SOURCES)
+        .arg(fresh.path()))?;
+    let mut git = Command::new("git");
+    git.current_dir(&fresh).env("GIT_CEILING_DIRECTORIES", target.canonicalize()?);
+    run(git.args(["apply", PATCH]))
+        .context("update next-release.patch, as docs/formats.md says")?;
+    keep_times_of_unchanged_files(fresh.path(), &source)?;
+    if source.exists() {
+        fs::remove_dir_all(&source)?;
+    }
+    fs::rename(fresh.keep(), &source)?;
+    build(|cargo| _ = cargo.current_dir(source).args(["--offline", "--target-dir"]).arg(target))
+}
+
+/// Cargo goes by modification times, so this spares it from compiling everything at each run.
+fn keep_times_of_unchanged_files(new: &Path, old: &Path) -> Result<()> {
+    if new.is_dir() {
+        for entry in fs::read_dir(new)? {
+            let name = entry?.file_name();
+            keep_times_of_unchanged_files(&new.join(&name), &old.join(&name))?;
+        }
+    } else if fs::read(old).ok() == Some(fs::read(new)?) {
+        fs::File::open(new)?.set_modified(fs::metadata(old)?.modified()?)?;
+    }
+    Ok(())
+}
