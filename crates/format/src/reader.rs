@@ -1,9 +1,17 @@
 //! Reads values, and refuses whatever this build's schemas do not describe.
 
 use minicbor::Decoder;
-use minicbor::data::Type;
 
 use crate::{FeatureLevel, FeatureLevels, Format};
+
+/// CBOR's initial bytes for the number 0, an empty array, an empty map, false and null.
+pub(crate) const NUMBER: u8 = 0x00;
+const ARRAY: u8 = 0x80;
+const MAP: u8 = 0xa0;
+pub(crate) const FALSE: u8 = 0xf4;
+pub(crate) const NULL: u8 = 0xf6;
+/// A number or a length under this is added to the initial byte.
+pub(crate) const SHORT: u8 = 24;
 
 pub struct Reader<'a> {
     pub(crate) cbor: Decoder<'a>,
@@ -49,9 +57,21 @@ impl<'a> Reader<'a> {
         &self.cbor.input()[self.cbor.position()..]
     }
 
+    /// Takes the next byte if it is one of the `count` from `first` on, and says which. Most items
+    /// are one byte long, and a call into the library for each makes decoding markedly slower.
+    #[inline]
+    pub(crate) fn take_short(&mut self, first: u8, count: u8) -> Option<u8> {
+        let at = self.cbor.position();
+        let value = self.cbor.input().get(at)?.wrapping_sub(first);
+        (value < count).then(|| self.cbor.set_position(at + 1)).map(|()| value)
+    }
+
     #[inline]
     pub(crate) fn begin_list(&mut self) -> Result<u64, Unreadable> {
-        self.cbor.array()?.ok_or(Unreadable::Malformed)
+        match self.take_short(ARRAY, SHORT) {
+            Some(length) => Ok(length.into()),
+            None => self.cbor.array()?.ok_or(Unreadable::Malformed),
+        }
     }
 
     #[inline]
@@ -61,21 +81,25 @@ impl<'a> Reader<'a> {
 
     #[inline]
     pub fn begin_fields(&mut self, of: &'static str) -> Result<Fields, Unreadable> {
-        Ok(Fields { of, left: self.cbor.map()?.ok_or(Unreadable::Malformed)? })
+        let left = match self.take_short(MAP, SHORT) {
+            Some(count) => count.into(),
+            None => self.cbor.map()?.ok_or(Unreadable::Malformed)?,
+        };
+        Ok(Fields { of, left })
     }
 
     /// Returns the variant's number, and how many values follow it.
     #[inline]
-    pub fn begin_variant(&mut self) -> Result<(u8, u64), Unreadable> {
-        let length = if self.cbor.datatype()? == Type::Array { self.begin_list()? } else { 1 };
-        Ok((self.cbor.u8()?, length.checked_sub(1).ok_or(Unreadable::Malformed)?))
+    pub fn begin_variant(&mut self) -> Result<(u8, u8), Unreadable> {
+        let values = self.take_short(ARRAY + 2, SHORT - 2).map_or(0, |more| more + 1);
+        Ok((u8::read(self)?, values))
     }
 }
 
 impl Fields {
     #[inline]
     pub fn required<T: Format>(&mut self, from: &mut Reader, number: u8) -> Result<T, Unreadable> {
-        if self.left == 0 || from.cbor.u8()? != number {
+        if self.left == 0 || u8::read(from)? != number {
             return Err(Unreadable::MissingField { of: self.of, number });
         }
         self.left -= 1;

@@ -137,11 +137,13 @@ macro_rules! schema {
             @fields_shape $name $($number $field $type [$($($since)*)?])*
         );
 
+        #[inline]
         fn write(&self, to: &mut $crate::Writer) {
             let Self { $($field),* } = self;
             $crate::schema!(@write_fields to $name $($number $field [$($($since)*)?])*);
         }
 
+        #[inline]
         fn read(from: &mut $crate::Reader) -> Result<Self, $crate::Unreadable> {
             $crate::schema!(@read_fields from $name $($number $field $type [$($($since)*)?])*);
             Ok(Self { $($field),* })
@@ -164,6 +166,7 @@ macro_rules! schema {
             ],
         }),*]);
 
+        #[inline]
         fn write(&self, to: &mut $crate::Writer) {
             match self {$(
                 Self::$variant $(($($value),*))? $({ $($field),* })? => {
@@ -175,6 +178,7 @@ macro_rules! schema {
             )*}
         }
 
+        #[inline]
         fn read(from: &mut $crate::Reader) -> Result<Self, $crate::Unreadable> {
             let (number, values) = from.begin_variant()?;
             match number {

@@ -8,8 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use minicbor::data::Type;
 
+use crate::reader::{FALSE, NULL, NUMBER, SHORT};
 use crate::{Format, Reader, Shape, Unreadable, Writer, schema};
 
 /// A list is given room for no more than this before its items have been read.
@@ -43,7 +43,10 @@ macro_rules! integers {
     ($($type:ident),*) => {$(format_of! {
         [] $type: Shape::Integer {
             name: stringify!($type), min: $type::MIN as i64, max: $type::MAX as u64,
-        }, |it, to| to.cbor.$type(*it), |from| from.cbor.$type()?;
+        }, |it, to| to.cbor.$type(*it), |from| match from.take_short(NUMBER, SHORT) {
+            Some(number) => number.into(),
+            None => from.cbor.$type()?,
+        };
     })*};
 }
 
@@ -55,7 +58,8 @@ format_of! {
         |it, to| it.get().write(to), |from| narrow(from.cbor.u32()?)?;
     [] NonZero<u64>: Shape::Integer { name: "nonzero u64", min: 1, max: u64::MAX },
         |it, to| it.get().write(to), |from| narrow(from.cbor.u64()?)?;
-    [] bool: Shape::Bool, |it, to| to.cbor.bool(*it), |from| from.cbor.bool()?;
+    [] bool: Shape::Bool, |it, to| to.cbor.bool(*it),
+        |from| from.take_short(FALSE, 2).ok_or(Unreadable::Malformed)? == 1;
     [] (): Shape::Tuple(&[]), |_, to| to.begin_array(0), |from| from.begin_array(0)?;
 
     [] String: Shape::Text, |it, to| to.cbor.str(it), |from| from.cbor.str()?.into();
@@ -153,9 +157,9 @@ impl<T: Format> Format for Option<T> {
 
     #[inline]
     fn read(from: &mut Reader) -> Result<Self, Unreadable> {
-        match from.cbor.datatype()? {
-            Type::Null => Ok(from.cbor.null().map(|()| None)?),
-            _ => T::read(from).map(Some),
+        match from.take_short(NULL, 1) {
+            Some(_) => Ok(None),
+            None => T::read(from).map(Some),
         }
     }
 }

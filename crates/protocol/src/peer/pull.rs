@@ -204,7 +204,7 @@ hawser_format::schema! {
         4 end: Offset, 5 epochs: Vec<(LeaderEpoch, Offset)>, 6 needs_snapshot: bool,
         7 has_free_space: bool,
     }
-    struct Progress { 0 durable: Offset, 1 adopted: bool, 2 complete: bool, 3 clean: Offset }
+    fixed Progress { durable: Offset, adopted: bool, complete: bool, clean: Offset }
 
     enum Feed { 0 Items { 0 envelope: Envelope, 1 items: Vec<Item> }, 1 Reset(session: Session) }
     fixed Item { replica_id: ReplicaId, attempt: Attempt, step: Step }
