@@ -16,6 +16,7 @@ rot for corruption, round for group commit, and ledger for producer state.
 - [How copies are laid out on a disk](storage-layout.md)
 - [Telling a torn write from rot, and recovering in bounded time](disk-recovery.md)
 - [The Kafka codec: a library, except where records pass](codec-library.md)
+- [Formats that can evolve, and feature levels](formats.md)
 - [The Raft library, and voters that forget](raft-library.md)
 - [The Raft library is `noraft`](noraft.md)
 - [Changing the voters while the cluster runs](changing-voters.md)

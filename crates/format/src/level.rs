@@ -5,8 +5,6 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Format, Reader, Shape, Unreadable, Writer};
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct FeatureLevel(u16);
 
@@ -50,35 +48,6 @@ impl FeatureLevels {
     pub fn newest_in_common(self, other: Self) -> Option<FeatureLevel> {
         let level = self.newest.min(other.newest);
         (self.contains(level) && other.contains(level)).then_some(level)
-    }
-}
-
-/// A single level in stored or sent data is one that is in force, so a build that does not support
-/// it must not go on with that data.
-impl Format for FeatureLevel {
-    const SHAPE: Shape =
-        Shape::Integer { name: "feature level", min: Self::OLDEST.0 as i64, max: u16::MAX as u64 };
-
-    fn write(&self, to: &mut Writer) {
-        self.0.write(to);
-    }
-
-    fn read(from: &mut Reader) -> Result<Self, Unreadable> {
-        let level = Self(u16::read(from)?);
-        FeatureLevels::SUPPORTED.contains(level).then_some(level).ok_or(Unreadable::Level(level))
-    }
-}
-
-impl Format for FeatureLevels {
-    const SHAPE: Shape = <(u16, u16)>::SHAPE;
-
-    fn write(&self, to: &mut Writer) {
-        (self.oldest.0, self.newest.0).write(to);
-    }
-
-    fn read(from: &mut Reader) -> Result<Self, Unreadable> {
-        let (oldest, newest) = Format::read(from)?;
-        Ok(Self { oldest: FeatureLevel(oldest), newest: FeatureLevel(newest) })
     }
 }
 

@@ -1,4 +1,4 @@
-//! The formats of the standard library's types.
+//! The formats of the standard library's types, and of feature levels.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use crate::reader::{FALSE, NULL, NUMBER, SHORT};
-use crate::{Format, Reader, Shape, Unreadable, Writer, schema};
+use crate::{FeatureLevel, FeatureLevels, Format, Reader, Shape, Unreadable, Writer, schema};
 
 /// A list is given room for no more than this before its items have been read.
 const TRUSTED_BYTES: usize = 64 << 10;
@@ -207,5 +207,37 @@ impl Format for Duration {
             (seconds, nanos @ ..1_000_000_000) => Ok(Self::new(seconds, nanos)),
             _ => Err(Unreadable::Malformed),
         }
+    }
+}
+
+/// A single level in stored or sent data is one that is in force, so a build that does not support
+/// it must not go on with that data.
+impl Format for FeatureLevel {
+    const SHAPE: Shape = Shape::Integer {
+        name: "feature level",
+        min: Self::OLDEST.get() as i64,
+        max: u16::MAX as u64,
+    };
+
+    fn write(&self, to: &mut Writer) {
+        self.get().write(to);
+    }
+
+    fn read(from: &mut Reader) -> Result<Self, Unreadable> {
+        let level = Self::new(u16::read(from)?);
+        FeatureLevels::SUPPORTED.contains(level).then_some(level).ok_or(Unreadable::Level(level))
+    }
+}
+
+impl Format for FeatureLevels {
+    const SHAPE: Shape = <(u16, u16)>::SHAPE;
+
+    fn write(&self, to: &mut Writer) {
+        (self.oldest.get(), self.newest.get()).write(to);
+    }
+
+    fn read(from: &mut Reader) -> Result<Self, Unreadable> {
+        let (oldest, newest) = Format::read(from)?;
+        Ok(Self { oldest: FeatureLevel::new(oldest), newest: FeatureLevel::new(newest) })
     }
 }

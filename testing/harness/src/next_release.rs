@@ -25,16 +25,25 @@ pub fn next_release() -> Result<PathBuf> {
         .arg("-R")
         .args(SOURCES)
         .arg(fresh.path()))?;
-    let mut git = Command::new("git");
-    git.current_dir(&fresh).env("GIT_CEILING_DIRECTORIES", target.canonicalize()?);
-    run(git.args(["apply", PATCH]))
-        .context("update next-release.patch, as docs/formats.md says")?;
+    apply_patch(fresh.path(), &[])?;
     keep_times_of_unchanged_files(fresh.path(), &source)?;
     if source.exists() {
         fs::remove_dir_all(&source)?;
     }
     fs::rename(fresh.keep(), &source)?;
     build(|cargo| _ = cargo.current_dir(source).args(["--offline", "--target-dir"]).arg(target))
+}
+
+pub fn check_next_release_patch() -> Result<()> {
+    apply_patch(hawser_stock::root(), &["--check"])
+}
+
+fn apply_patch(folder: &Path, options: &[&str]) -> Result<()> {
+    // Inside a repository, git would take the patch's paths to be relative to that one's root.
+    let above = folder.canonicalize()?.parent().context("no parent folder")?.to_owned();
+    let mut git = Command::new("git");
+    git.current_dir(folder).env("GIT_CEILING_DIRECTORIES", above).arg("apply").args(options);
+    run(git.arg(PATCH)).map(drop).context("update next-release.patch, as docs/formats.md says")
 }
 
 /// Cargo goes by modification times, so this spares it from compiling everything at each run.
