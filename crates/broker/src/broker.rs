@@ -115,6 +115,8 @@ impl Broker {
             Message::Transaction(message) => {
                 self.coordinators.receive(env, replicas, from, message)
             }
+            Message::Ping => env.out.send(from, Message::Pong),
+            Message::Pong => self.coordinators.end_ping(env.out, from),
             Message::ToController(_) | Message::Quorum(_) | Message::StatusQuery(_) => {
                 tracing::warn!(%from, "ignoring a message that is meant for a controller");
             }
@@ -280,6 +282,9 @@ impl Broker {
         for node in affected.brokers {
             if let Some(broker) = view.cluster.broker(node) {
                 out.push(Effect::Locate { node, address: broker.peer.clone() });
+            }
+            if !view.cluster.is_up(node) {
+                self.coordinators.end_ping(out, node);
             }
             self.replicas.reconsider_followers_on(node);
         }

@@ -8,6 +8,7 @@
 mod add_partitions;
 mod markers;
 mod outputs;
+mod pings;
 mod shard;
 mod topics;
 
@@ -18,6 +19,7 @@ use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::transaction::{AddPartitions, Marker, Message, Protocol};
 
 use crate::env::Env;
+use crate::outbox::Outbox;
 use crate::producer_ids::{ProducerIdKey, ProducerIds};
 use crate::replica_manager::ReplicaManager;
 use crate::waiter::{CoordinatorTask, InternalTopic, Outcome, RequestItem, Waiter};
@@ -25,6 +27,7 @@ use add_partitions::PartitionAdds;
 pub use add_partitions::Writer;
 use markers::Markers;
 use outputs::Outputs;
+use pings::Pings;
 pub use shard::Intent;
 use shard::{Host, Shards};
 pub use topics::{Kind, coordinating_partition, coordinator_of, partitions_led};
@@ -35,6 +38,7 @@ pub struct Coordinators {
     producer_ids: ProducerIds,
     partition_adds: PartitionAdds,
     markers: Markers,
+    pings: Pings,
     needs_review: bool,
     last_ticket: u64,
 }
@@ -64,7 +68,7 @@ impl Coordinator for Transactions {
 
 impl Coordinators {
     pub fn new(key: ProducerIdKey) -> Self {
-        let (shards, outputs, partition_adds, markers) = Default::default();
+        let (shards, outputs, partition_adds, markers, pings) = Default::default();
         let producer_ids = ProducerIds::new(key);
         Self {
             shards,
@@ -72,6 +76,7 @@ impl Coordinators {
             producer_ids,
             partition_adds,
             markers,
+            pings,
             needs_review: false,
             last_ticket: 0,
         }
@@ -93,6 +98,15 @@ impl Coordinators {
     /// Waits for an attempt to create the internal topic, which must be missing.
     pub fn create_topic<M: Coordinator>(&mut self, env: &mut Env, waiter: RequestItem) {
         M::shards(&mut self.shards).creation.request::<M>(env, waiter);
+    }
+
+    pub fn await_pong(&mut self, env: &mut Env, node: NodeId, waiter: RequestItem) {
+        self.pings.await_pong(env.view, env.out, node, waiter);
+    }
+
+    /// See [`Pings::end`].
+    pub fn end_ping(&mut self, out: &mut Outbox, node: NodeId) {
+        self.pings.end(out, node);
     }
 
     /// Runs `act` on the shard of one partition. Unless that fails, `caller` waits for
@@ -232,6 +246,7 @@ impl Coordinators {
                 self.markers.note(env.out, key, place, outcome)
             }
             CoordinatorTask::RepeatAdd { serial } => self.partition_adds.repeat(env, serial),
+            CoordinatorTask::EndPing(node) => self.pings.end(env.out, node),
             CoordinatorTask::AdmitWrite => self.partition_adds.admit_next(env, replicas.replicas()),
             CoordinatorTask::AnswerAdd { to, id } => {
                 add_partitions::answer(env.out, to, id, outcome)

@@ -75,6 +75,13 @@ impl Requests {
     }
 
     pub fn serve(&mut self, cx: &mut Context, id: RequestId, request: Request) {
+        // Responses leave in order, and a client that has lost its coordinator cannot commit until it
+        // has this one. So it is not kept behind a Fetch that waits for records.
+        if let RequestBody::FindCoordinator(_) = request.body {
+            for key in self.fetches.sessions_of(id.connection) {
+                self.answer_fetch(cx, key, false);
+            }
+        }
         let reviewed = self.connections.review(id.connection, cx.view.cluster.access());
         let Some((sender, rights)) = reviewed else {
             return self.purgatory.begin(cx, id, |_| respond(Response::HangUp));
@@ -112,7 +119,7 @@ impl Requests {
             ListOffsets(it) => it.resume(cx, place, outcome).map(ListOffsets),
             OffsetForLeaderEpoch(it) => it.resume(cx, place, outcome).map(OffsetForLeaderEpoch),
             Metadata(it) => respond(self.metadata.resume(cx.view, it, outcome.answer())),
-            FindCoordinator(it) => respond(it.answer(cx.view)),
+            FindCoordinator(it) => it.resume(cx).map(FindCoordinator),
             Member(it) => it.resume(cx, outcome).map(Member),
             OffsetCommit(it) => it.resume(cx, outcome).map(OffsetCommit),
             OffsetFetch(it) => it.resume(cx, place, outcome).map(OffsetFetch),

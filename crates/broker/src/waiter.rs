@@ -101,6 +101,8 @@ pub enum CoordinatorTask {
         to: NodeId,
         id: AskId,
     },
+    /// Stops waiting for this broker to answer a ping.
+    EndPing(NodeId),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

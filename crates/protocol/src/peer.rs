@@ -33,6 +33,9 @@ pub enum Message {
     Transaction(transaction::Message),
     /// Handled by the `node` crate itself, and not by the broker or controller state machine.
     StatusQuery(status_query::Message),
+    /// Asks a broker for a [`Pong`](Self::Pong), to learn whether it is running.
+    Ping,
+    Pong,
 }
 
 /// A class of traffic. Each has its own connection, so that none queues behind another.
@@ -52,6 +55,7 @@ impl Message {
             Self::Pull(_) | Self::Feed(_) | Self::BacklogReport(_) | Self::Transaction(_) => {
                 Channel::Live
             }
+            Self::Ping | Self::Pong => Channel::Live,
             Self::RangeRequest(_) | Self::RangeReply(_) => Channel::Bulk,
         }
     }
@@ -74,6 +78,8 @@ hawser_format::schema! {
         7 RangeReply(reply: backfill::RangeReply),
         8 Transaction(message: transaction::Message),
         9 StatusQuery(message: status_query::Message),
+        10 Ping,
+        11 Pong,
     }
     enum Channel { 0 Control, 1 Live, 2 Bulk }
 }

@@ -10,7 +10,7 @@ use hawser_access::{Operation, Rights};
 use hawser_coordinator::transactions::Call;
 use hawser_coordinator::{Context as ShardContext, Ticket};
 use hawser_model::metadata::Partition;
-use hawser_model::{LeaderEpoch, Offset, PartitionId, ProducerId, ReplicaId, Timestamp};
+use hawser_model::{LeaderEpoch, NodeId, Offset, PartitionId, ProducerId, ReplicaId, Timestamp};
 use hawser_protocol::batch::Submitted;
 use hawser_protocol::kafka::{ErrorCode, Response, TopicRef};
 use hawser_protocol::peer::admin::{self, DeletionReason};
@@ -203,6 +203,12 @@ impl Context<'_> {
             let waiter = self.begin_wait(0);
             self.coordinators.create_topic::<M>(&mut self.env, waiter);
         }
+    }
+
+    /// Waits until another broker has shown that it is running, or is known to be down.
+    pub fn await_pong(&mut self, node: NodeId) {
+        let waiter = self.begin_wait(0);
+        self.coordinators.await_pong(&mut self.env, node, waiter);
     }
 
     /// Runs `act` on the coordinator of `key`, a group id or a transactional id, and waits until

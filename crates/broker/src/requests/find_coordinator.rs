@@ -1,10 +1,12 @@
 //! FindCoordinator: finds the leader of the partition that a group id or a transactional id maps
 //! to.
 
+use std::collections::BTreeSet;
+
 use hawser_access::Operation::Describe;
 use hawser_access::{Resource, Rights};
 use hawser_coordinator::{Groups, Transactions};
-use hawser_model::NodeId;
+use hawser_model::metadata::Broker;
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::messages::find_coordinator_response::Coordinator;
 use hawser_protocol::kafka::messages::{BrokerId, FindCoordinatorRequest, FindCoordinatorResponse};
@@ -20,9 +22,10 @@ const TRANSACTION_KEY: i8 = 1;
 /// From this version on, a request has a list of keys.
 const BATCH_VERSION: i16 = 4;
 
-/// A request that may have to wait for the coordinators' internal topic to be created.
+/// A request that may have to wait: for the coordinators' internal topic to be created, or for the
+/// brokers that it would name to show that they are running.
 #[derive(Debug)]
-pub struct AwaitingTopic {
+pub struct FindCoordinator {
     rights: Rights,
     version: i16,
     request: FindCoordinatorRequest,
@@ -33,39 +36,51 @@ pub fn handle(
     rights: Rights,
     version: i16,
     request: FindCoordinatorRequest,
-) -> Progress<AwaitingTopic> {
+) -> Progress<FindCoordinator> {
     match request.key_type {
         GROUP_KEY => cx.create_internal_topic::<Groups>(),
         TRANSACTION_KEY => cx.create_internal_topic::<Transactions>(),
         _ => {}
     }
-    cx.complete(AwaitingTopic { rights, version, request }, |it| it.answer(cx.view))
+    let lookup = FindCoordinator { rights, version, request };
+    let keys = match version {
+        BATCH_VERSION.. => &lookup.request.coordinator_keys[..],
+        _ => std::slice::from_ref(&lookup.request.key),
+    };
+    let named = keys.iter().filter_map(|key| lookup.find(cx.view, key).ok());
+    let others = BTreeSet::from_iter(named.map(|it| it.id).filter(|id| *id != cx.view.config.id));
+    others.into_iter().for_each(|node| cx.await_pong(node));
+    lookup.resume(cx)
 }
 
-impl AwaitingTopic {
-    pub fn answer(self, view: &View) -> FindCoordinatorResponse {
-        let key_type = self.request.key_type;
-        answer(self.version, self.request, |key| {
-            let (resource, node) = match key_type {
-                GROUP_KEY => (Resource::Group(key), coordinator_of::<Groups>(view, key)),
-                TRANSACTION_KEY => {
-                    (Resource::TransactionalId(key), coordinator_of::<Transactions>(view, key))
-                }
-                _ => return refusal(ErrorCode::InvalidRequest),
-            };
-            self.rights.check(Describe, resource).map_or_else(refusal, |()| locate(view, node))
+impl FindCoordinator {
+    pub fn resume(self, cx: &Context) -> Progress<Self> {
+        cx.complete(self, |it| {
+            answer(it.version, &it.request, |key| {
+                it.find(cx.view, key).map_or_else(refusal, locate)
+            })
         })
     }
+
+    fn find<'a>(&self, view: &'a View, key: &str) -> Result<&'a Broker, ErrorCode> {
+        let (resource, node) = match self.request.key_type {
+            GROUP_KEY => (Resource::Group(key), coordinator_of::<Groups>(view, key)),
+            TRANSACTION_KEY => {
+                (Resource::TransactionalId(key), coordinator_of::<Transactions>(view, key))
+            }
+            _ => return Err(ErrorCode::InvalidRequest),
+        };
+        self.rights.check(Describe, resource)?;
+        let found = node.and_then(|node| view.cluster.broker(node));
+        found.filter(|found| found.is_up()).ok_or(ErrorCode::CoordinatorNotAvailable)
+    }
 }
 
-fn locate(view: &View, node: Option<NodeId>) -> Coordinator {
-    match node.and_then(|node| view.cluster.broker(node)).filter(|found| found.is_up()) {
-        Some(found) => Coordinator::default()
-            .with_node_id(broker_id(found.id))
-            .with_host(text(&found.kafka.host))
-            .with_port(found.kafka.port.into()),
-        None => refusal(ErrorCode::CoordinatorNotAvailable),
-    }
+fn locate(broker: &Broker) -> Coordinator {
+    Coordinator::default()
+        .with_node_id(broker_id(broker.id))
+        .with_host(text(&broker.kafka.host))
+        .with_port(broker.kafka.port.into())
 }
 
 fn refusal(code: ErrorCode) -> Coordinator {
@@ -74,12 +89,12 @@ fn refusal(code: ErrorCode) -> Coordinator {
 
 fn answer(
     version: i16,
-    request: FindCoordinatorRequest,
+    request: &FindCoordinatorRequest,
     locate: impl Fn(&str) -> Coordinator,
 ) -> FindCoordinatorResponse {
     let response = FindCoordinatorResponse::default();
     if version >= BATCH_VERSION {
-        let found = request.coordinator_keys.into_iter().map(|key| locate(&key).with_key(key));
+        let found = request.coordinator_keys.iter().map(|key| locate(key).with_key(key.clone()));
         return response.with_coordinators(found.collect());
     }
     let Coordinator { error_code, node_id, host, port, .. } = locate(&request.key);

@@ -36,7 +36,7 @@ pub enum Waiting {
     ListOffsets(list_offsets::ListOffsets),
     OffsetForLeaderEpoch(offset_for_leader_epoch::EndOffsets),
     Metadata(metadata::AwaitingTopics),
-    FindCoordinator(find_coordinator::AwaitingTopic),
+    FindCoordinator(find_coordinator::FindCoordinator),
     Member(membership::Member),
     OffsetCommit(offset_commit::OffsetCommit),
     OffsetFetch(offset_fetch::OffsetFetch),

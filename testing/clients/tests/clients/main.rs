@@ -7,6 +7,7 @@ mod internal_topics;
 mod last_replica;
 mod mixed_groups;
 mod mutants;
+mod pipelining;
 mod requests;
 mod scenarios;
 mod sequences;

@@ -264,3 +264,26 @@ fn a_member_that_has_been_removed_or_is_behind_may_still_read_offsets() {
         assert_eq!(answer.topics[0].partitions[0].committed_offset, 17);
     }
 }
+
+fn find_coordinator(sim: &mut Sim, node: NodeId) -> i32 {
+    *sim.request(node, &FindCoordinatorRequest::default().with_key(GROUP), 3).unwrap().node_id
+}
+
+#[test]
+fn a_client_that_asks_the_moment_its_coordinator_dies_is_sent_to_the_successor() {
+    let (mut sim, _, offsets, old) = billing();
+    let asked = brokers_of(&sim, offsets)[2];
+    sim.kill(old, Crash);
+
+    let found = find_coordinator(&mut sim, asked);
+    assert_eq!(found, sim.run_until_led_by_another_than(offsets, old).to_wire());
+}
+
+#[test]
+fn a_broker_names_a_coordinator_that_does_not_answer_its_ping() {
+    let (mut sim, _, offsets, coordinator) = billing();
+    let asked = brokers_of(&sim, offsets)[2];
+    sim.lose(move |packet| packet.from == coordinator && packet.to == asked);
+
+    assert_eq!(find_coordinator(&mut sim, asked), coordinator.to_wire());
+}
