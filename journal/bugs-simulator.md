@@ -232,3 +232,15 @@ The next 204,000 were run on `4289c68`, in the same pattern from 65,000,000. Non
 It rightly did not follow them, but stamped with the steady time that it had inherited, which was 1.4 s old. We had mended this interval twice for leaps ahead, and never
 for leaps back. Until the first majority, the floor for stamps now rises to any plausible clock, and that majority does not lower it by a leap that the controller's own clock shared.
 Test: `a_leap_before_the_first_majority_is_discounted_whichever_one_clock_is_wrong`.
+
+With that cure, 12,000 seeds passed in a build that drew only clock, process and network faults. That showed little: a takeover during a leap earns five minutes'
+allowance, which hides all else in its seed. The next 204,000 were run on `cbdc981`, from 70,000,000. None timed out, and one failed.
+
+**A pause was taken off the stamps** (seed 71400697 on `cbdc981`). The only controller was paused for 10.7 s, and every clock fell years behind meanwhile. It credited
+the steady time only with what both of its clocks showed, which was nothing, so records were stamped 10.6 s early. The floor for stamps now counts the whole pause.
+Test: `a_leap_back_during_a_pause_does_not_take_the_pause_off_the_stamps`.
+
+Five campaigns in a row had now each found one fault in the same module, at one seed in 204,000. So the timekeeper got a random test of its own, which runs
+20,000 sequences of faults in a second or two. In 35 of 400,000 it found one more: a first majority made of readings from a leap that had since ended. A new controller now
+drops the readings that it has when its own clock leaps. None of the 400,000 fails since.
+Test: `no_sequence_of_faults_moves_either_bound_past_the_true_time_by_more_than_the_correction`.

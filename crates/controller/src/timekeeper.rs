@@ -26,6 +26,8 @@ use hawser_protocol::peer::control::{ClockReading, TimeReply};
 const AGREEMENT: Duration = Duration::from_secs(10);
 /// A broker's clock reading is ignored once it is this old.
 const READING_LIFETIME: Duration = Duration::from_secs(5);
+/// A wall clock that moves by this much against the monotonic clock in one step has leapt.
+const SMALLEST_LEAP: Duration = Duration::from_millis(100);
 const REVIEW_INTERVAL: Duration = Duration::from_millis(128);
 /// A new active controller cannot have measured the time since its predecessor's last note, and a
 /// paused one cannot tell the pause from a leap. An interval of up to this length is believed.
@@ -122,9 +124,16 @@ impl Timekeeper {
     pub fn advance(&mut self, now: Now, awake: Instant) {
         let paused_for = now.instant - awake;
         let pause = paused_for.saturating_sub(self.paused_for.unwrap_or(paused_for));
-        if !pause.is_zero() && pause <= LONGEST_BELIEVED_OUTAGE {
-            self.steady.time = self.steady.time + pause.min(now.wall - self.now.wall);
-            self.settling = SETTLING_TIME;
+        if pause <= LONGEST_BELIEVED_OUTAGE {
+            // Ages count the part that both of its clocks show, and stamps count all of it.
+            let confirmed = pause.min(now.wall - self.now.wall);
+            self.steady.time = self.steady.time + confirmed;
+            self.lag += pause - confirmed;
+        }
+        let expected = self.now.wall + (now.instant - self.now.instant);
+        if self.is_inherited && now.wall.distance(expected) >= SMALLEST_LEAP {
+            // The first majority is discounted by this clock's leaps, so it must come after them.
+            self.brokers.clear();
         }
         (self.now, self.awake, self.paused_for) = (now, awake, Some(paused_for));
         self.took_over_at.get_or_insert(now);

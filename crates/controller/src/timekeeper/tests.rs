@@ -1,3 +1,6 @@
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
 use super::*;
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -303,5 +306,56 @@ fn one_clock_that_is_ahead_at_a_takeover_does_not_leave_stamps_ahead() {
         cluster.run_for(SECOND);
 
         assert_eq!(cluster.errors_told(), (Some(0), 0));
+    }
+}
+
+/// The simulator found this as seed 71400697.
+#[test]
+fn a_leap_back_during_a_pause_does_not_take_the_pause_off_the_stamps() {
+    let mut cluster = Cluster::new();
+    cluster.pause_for(10 * SECOND);
+    cluster.errors = [Some(-DAY_MS); 4];
+    cluster.run_for(SECOND);
+
+    assert!(cluster.errors_told().1 >= -1000 / 64 - 1);
+}
+
+/// One clock is wrong throughout. Brokers fall silent, all clocks leap, and the controller is
+/// paused and replaced, in any order, except that it is not replaced during a leap.
+#[test]
+fn no_sequence_of_faults_moves_either_bound_past_the_true_time_by_more_than_the_correction() {
+    let draw_error = |rng: &mut StdRng| {
+        let size = [3_000, 40_000, 200_000, DAY_MS][rng.random_range(0..4)];
+        if rng.random() { size } else { -size }
+    };
+    for seed in 0..20_000 {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let mut cluster = Cluster::new();
+        cluster.run_for([SECOND, 2 * SETTLING_TIME][rng.random_range(0..2)]);
+        let (wrong, error) = (rng.random_range(0..4), draw_error(rng));
+        let (mut leap, mut is_silent, mut allowance) = (0, [false; 4], 0);
+        for _ in 0..20 {
+            if rng.random_bool(0.2) {
+                leap = if leap == 0 { draw_error(rng) } else { 0 };
+            }
+            is_silent[rng.random_range(0..CONTROLLER)] ^= rng.random_bool(0.3);
+            // A new controller that hears no right clock has nothing to go by.
+            let hears_right_clock = wrong != CONTROLLER || is_silent[..CONTROLLER].contains(&false);
+            let (fault, lasts) = (rng.random_range(0..5), rng.random_range(0..10) * SECOND);
+            match fault {
+                0 => cluster.pause_for(lasts),
+                1 if leap == 0 && hears_right_clock => cluster.restart_after(lasts),
+                _ => {}
+            }
+            cluster.errors = std::array::from_fn(|node| {
+                (!is_silent[node]).then_some(leap + if node == wrong { error } else { 0 })
+            });
+            cluster.run_for(SECOND);
+            allowance += 1000 / 64 + 1;
+
+            let (earliest, latest) = cluster.errors_told();
+            assert!(earliest.is_none_or(|it| it <= allowance), "seed {seed}: {earliest:?}");
+            assert!(latest >= -allowance, "seed {seed}: {latest}");
+        }
     }
 }
