@@ -132,6 +132,7 @@ impl Broker {
     }
 
     fn resume(&mut self, waiter: Waiter, outcome: Outcome) {
+        tracing::trace!(?waiter, "a wait is over");
         let (env, replicas) = (&mut self.shared.env(), &mut self.replicas);
         match (waiter, outcome) {
             (Waiter::Request(item), outcome) => {

@@ -132,3 +132,42 @@ impl CommitWaits {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use hawser_model::Timestamp;
+    use hawser_model::metadata::Partition;
+
+    use super::*;
+    use crate::fixtures::{SECOND, batch, leader_of, partition, waiter, woken};
+
+    /// Appends a batch that waits for a second and never commits. Settles at each of `times`, and
+    /// returns what ended then, and whether the replica refuses further batches in the end.
+    fn wait_in(partition: Partition, times: [Duration; 2]) -> ([Vec<String>; 2], bool) {
+        let (mut replica, mut waits, mut out) =
+            (leader_of(&partition), CommitWaits::default(), Outbox::default());
+        let (leader, log) = replica.as_leader().unwrap();
+        let last = leader.append(log, batch(), Timestamp::new(0));
+        waits.add(log, last, Instant::default(), SECOND, waiter(1));
+        let ended = times.map(|time| {
+            waits.settle(&mut out, &replica, Instant::default() + time, drop);
+            woken(&mut out)
+        });
+        (ended, waits.has_overdue_batch(&replica.log))
+    }
+
+    #[test]
+    fn a_write_that_times_out_is_in_doubt_and_holds_back_further_writes() {
+        let ([early, late], is_overdue) = wait_in(partition(), [SECOND / 2, SECOND]);
+        assert!(early.is_empty() && is_overdue);
+        assert_eq!(late, ["1: Committed(Err(Unknown))"]);
+    }
+
+    #[test]
+    fn under_min_isr_a_write_is_in_doubt_after_a_moment_of_grace() {
+        let ([early, late], _) =
+            wait_in(Partition { min_isr: 2, ..partition() }, [Duration::ZERO, GRACE]);
+        assert!(early.is_empty());
+        assert_eq!(late, ["1: Committed(Err(UnderMinIsr))"]);
+    }
+}

@@ -153,3 +153,37 @@ fn leader(replicas: &Replicas, replica_id: ReplicaId) -> Option<&Leader> {
 fn electable(leader: &Leader) -> impl Iterator<Item = &Peer> {
     leader.peers().iter().filter(|peer| peer.is_electable())
 }
+
+#[cfg(test)]
+mod tests {
+    use hawser_model::metadata::Replica;
+    use hawser_model::{NodeId, Nonce};
+
+    use super::*;
+    use crate::fixtures::{REPLICA, SLOT, leader_of, partition, shared, waiter, woken};
+    use crate::replicas::Hosted;
+
+    #[test]
+    fn with_a_silent_follower_only_a_later_answer_of_the_controller_confirms_a_leader() {
+        let (mut shared, mut partition, mut replicas) =
+            (shared(), partition(), Replicas::default());
+        let follower =
+            Replica { id: ReplicaId::new(2), node: NodeId::new(2), ..partition.replicas[0] };
+        partition.replicas.push(follower);
+        replicas.add(Hosted::new(leader_of(&partition), SLOT, Nonce::default(), 0));
+        let (mut confirmations, mut feeds, env) =
+            (Confirmations::default(), Feeds::default(), &mut shared.env());
+
+        confirmations.request(env, &replicas, &mut feeds, REPLICA, waiter(1));
+        confirmations.fall_back_on_controller(env);
+        confirmations.request(env, &replicas, &mut feeds, REPLICA, waiter(2));
+        confirmations.take_answer(1, true);
+        confirmations.settle(env, &replicas, &feeds);
+        assert_eq!(woken(env.out), ["1: Confirmed(true)"]);
+
+        replicas.edit_leader(REPLICA).unwrap().0.hear_of(partition.epoch.next());
+        confirmations.take_answer(2, true);
+        confirmations.settle(env, &replicas, &feeds);
+        assert_eq!(woken(env.out), ["2: Confirmed(false)"]);
+    }
+}

@@ -28,6 +28,8 @@ mod coordinators;
 mod disks;
 mod env;
 mod event;
+#[cfg(test)]
+mod fixtures;
 mod group_lag;
 mod lifecycle;
 mod log_start;

@@ -95,3 +95,18 @@ impl Outbox {
         out.append(&mut self.effects);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::{waiter, woken};
+
+    #[test]
+    fn what_a_waiter_wakes_resumes_before_the_next_waiter_does() {
+        let mut out = Outbox::default();
+        [1, 4].into_iter().for_each(|number| out.wake(waiter(number), Outcome::Due));
+        assert!(matches!(out.pop_woken(), Some((Waiter::Operator(1), _))));
+        [2, 3].into_iter().for_each(|number| out.wake(waiter(number), Outcome::Due));
+        assert_eq!(woken(&mut out), ["2: Due", "3: Due", "4: Due"]);
+    }
+}

@@ -304,3 +304,49 @@ fn peers(view: &View, feeds: &Feeds, pulls: &Pulls) -> BTreeSet<NodeId> {
     let linked = feeds.followers().chain(pulls.leaders());
     linked.filter(|&node| node != view.config.id && view.cluster.is_up(node)).collect()
 }
+
+#[cfg(test)]
+mod tests {
+    use hawser_storage::{Command, Completion};
+
+    use super::*;
+    use crate::env::Shared;
+    use crate::event::{DiskEvent, Effect};
+    use crate::fixtures::{
+        REPLICA, SECOND, SLOT, batch, fsync, manager, shared, submit, waiter, woken,
+    };
+
+    fn with_two_writes() -> (Shared, ReplicaManager, Vec<Effect>) {
+        let mut shared = shared();
+        let mut manager = manager(&mut shared);
+        for number in [1, 2] {
+            let last = manager.append(REPLICA, batch(), Timestamp::new(0));
+            manager.await_commit(&mut shared.env(), REPLICA, last, SECOND, waiter(number));
+        }
+        let effects = submit(&mut shared, &mut manager);
+        (shared, manager, effects)
+    }
+
+    #[test]
+    fn the_batches_of_a_step_go_to_the_disk_in_one_write_and_commit_when_it_is_fsynced() {
+        let (mut shared, mut manager, effects) = with_two_writes();
+        let is_write =
+            |it: &&Effect| matches!(it, Effect::Disk { command: Command::Write { .. }, .. });
+        assert_eq!(effects.iter().filter(is_write).count(), 1);
+
+        fsync(&mut shared, &mut manager, &effects);
+        assert_eq!(woken(&mut shared.out), ["1: Committed(Ok(()))", "2: Committed(Ok(()))"]);
+    }
+
+    #[test]
+    fn a_failed_disk_leaves_its_writes_in_doubt_whatever_it_reports_later() {
+        let (mut shared, mut manager, effects) = with_two_writes();
+        let failure = Completion::Failed { reason: "I/O error".to_owned() };
+        manager.take_disk_event(&mut shared.env(), SLOT, DiskEvent::Completed(failure));
+        fsync(&mut shared, &mut manager, &effects);
+        assert_eq!(
+            woken(&mut shared.out),
+            ["1: Committed(Err(Unknown))", "2: Committed(Err(Unknown))"]
+        );
+    }
+}

@@ -207,3 +207,24 @@ impl Replicas {
         Some((hosted, traffic))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::{REPLICA, SLOT, leader_of, partition};
+
+    #[test]
+    fn a_replica_is_settled_once_however_often_it_was_edited_and_not_at_all_otherwise() {
+        let mut replicas = Replicas::default();
+        replicas.add(Hosted::new(leader_of(&partition()), SLOT, Nonce::default(), 0));
+        replicas.set_size(REPLICA, 100);
+        assert!(!replicas.any_touched());
+
+        let mut settled = Vec::new();
+        for _ in 0..2 {
+            assert!(replicas.edit(REPLICA).is_some() && replicas.edit_leader(REPLICA).is_some());
+            replicas.settle_touched(|hosted| settled.push(hosted.replica.id));
+        }
+        assert_eq!(settled, [REPLICA; 2]);
+    }
+}

@@ -270,3 +270,66 @@ fn should_send_elsewhere(cx: &Context, connection: &Connection) -> bool {
         && cx.had_unconfirmed_leader_within(REDIRECT_FOR)
         && cx.view.now() - connection.since > NEW_CONNECTION_AGE
 }
+
+#[cfg(test)]
+mod tests {
+    use hawser_protocol::kafka::messages::ApiKey;
+    use hawser_protocol::kafka::{Header, TopicRef, produce};
+
+    use super::*;
+    use crate::coordinators::Coordinators;
+    use crate::event::Effect;
+    use crate::fixtures::{SECOND, batch, fsync, manager, shared, submit};
+    use crate::waiter::Waiter;
+
+    #[test]
+    fn a_produce_request_can_be_counted_and_printed_until_its_last_batch_commits() {
+        let mut shared = shared();
+        let (mut manager, mut requests) = (manager(&mut shared), Requests::new(Nonce::default()));
+        let mut coordinators = Coordinators::new(shared.view.config.producer_id_key);
+        let id = RequestId { connection: ConnectionId(1), serial: 0 };
+        requests.connect(
+            id.connection,
+            [127, 0, 0, 1].into(),
+            User::anonymous(),
+            shared.view.now(),
+        );
+        let partitions = ["scans", "no-such-topic", "scans"].map(|name| produce::PartitionData {
+            topic: TopicRef::Name(name.into()),
+            index: 0,
+            batch: Ok(batch()),
+        });
+        let partitions = partitions.into();
+        let produce =
+            produce::Request { transactional_id: None, acks: -1, timeout: SECOND, partitions };
+        let header =
+            Header { key: ApiKey::Produce, version: 9, correlation_id: 0, client_id: None };
+        let request = Request { header, body: RequestBody::Produce(produce) };
+
+        requests.serve(
+            &mut Context::new(shared.env(), &mut manager, &mut coordinators),
+            id,
+            request,
+        );
+        let printed = format!("{:?}", requests.purgatory);
+        assert!(printed.contains("waits: 2") && printed.contains("Committing"), "{printed}");
+
+        let effects = submit(&mut shared, &mut manager);
+        fsync(&mut shared, &mut manager, &effects);
+        while let Some((Waiter::Request(item), outcome)) = shared.out.pop_woken() {
+            assert_eq!(requests.waiting(), WaitingRequests { produce: 1, ..Default::default() });
+            requests.resume(
+                &mut Context::new(shared.env(), &mut manager, &mut coordinators),
+                item,
+                outcome,
+            );
+        }
+        assert_eq!(requests.waiting(), WaitingRequests::default());
+        let effects = submit(&mut shared, &mut manager);
+        let [Effect::Respond { response: Response::Produce(response), .. }] = &effects[..] else {
+            panic!("the request is answered once, and not with {effects:?}");
+        };
+        let bases = response.partitions.iter().map(|it| Some(it.result.as_ref().ok()?.base.get()));
+        assert!(bases.eq([Some(0), None, Some(1)]));
+    }
+}

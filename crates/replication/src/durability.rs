@@ -33,6 +33,9 @@ impl Durability {
     }
 
     pub fn writing(&mut self, ticket: Ticket, extent: Extent) {
+        let latest = self.writing.back().map(|&(ticket, _)| ticket);
+        assert!(latest <= Some(ticket), "a log's writes are submitted in order");
+        assert!(self.on_disk.end <= extent.end, "a truncated record no longer counts as fsynced");
         self.writing.push_back((ticket, extent));
     }
 

@@ -93,6 +93,7 @@ impl Leader {
 
     /// Applies the partition's latest metadata, which must have this leader's epoch.
     pub fn confirm(&mut self, partition: &Partition) {
+        assert_eq!(partition.epoch, self.epoch(), "a leader lasts for one epoch");
         if let Some(settled) = self.proposal.take_if(|open| open.version < partition.version) {
             for peer in &mut self.peers {
                 peer.joining &=
@@ -166,6 +167,7 @@ impl Leader {
 
     /// Appends a batch that has passed [`Log::judge`], and returns its base offset.
     pub fn append(&self, log: &mut Log, batch: Submitted, now: Timestamp) -> Offset {
+        assert!(log.has_adopted(self.epoch()), "a leader adopts its epoch before it appends");
         let base = log.end();
         log.append(batch.place(base, self.epoch(), now));
         log.fold_uncommitted();

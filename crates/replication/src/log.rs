@@ -262,6 +262,7 @@ impl Log {
     /// fsynced all records before `up_to`.
     pub(crate) fn commit_as_leader(&mut self, up_to: Offset) {
         if up_to > self.committed {
+            assert!(up_to <= self.on_disk().end, "a leader commits only what it has fsynced");
             self.committed_in = self.adopted;
             self.commit(up_to);
         }
@@ -279,8 +280,12 @@ impl Log {
         self.changes.push(Change::Truncate { replica_id: self.replica_id, end });
     }
 
+    pub(crate) fn has_adopted(&self, epoch: LeaderEpoch) -> bool {
+        self.adopted >= Some(epoch)
+    }
+
     pub(crate) fn adopt(&mut self, epoch: LeaderEpoch) {
-        if self.adopted < Some(epoch) {
+        if !self.has_adopted(epoch) {
             self.adopted = Some(epoch);
             self.changes.push(Change::Adopt { replica_id: self.replica_id, epoch });
         }
@@ -289,5 +294,6 @@ impl Log {
     /// Frees the memory of the committed batches before `offset`.
     pub fn forget_before(&mut self, offset: Offset) {
         self.tail.forget_before(offset.min(self.committed));
+        assert!(self.is_in_memory(self.committed), "every uncommitted batch stays in memory");
     }
 }

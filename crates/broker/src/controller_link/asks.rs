@@ -84,3 +84,23 @@ impl Asks {
         repeats.collect()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::{SECOND, waiter, woken};
+
+    #[test]
+    fn an_answer_waits_for_the_metadata_and_is_not_passed_on_without_it() {
+        let (mut asks, mut out, start) = (Asks::default(), Outbox::default(), Instant::default());
+        let at = |index| Position { term: 1, index };
+        for (number, position) in [(1, at(6)), (2, at(7))] {
+            let serial = asks.add(Request::Barrier, start, SECOND, waiter(number));
+            asks.take_answer(&mut out, serial, (position, Reply::Done), at(5));
+        }
+        assert!(woken(&mut out).is_empty() && asks.take_repeats(Duration::ZERO, start).is_empty());
+
+        asks.release(&mut out, at(6), start + SECOND);
+        assert_eq!(woken(&mut out), ["1: Answered(Some(Done))", "2: Answered(None)"]);
+    }
+}

@@ -60,3 +60,23 @@ impl Reads {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::{SECOND, waiter, woken};
+
+    #[test]
+    fn a_hung_read_is_answered_once_and_counts_against_its_disk_until_it_returns() {
+        let (mut reads, mut out) = (Reads::default(), Outbox::default());
+        let id = reads.begin(waiter(1));
+        reads.abandon(&mut out);
+        reads.tick(SECOND);
+        assert_eq!(reads.silence(), SECOND);
+
+        reads.finish(&mut out, id, Err(ReadError::Gone));
+        reads.tick(SECOND);
+        assert_eq!(reads.silence(), Duration::ZERO);
+        assert_eq!(woken(&mut out), ["1: ReadFailed(Missing)"]);
+    }
+}

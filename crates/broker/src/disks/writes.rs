@@ -22,6 +22,7 @@ pub struct Writes {
     staged_replicas: Vec<ReplicaId>,
     awaiting_fsync: VecDeque<Write>,
     fsync_waits: WaitHistogram,
+    is_closed: bool,
 }
 
 struct Write {
@@ -55,11 +56,14 @@ impl Writes {
     }
 
     pub fn stage(&mut self, change: Change) {
+        assert!(!self.is_closed, "the mark of a clean shutdown is a disk's last write");
+        self.is_closed = matches!(change, Change::Close { .. });
         self.staged.push(change);
     }
 
     pub fn stage_changes_of(&mut self, replica: &mut LocalReplica) {
         if replica.log.take_changes(self.next_ticket(), &mut self.staged) {
+            assert!(!self.is_closed, "the mark of a clean shutdown is a disk's last write");
             self.staged_replicas.push(replica.id);
         }
     }

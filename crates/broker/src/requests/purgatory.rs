@@ -5,6 +5,8 @@
 //! A request is here exactly as long as one of its waits is not over. So each is answered once, and
 //! none waits for nothing.
 
+use std::fmt;
+
 use hawser_protocol::kafka::{ErrorCode, Response};
 use slab::Slab;
 
@@ -18,8 +20,14 @@ use crate::event::{Effect, RequestId};
 use crate::metrics::WaitingRequests;
 use crate::waiter::{Outcome, RequestItem};
 
-#[derive(Debug, Default)]
+#[derive(Default)]
 pub struct Purgatory(Slab<Entry>);
+
+impl fmt::Debug for Purgatory {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_map().entries(&self.0).finish()
+    }
+}
 
 #[derive(Debug)]
 struct Entry {
@@ -84,7 +92,8 @@ impl Purgatory {
             Progress::Wait(request) => request,
         };
         assert!(waits > 0, "{id:?} has no response, and waits for nothing");
-        self.0.insert(Entry { id, waits, request });
+        let key = self.0.insert(Entry { id, waits, request });
+        tracing::trace!(?id, key, waits, "a request waits");
     }
 
     pub fn count(&self) -> WaitingRequests {

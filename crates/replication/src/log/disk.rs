@@ -26,6 +26,11 @@ impl Log {
         if self.changes.is_empty() {
             return false;
         }
+        assert!(
+            self.noted <= self.committed && self.committed <= self.end(),
+            "{}: the high watermark has fallen, or has passed the log's end",
+            self.replica_id
+        );
         write.append(&mut self.changes);
         let extent = Extent { end: self.end(), adopted: self.adopted };
         self.durability.writing(ticket, extent);

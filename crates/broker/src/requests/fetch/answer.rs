@@ -74,6 +74,11 @@ impl Answer {
             let result = match source {
                 Source::Known(result) => result,
                 Source::Memory(records, batches) => {
+                    let end = batches.last().map(|last| last.header.end());
+                    assert!(
+                        end <= Some(records.bounds.high_watermark),
+                        "only committed records are served"
+                    );
                     Ok(fetched(cx, &records, batches, committed_only))
                 }
                 Source::IfLeading(replica_id, result) => {
