@@ -241,7 +241,7 @@ impl Coordinators {
                 }
             }
             CoordinatorTask::Release { key } => self.outputs.resume(env, replicas, key, outcome),
-            CoordinatorTask::Deliver(delivery) => markers::deliver(env, delivery),
+            CoordinatorTask::Deliver(delivery) => markers::deliver(env, *delivery),
             CoordinatorTask::NoteMarker { key, place } => {
                 self.markers.note(env.out, key, place, outcome)
             }

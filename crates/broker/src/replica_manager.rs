@@ -207,7 +207,7 @@ impl ReplicaManager {
             (RaiseCompactionGoal { replica_id, before, settings }, outcome) => {
                 if let Some(hosted) = self.replicas.edit(replica_id)
                     && matches!(outcome, Outcome::Confirmed(true))
-                    && hosted.compacting.settings == Some(settings)
+                    && hosted.compacting.settings == Some(*settings)
                 {
                     hosted.replica.log.raise_compaction_goal(before);
                 }
@@ -240,7 +240,8 @@ impl ReplicaManager {
     ) {
         let leading = self.replicas.as_leading(replica_id);
         if leading.is_some_and(|it| it.log.next_compaction_goal(before).is_some()) {
-            let task = ReplicaTask::RaiseCompactionGoal { replica_id, before, settings };
+            let task =
+                ReplicaTask::RaiseCompactionGoal { replica_id, before, settings: settings.into() };
             self.confirm_leader(env, replica_id, task.into());
         }
     }

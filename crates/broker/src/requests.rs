@@ -118,7 +118,7 @@ impl Requests {
             Fetch(it) => it.resume(cx, place, outcome).map(Fetch),
             ListOffsets(it) => it.resume(cx, place, outcome).map(ListOffsets),
             OffsetForLeaderEpoch(it) => it.resume(cx, place, outcome).map(OffsetForLeaderEpoch),
-            Metadata(it) => respond(self.metadata.resume(cx.view, it, outcome.answer())),
+            Metadata(it) => respond(self.metadata.resume(cx.view, *it, outcome.answer())),
             FindCoordinator(it) => it.resume(cx).map(FindCoordinator),
             Member(it) => it.resume(cx, outcome).map(Member),
             OffsetCommit(it) => it.resume(cx, outcome).map(OffsetCommit),

@@ -57,7 +57,7 @@ pub enum ReplicaTask {
     RaiseCompactionGoal {
         replica_id: ReplicaId,
         before: Offset,
-        settings: Compaction,
+        settings: Box<Compaction>,
     },
     /// Takes the batch headers that were read from this offset on, or retries a failed read.
     Scan {
@@ -84,7 +84,7 @@ pub enum CoordinatorTask {
     Release {
         key: usize,
     },
-    Deliver(Delivery),
+    Deliver(Box<Delivery>),
     /// Notes whether one partition of another broker's delivery has committed its marker.
     NoteMarker {
         key: usize,

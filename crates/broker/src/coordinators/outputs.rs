@@ -85,7 +85,7 @@ impl Held {
             );
         }
         for delivery in self.deliveries.into_iter().filter(|_| safety.is_ok()) {
-            out.wake(CoordinatorTask::Deliver(delivery), Outcome::Due);
+            out.wake(CoordinatorTask::Deliver(delivery.into()), Outcome::Due);
         }
         if let Some(caller) = self.caller {
             out.wake(caller, Outcome::Released(safety));

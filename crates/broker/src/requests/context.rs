@@ -48,10 +48,11 @@ pub fn respond<W>(response: impl Into<Response>) -> Progress<W> {
 }
 
 impl<W> Progress<W> {
-    pub fn map<V>(self, wrap: impl FnOnce(W) -> V) -> Progress<V> {
+    /// Wraps the state, and boxes it first if `wrap` takes a box.
+    pub fn map<B: From<W>, V>(self, wrap: impl FnOnce(B) -> V) -> Progress<V> {
         match self {
             Self::Respond(response) => Progress::Respond(response),
-            Self::Wait(state) => Progress::Wait(wrap(state)),
+            Self::Wait(state) => Progress::Wait(wrap(state.into())),
         }
     }
 }

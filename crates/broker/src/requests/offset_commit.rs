@@ -40,10 +40,10 @@ const TRANSACTIONS_V2_VERSION: i16 = 5;
 #[derive(Debug)]
 pub struct OffsetCommit {
     /// Has an error for each invalid offset. The others get `stored`.
-    response: Box<Response>,
+    response: Response,
     stored: Result<(), ErrorCode>,
     /// A transaction's offsets, while they wait for the group's partition to be added to it.
-    joining: Option<Box<Joining>>,
+    joining: Option<Joining>,
 }
 
 #[derive(Debug)]
@@ -122,7 +122,7 @@ pub fn handle(
         let answer = OffsetCommitResponseTopic::default().with_partitions(partitions.collect());
         answer.with_name(topic.name).with_topic_id(topic.topic_id)
     });
-    let response = Box::new(OffsetCommitResponse::default().with_topics(topics.collect()).into());
+    let response = OffsetCommitResponse::default().with_topics(topics.collect()).into();
     let commit = Commit {
         group: &request.group_id,
         member: &request.member_id,
@@ -155,8 +155,7 @@ pub fn in_transaction(
         let answer = TxnOffsetCommitResponseTopic::default().with_partitions(partitions.collect());
         answer.with_name(topic.name)
     });
-    let response =
-        Box::new(TxnOffsetCommitResponse::default().with_topics(topics.collect()).into());
+    let response = TxnOffsetCommitResponse::default().with_topics(topics.collect()).into();
     let joining = offsets.permitted.and_then(|()| {
         let producer = ProducerIdentity::from_wire(*request.producer_id, request.producer_epoch);
         let producer = producer.ok_or(ErrorCode::InvalidProducerIdMapping)?;
@@ -164,7 +163,7 @@ pub fn in_transaction(
         let protocol = Protocol::at(version, TRANSACTIONS_V2_VERSION);
         let transactional_id = request.transactional_id.as_str().into();
         cx.add_to_transaction(0, Writer { transactional_id, producer, protocol }, partition);
-        Ok(Box::new(Joining { request, version, producer, offsets: offsets.valid }))
+        Ok(Joining { request, version, producer, offsets: offsets.valid })
     });
     let stored = joining.as_ref().map(drop).map_err(|&code| code);
     cx.complete(
@@ -177,7 +176,7 @@ impl OffsetCommit {
     pub fn resume(mut self, cx: &mut Context, outcome: Outcome) -> Progress<Self> {
         self.stored = match (self.joining.take(), outcome) {
             (Some(joining), Outcome::Admitted(admission)) => {
-                let Joining { request, version, producer, offsets } = *joining;
+                let Joining { request, version, producer, offsets } = joining;
                 let commit = Commit {
                     group: &request.group_id,
                     member: &request.member_id,
@@ -196,20 +195,20 @@ impl OffsetCommit {
 
     fn into_response(mut self) -> Response {
         let fill = |code: &mut i16| *code = if *code == 0 { code_of(&self.stored) } else { *code };
-        if let Response::OffsetCommit(OffsetCommitResponse { topics, .. }) = &mut *self.response {
+        if let Response::OffsetCommit(OffsetCommitResponse { topics, .. }) = &mut self.response {
             topics
                 .iter_mut()
                 .flat_map(|it| &mut it.partitions)
                 .for_each(|it| fill(&mut it.error_code));
         } else if let Response::TxnOffsetCommit(TxnOffsetCommitResponse { topics, .. }) =
-            &mut *self.response
+            &mut self.response
         {
             topics
                 .iter_mut()
                 .flat_map(|it| &mut it.partitions)
                 .for_each(|it| fill(&mut it.error_code));
         }
-        *self.response
+        self.response
     }
 }
 

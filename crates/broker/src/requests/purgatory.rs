@@ -36,20 +36,21 @@ struct Entry {
     request: Waiting,
 }
 
+/// All but the commonest are boxed, since the enum is moved each time that a request resumes.
 #[derive(Debug)]
 pub enum Waiting {
     Produce(produce::Produce),
     /// A Fetch that is being answered. One that waits for records is kept in its fetch session.
-    Fetch(fetch::Answer),
-    ListOffsets(list_offsets::ListOffsets),
-    OffsetForLeaderEpoch(offset_for_leader_epoch::EndOffsets),
-    Metadata(metadata::AwaitingTopics),
-    FindCoordinator(find_coordinator::FindCoordinator),
-    Member(membership::Member),
-    OffsetCommit(offset_commit::OffsetCommit),
-    OffsetFetch(offset_fetch::OffsetFetch),
-    Transaction(transactions::Transaction),
-    DeleteRecords(admin::delete_records::DeleteRecords),
+    Fetch(Box<fetch::Answer>),
+    ListOffsets(Box<list_offsets::ListOffsets>),
+    OffsetForLeaderEpoch(Box<offset_for_leader_epoch::EndOffsets>),
+    Metadata(Box<metadata::AwaitingTopics>),
+    FindCoordinator(Box<find_coordinator::FindCoordinator>),
+    Member(Box<membership::Member>),
+    OffsetCommit(Box<offset_commit::OffsetCommit>),
+    OffsetFetch(Box<offset_fetch::OffsetFetch>),
+    Transaction(Box<transactions::Transaction>),
+    DeleteRecords(Box<admin::delete_records::DeleteRecords>),
     Admin(Box<admin::Forwarded>),
     /// A response that is built, but not yet safe to send. See [`withdraw_if_unsafe`].
     Held(Box<Response>),
