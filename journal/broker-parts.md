@@ -13,7 +13,7 @@ closure had been written.
 
 ## Options
 
-Only the third was built. The first two were rejected on paper, so they have no measurements.
+Only the third was built, in commit 0b911bb. The first two were rejected on paper, so they have no measurements.
 
 1. **A generic callback type,** `CommitWaits<W>`, with `W` still a closure. The lower parts would be free of the circle, but the waits would be as opaque as before.
 2. **One enum of continuations, stored in the part that is waited for.** The enum has to name every handler's state, and every handler has to construct
@@ -35,15 +35,32 @@ Only the third was built. The first two were rejected on paper, so they have no 
 
 ## How we know that nothing changed
 
-The simulator hashes every message and every client frame of a run, with its time. Seeds 0 to 599 give the same hash before and after:
+The simulator hashes every message and every client frame of a run, with its time. Seeds 0 to 599 give the same hashes
+([traces.csv](results/broker-parts/traces.csv)) at commit 7b495db, and with the restructuring applied to that commit:
 
     hawser-sim replay SEED --log error    # prints "passed, with trace ..."
 
-The simulator's clients send few of the admin requests and use no ACLs. Those handlers are covered only by the tests against real clusters.
+The simulator's clients send few of the admin requests and use no ACLs. Those handlers are covered only by the tests against real clusters,
+including those that compare each response with Kafka's.
+
+## The produce path
+
+[produce_cost.rs](results/broker-parts/produce_cost.rs) drives one broker with 64 partitions of one replica each, 16 requests to a step, and completes each write at once.
+It was built as an example of the crate, in the dev profile with `opt-level=3`, and counted by [cost.sh](results/broker-parts/cost.sh) under Valgrind. The figures are for
+one request, and include the driver's own work. They leave out followers, and they count instructions, not time.
+
+| | 1 batch: instructions | allocations | 8 batches: instructions | allocations |
+|---|---|---|---|---|
+| closures (the parent of 0b911bb) | 8,453 | 7.6 | 36,219 | 24.9 |
+| plain data | 8,181 | 4.4 | 37,647 | 11.6 |
+| plain data, with the large and rare variants boxed | 7,991 | 4.4 | 35,872 | 11.6 |
+
+The wrong guess was that fewer allocations must mean less work. An enum is as large as its largest variant, and both the waiter and the waiting request are moved several
+times for each batch, so `memcpy` took back more than `malloc` had given up.
 
 ## What it cost
 
 - **The compiler no longer pairs a wait with its outcome.** A closure had the right argument type. Now a handler matches on `Outcome`, and the wrong one is a bug
   that shows only at run time.
-- **The crate is longer,** although the aim was that it should not be. State that a closure captured silently now has a named type, and a part is passed
-  what it needs where it used to reach through `self`.
+- **The crate is 15% longer,** although the aim was that it should not be: 13,400 lines without its tests, from 11,600. State that a closure captured silently now has a
+  named type, a part is passed what it needs where it used to reach through `self`, and each narrow interface is a layer of short methods.

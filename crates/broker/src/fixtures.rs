@@ -7,7 +7,8 @@ use hawser_model::metadata::{
     ReplicaState,
 };
 use hawser_model::{
-    DiskId, FeatureLevels, MetadataLogId, NodeId, Nonce, Now, PartitionId, ReplicaId, Timestamp, TopicId,
+    DiskId, FeatureLevels, MetadataLogId, NodeId, Nonce, Now, PartitionId, ReplicaId, Timestamp,
+    TopicId,
 };
 use hawser_protocol::batch::{Builder, Submitted};
 use hawser_replication::{LocalReplica, Log};
