@@ -63,7 +63,6 @@ struct Disk {
     position: u64,
     total_bytes: u64,
     free_bytes: u64,
-    deferred_bytes: u64,
     scrub: hawser_storage::ScrubProgress,
 }
 
@@ -220,7 +219,6 @@ impl Disks {
             position: 0,
             total_bytes: 0,
             free_bytes: 0,
-            deferred_bytes: 0,
             scrub: Default::default(),
         };
         self.disks.insert(slot, disk);

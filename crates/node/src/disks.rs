@@ -167,6 +167,9 @@ impl Disks {
             if has_fsynced {
                 self.between_fsyncs.after_round(now.instant);
             }
+            if worked && work_queue == WorkQueue::Journal {
+                std::thread::sleep(disk.rest());
+            }
             if !worked && !disk.wait(work_queue, clock::now()) {
                 return;
             }

@@ -8,7 +8,6 @@
 //! serialized.
 
 mod history;
-mod journal_usage;
 mod log;
 mod saved;
 mod shelf;
@@ -21,16 +20,14 @@ use hawser_model::metadata::Witness;
 use hawser_model::{BrokerEpoch, ReplicaId};
 use serde::{Deserialize, Serialize};
 
-pub use self::journal_usage::{GenerationUsage, JournalUsage};
-pub use self::log::{Location, Log, Unwritten};
+pub use self::log::{Location, Log};
 pub use self::saved::Saved;
 pub use self::shelf::Shelf;
 pub use self::tails::Tails;
 pub use self::uncommitted::Body;
-use crate::journal::Place;
+use crate::journal::{JournalLocation, Place, Pointer};
 use crate::name::Name;
 use crate::record::{Entry, LogEntry, Record, ReplicaInstance};
-use crate::segment::{JournalLocation, Pointer};
 
 #[derive(Serialize, Deserialize)]
 pub struct Catalog {

@@ -7,8 +7,11 @@
 //! recover from.
 
 use std::io;
+use std::ops::Range;
 
 use bytes::{Buf, BufMut};
+use hawser_model::Offset;
+use serde::{Deserialize, Serialize};
 
 use crate::OpenError;
 use crate::catalog::{Catalog, Tails};
@@ -16,6 +19,8 @@ use crate::checksum::checksum;
 use crate::folder::Label;
 use crate::fs::{Access, FileSystem, if_found, is_full};
 use crate::name::CHECKPOINT_FILES;
+use crate::record::ReplicaInstance;
+use crate::segment::Segment;
 
 const TEMPORARY: &str = "checkpoint.draft";
 const MAGIC: &[u8; 8] = b"HAWSERCK";
@@ -32,11 +37,23 @@ pub struct CheckpointFiles {
     serial: u64,
 }
 
+/// The first part of a checkpoint: the catalog as it was when a flush began.
+pub struct Snapshot(Vec<u8>);
+
+/// A range of batches that the flush wrote to a segment.
+#[derive(Serialize, Deserialize)]
+pub struct Flushed {
+    pub instance: ReplicaInstance,
+    pub segment: Segment,
+    pub range: Range<Offset>,
+}
+
 /// The contents of the newer intact checkpoint file.
 pub struct Loaded {
     pub label: Label,
     catalog: Catalog,
     tails: Tails,
+    flushed: Vec<Flushed>,
     checkpoint_files: CheckpointFiles,
     bytes: Vec<u8>,
 }
@@ -47,7 +64,7 @@ impl CheckpointFiles {
         let temporary = fs.create(TEMPORARY, Access::Buffered)?;
         temporary.write_at(
             0,
-            &Self { intact: 0, serial: 0 }.encode(label, catalog, &Tails::default()),
+            &Self { intact: 0, serial: 0 }.snapshot(label, catalog, &Tails::default()).encode(&[]),
         )?;
         temporary.sync()?;
         fs.sync_folder()?;
@@ -79,10 +96,24 @@ impl CheckpointFiles {
         Ok(true)
     }
 
-    pub fn encode(&mut self, label: &Label, catalog: &Catalog, tails: &Tails) -> Vec<u8> {
+    pub fn snapshot(&mut self, label: &Label, catalog: &Catalog, tails: &Tails) -> Snapshot {
         self.serial += 1;
         let contents = (self.serial, label, catalog, tails);
-        let mut bytes = postcard::to_io(&contents, vec![0; ENVELOPE_BYTES]).expect("it is memory");
+        Snapshot(postcard::to_io(&contents, vec![0; ENVELOPE_BYTES]).expect("it is memory"))
+    }
+
+    pub fn write(&mut self, fs: &dyn FileSystem, bytes: &[u8]) -> io::Result<()> {
+        for _ in CHECKPOINT_FILES {
+            overwrite(fs, 1 - self.intact, bytes)?;
+            self.intact = 1 - self.intact;
+        }
+        Ok(())
+    }
+}
+
+impl Snapshot {
+    pub fn encode(&self, flushed: &[Flushed]) -> Vec<u8> {
+        let mut bytes = postcard::to_io(flushed, self.0.clone()).expect("it is memory");
         let size = bytes.len() - ENVELOPE_BYTES;
         let mut checked = &mut bytes[CHECKED_FROM..];
         checked.put_u32_le(FORMAT_VERSION);
@@ -92,14 +123,6 @@ impl CheckpointFiles {
         front.put_slice(MAGIC);
         front.put_u32_le(sum);
         bytes
-    }
-
-    pub fn write(&mut self, fs: &dyn FileSystem, bytes: &[u8]) -> io::Result<()> {
-        for _ in CHECKPOINT_FILES {
-            overwrite(fs, 1 - self.intact, bytes)?;
-            self.intact = 1 - self.intact;
-        }
-        Ok(())
     }
 }
 
@@ -114,7 +137,11 @@ impl Loaded {
                 written => written?,
             }
         }
-        Ok((self.checkpoint_files, self.catalog.restored(), self.tails))
+        let mut catalog = self.catalog.restored();
+        for Flushed { instance, segment, range } in self.flushed {
+            catalog.update_instance(instance, |log| log.store(segment, range));
+        }
+        Ok((self.checkpoint_files, catalog, self.tails))
     }
 }
 
@@ -151,10 +178,11 @@ fn decode(file_index: usize, bytes: &[u8]) -> Result<Option<Loaded>, OpenError> 
         )));
     }
     let decoded = postcard::from_bytes(&whole[ENVELOPE_BYTES..]).ok();
-    Ok(decoded.map(|(serial, label, catalog, tails)| Loaded {
+    Ok(decoded.map(|(serial, label, catalog, tails, flushed)| Loaded {
         label,
         catalog,
         tails,
+        flushed,
         checkpoint_files: CheckpointFiles { intact: file_index, serial },
         bytes: whole.to_vec(),
     }))

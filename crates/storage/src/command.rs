@@ -259,9 +259,6 @@ pub enum Completion {
         replicas: Vec<(ReplicaId, u64)>,
         total_bytes: u64,
         free_bytes: u64,
-        /// The size of the journal files that are kept because their batches have not been copied
-        /// into segments yet.
-        deferred_bytes: u64,
     },
     /// The scrub's progress. It is sent at most once a tick, when it has changed.
     Scrubbing(ScrubProgress),

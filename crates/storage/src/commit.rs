@@ -1,25 +1,23 @@
-//! The journal's work queue: group commit, with no timer.
+//! The journal's work queue: group commit.
 //!
 //! # Invariant
 //!
 //! A group commit takes whatever has arrived, in order, and is one write and one fsync. Its records
 //! reach the catalog, and are reported durable, only after that fsync. A write may have to wait:
-//! for a journal file, for free space, or for maintenance to flush its backlog if the write would
-//! add to it.
+//! for a journal file, or for free space.
 
 mod bypass;
-mod slow_commits;
+mod spacing;
 
 use std::collections::VecDeque;
 use std::io;
 use std::mem::take;
-
-use hawser_model::Instant;
+use std::time::Duration;
 
 use self::bypass::Bypass;
-use self::slow_commits::SlowCommitDetector;
+use self::spacing::Spacing;
 use crate::catalog::Catalog;
-use crate::fs::{Access, BLOCK_BYTES, is_full};
+use crate::fs::{BLOCK_BYTES, is_full};
 use crate::journal::{GROUP_COMMIT_HEADER_BYTES, GroupCommitWriter};
 use crate::record::Record;
 use crate::shared::{Purpose, Request, Shared};
@@ -30,11 +28,13 @@ const USUAL_GROUP_COMMIT_BYTES: u64 = 4 << 20;
 /// Larger than a group commit, because the segments' fsyncs share one commit of the file system's
 /// own journal.
 const USUAL_BYPASS_BYTES: u64 = 16 << 20;
+/// The flush keeps pace with the journal in steps of this size.
+const STEP_BYTES: u64 = 256 << 10;
 
 pub struct Committer {
     writer: GroupCommitWriter,
     bypass: Bypass,
-    slow_commits: SlowCommitDetector,
+    spacing: Spacing,
     /// Writes that the bypass has not seen yet.
     arrived: VecDeque<(Ticket, Vec<Record>)>,
     /// The requests that are ready for a group commit. Internal writes come before the broker's.
@@ -46,38 +46,32 @@ impl Committer {
         Self {
             writer,
             bypass: Bypass::default(),
-            slow_commits: SlowCommitDetector::default(),
+            spacing: Spacing::default(),
             arrived: VecDeque::new(),
             waiting: VecDeque::new(),
         }
     }
 
-    pub fn work(
-        &mut self,
-        shared: &Shared,
-        now: Instant,
-        out: &mut Vec<Completion>,
-    ) -> io::Result<bool> {
-        if self.slow_commits.was_slow(now, shared.options.slow_commit_margin) {
-            shared.inbox.lock().journal.had_slow_commit = true;
-        }
+    pub fn work(&mut self, shared: &Shared, out: &mut Vec<Completion>) -> io::Result<bool> {
         let reported = self.collect(shared, out);
         let reported = self.divert(shared)? || reported;
         if self.waiting.is_empty() {
             return Ok(reported);
         }
-        let has_writes = self.internal_writes_waiting() < self.waiting.len();
         let (advanced, is_out_of_space) = match self.advance(shared, out) {
             Err(error) if is_full(&error) => (false, true),
             advanced => (advanced?, false),
         };
-        if advanced && has_writes {
-            self.slow_commits.note_group_commit(now);
-        }
         let status = &mut shared.inbox.lock().journal;
         status.is_out_of_space |= is_out_of_space;
         status.is_blocked = !advanced;
         Ok(advanced || reported)
+    }
+
+    /// Nothing is gained by waiting while requests are left over from the last group commit.
+    pub fn rest(&self, shared: &Shared) -> Duration {
+        let rest = self.spacing.rest(shared.folder.fs.stopwatch());
+        if self.waiting.is_empty() && self.arrived.is_empty() { rest } else { Duration::ZERO }
     }
 
     fn collect(&mut self, shared: &Shared, out: &mut Vec<Completion>) -> bool {
@@ -106,12 +100,10 @@ impl Committer {
     fn divert(&mut self, shared: &Shared) -> io::Result<bool> {
         let (has_free_space, has_arrivals) =
             (!shared.inbox.lock().is_full, !self.arrived.is_empty());
-        // A deferring disk writes everything only once anyway, and with a single fsync.
-        let may_bypass = has_free_space && !shared.pool.lock().is_deferring;
         while self.bypass.unsynced_bytes < USUAL_BYPASS_BYTES
             && let Some((ticket, records)) = self.arrived.pop_front()
         {
-            let records = self.bypass.divert(shared, records, may_bypass)?;
+            let records = self.bypass.divert(shared, records, has_free_space)?;
             self.waiting.push_back(Request::new(records, Purpose::Write(ticket)));
         }
         self.bypass.sync(shared)?;
@@ -123,23 +115,26 @@ impl Committer {
     }
 
     fn advance(&mut self, shared: &Shared, out: &mut Vec<Completion>) -> io::Result<bool> {
-        let is_behind = shared.catalog.lock().backlog_bytes() >= shared.options.backlog_bytes;
-        let eligible = self.waiting.iter().take_while(|it| !(is_behind && it.has_batches)).count();
-        if eligible == 0 {
-            return Ok(false);
-        }
-        let count = self.count_fitting(eligible);
+        let count = self.count_fitting();
         if count == 0 {
             return self.move_to_next_file(shared);
         }
         let records = self.waiting.range(..count).flat_map(|request| &request.records);
+        let began_at = shared.folder.fs.stopwatch();
         let group_commit_bytes = self.writer.write(&shared.folder, records)?;
-        shared.pool.lock().written_bytes += group_commit_bytes;
+        self.spacing.note_group_commit(began_at, shared.folder.fs.stopwatch());
+        let mut pool = shared.pool.lock();
+        let has_stepped = pool.written_bytes % STEP_BYTES + group_commit_bytes >= STEP_BYTES;
+        pool.written_bytes += group_commit_bytes;
+        drop(pool);
         self.finish(shared, count, out);
+        if has_stepped || shared.options.checkpoint_bytes < STEP_BYTES {
+            shared.wake(WorkQueue::Maintenance);
+        }
         Ok(true)
     }
 
-    fn count_fitting(&self, eligible: usize) -> usize {
+    fn count_fitting(&self) -> usize {
         let free_bytes = self.writer.place().free_bytes();
         let mut bytes = GROUP_COMMIT_HEADER_BYTES as u64;
         let fits = |request: &&Request| {
@@ -147,7 +142,7 @@ impl Committer {
             bytes += request.most_bytes;
             !has_enough && bytes <= free_bytes
         };
-        self.waiting.range(..eligible).take_while(fits).count()
+        self.waiting.iter().take_while(fits).count()
     }
 
     fn move_to_next_file(&mut self, shared: &Shared) -> io::Result<bool> {
@@ -156,10 +151,7 @@ impl Committer {
             shared.pool.lock().offer(group_commit_bytes.next_multiple_of(BLOCK_BYTES as u64));
         shared.wake(WorkQueue::Maintenance);
         let Some(next) = next else { return Ok(false) };
-        // Batches that stay in the journal will be read from it, most likely soon.
-        let is_cached = shared.pool.lock().is_deferring && !shared.options.skip_page_cache;
-        let access = if is_cached { Access::Buffered } else { Access::Direct };
-        let continued = self.writer.continue_in(&shared.folder, next, access);
+        let continued = self.writer.continue_in(&shared.folder, next);
         continued.inspect_err(|_| shared.pool.lock().take_back())?;
         shared.catalog.lock().advance(self.writer.place());
         Ok(true)
@@ -179,8 +171,7 @@ impl Committer {
             outcome.note(request.purpose, &catalog, out);
         }
         let position = catalog.position;
-        let is_flush_due = catalog.backlog_bytes() >= shared.options.flush_bytes;
-        let has_work_for_maintenance = is_flush_due || !catalog.garbage.is_empty();
+        let has_work_for_maintenance = !catalog.garbage.is_empty();
         drop(catalog);
 
         out.extend(outcome.ticket.map(|ticket| Completion::Durable { ticket, position }));
@@ -223,7 +214,6 @@ impl Outcome {
                         .map(|range| Completion::Corrupt { replica_id, range }),
                 );
             }
-            Purpose::Sorting => self.has_stored = true,
             Purpose::Compaction(replica_id, done @ Some(_)) => {
                 out.push(Completion::Compacted { replica_id, done })
             }

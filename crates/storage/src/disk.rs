@@ -7,6 +7,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use hawser_model::{DiskId, Now};
 use parking_lot::Mutex;
@@ -69,7 +70,7 @@ impl Disk {
         }
         let earlier = out.len();
         let worked = match work_queue {
-            WorkQueue::Journal => self.committer.lock().work(&self.shared, now.instant, out),
+            WorkQueue::Journal => self.committer.lock().work(&self.shared, out),
             WorkQueue::Maintenance => self.maintenance.lock().work(&self.shared, now, out),
             WorkQueue::Reads => self.reader.lock().work(&self.shared, out),
         };
@@ -82,6 +83,12 @@ impl Disk {
             self.stop();
             true
         })
+    }
+
+    /// How long the journal's queue should sleep before it works again, so that group commits leave
+    /// the device some operations.
+    pub fn rest(&self) -> Duration {
+        self.committer.lock().rest(&self.shared)
     }
 
     /// Parks the thread until the queue may have work. Returns false once the disk has failed or

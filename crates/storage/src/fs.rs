@@ -55,6 +55,15 @@ pub trait FileSystem: Send + Sync {
         files.iter().try_for_each(|file| file.sync())
     }
 
+    /// Makes the bytes and sizes of those of these files that exist durable. It may do that for the
+    /// whole file system, which costs one flush of the device however many they are.
+    fn sync_many(&self, names: &[String]) -> io::Result<()> {
+        for name in names {
+            if_found(self.open(name, Access::Buffered))?.map_or(Ok(()), |file| file.sync())?;
+        }
+        Ok(())
+    }
+
     /// Fails if the folder is gone, or may no longer be read and written.
     fn space(&self) -> io::Result<Space>;
 
@@ -95,9 +104,6 @@ pub trait File: Send + Sync {
     /// Hints that writeback of these bytes should start, and that they need not stay in the page
     /// cache.
     fn release(&self, _range: Range<u64>) {}
-
-    /// Hints that these bytes are about to be read.
-    fn prefetch(&self, _range: Range<u64>) {}
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -9,7 +9,7 @@
 //! any group commit that recovery looks for.
 
 mod group_commit;
-mod journal_check;
+mod location;
 mod pool;
 mod replay;
 
@@ -18,7 +18,7 @@ use std::io;
 use serde::{Deserialize, Serialize};
 
 pub use self::group_commit::{GROUP_COMMIT_HEADER_BYTES, GroupCommitWriter};
-pub use self::journal_check::{Finding, JournalCheck};
+pub use self::location::{JournalLocation, Pointer, PointerReader};
 pub use self::pool::Pool;
 pub use self::replay::{Ending, Replay};
 use crate::checksum::SALTED_CHECKSUM_BYTES;
@@ -36,17 +36,6 @@ const FILE_HEADER_BYTES: usize = SALTED_CHECKSUM_BYTES + size_of::<u64>();
 pub struct JournalFile {
     pub id: FileId,
     pub bytes: u64,
-}
-
-/// How a new file gets its blocks.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Blocks {
-    /// Each block is written in advance, so that no later fsync has to wait for the file system's
-    /// own journal.
-    Written,
-    /// The blocks are only reserved. This is for a file that may be filled only once, where writing
-    /// them in advance would double the I/O.
-    Reserved,
 }
 
 /// Where a group commit goes, and its number.
@@ -81,10 +70,10 @@ impl JournalFile {
         Name::Journal(self.id)
     }
 
-    pub fn create(folder: &Folder, bytes: u64, blocks: Blocks) -> io::Result<Self> {
+    pub fn create(folder: &Folder, bytes: u64) -> io::Result<Self> {
         let new = Self { id: folder.new_file_id(), bytes: bytes.next_multiple_of(BLOCK) };
         let file = folder.create(new.name(), Access::Direct)?;
-        if let Err(error) = new.fill(folder, &*file, blocks) {
+        if let Err(error) = new.fill(folder, &*file) {
             folder.remove(new.name())?;
             return Err(error);
         }
@@ -92,14 +81,10 @@ impl JournalFile {
         Ok(new)
     }
 
-    fn fill(self, folder: &Folder, file: &dyn File, blocks: Blocks) -> io::Result<()> {
-        const STEP_BYTES: u64 = 256 << 10;
+    fn fill(self, folder: &Folder, file: &dyn File) -> io::Result<()> {
         let mut buffer = AlignedBuffer::default();
-        let written_bytes = if blocks == Blocks::Written { self.bytes } else { 0 };
+        // Writing the blocks in advance would take the device from writes just as their rate grows.
         file.allocate(self.bytes)?;
-        for position in (BLOCK..written_bytes).step_by(STEP_BYTES as usize) {
-            file.write_at(position, buffer.get(STEP_BYTES.min(self.bytes - position) as usize))?;
-        }
         let header = buffer.get(BLOCK_BYTES);
         header[SALTED_CHECKSUM_BYTES..FILE_HEADER_BYTES].copy_from_slice(&self.bytes.to_le_bytes());
         folder.salt(self.id).put_checksum(0, &mut header[..FILE_HEADER_BYTES]);

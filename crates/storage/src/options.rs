@@ -6,7 +6,6 @@ use crate::fs::BLOCK_BYTES;
 
 const KIB: u64 = 1 << 10;
 const MIB: u64 = 1 << 20;
-const GIB: u64 = 1 << 30;
 
 /// No guarantee depends on these, and each may change when the disk is reopened.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -15,7 +14,8 @@ pub struct Options {
     pub first_journal_file_bytes: u64,
     /// The most that the journal grows to. Writes wait for a checkpoint when it is used up.
     pub journal_bytes: u64,
-    /// How much is journaled before a checkpoint begins. This bounds recovery.
+    /// How much is journaled from one checkpoint to the next. Memory holds about this much, and
+    /// recovery reads up to twice as much.
     pub checkpoint_bytes: u64,
     /// A checkpoint also begins at most this long after the last, if anything has been journaled.
     pub checkpoint_interval: Duration,
@@ -24,32 +24,12 @@ pub struct Options {
     /// Whether batches that are written only once use direct I/O. That halves their CPU cost, but a
     /// consumer that lags must read from the device.
     pub skip_page_cache: bool,
-    /// A disk that journals at least this much, and has slow group commits, defers writing batches
-    /// to segments.
-    pub defer_bytes_per_second: u64,
-    /// The most journal bytes that are kept for deferred batches. Zero means that the disk never
-    /// defers.
-    pub defer_bytes: u64,
-    /// With less free space than this a disk does not defer, and copies its deferred batches into
-    /// segments.
-    pub defer_min_free_bytes: u64,
-    /// Deferred batches are not copied into segments until they are this old, since they may expire
-    /// first.
-    pub sort_delay: Duration,
-    /// A group commit is slow if it takes this much longer than four times the disk's quickest.
-    pub slow_commit_margin: Duration,
-    /// How much committed data gathers in memory before it is written to segments.
-    pub flush_bytes: u64,
-    /// Writes wait while this much is yet to be written to segments.
-    pub backlog_bytes: u64,
     /// The most that a segment holds, whatever its topic allows.
     pub segment_bytes: u64,
     /// A segment may grow to this size within its first second, whatever its topic allows.
     pub burst_segment_bytes: u64,
     /// How much of a segment one index entry stands for. Fixed when the disk is labelled.
     pub index_interval_bytes: u64,
-    /// The most files that are held open while they wait for an fsync.
-    pub open_files: usize,
     /// The disk is full when it has less free space than this, and until it has twice as much.
     pub reserve_bytes: u64,
     /// The most keys that one pass of compaction holds, at about 30 bytes each.
@@ -68,22 +48,14 @@ impl Default for Options {
     fn default() -> Self {
         Self {
             first_journal_file_bytes: 128 * KIB,
-            journal_bytes: 256 * MIB,
-            checkpoint_bytes: 96 * MIB,
+            journal_bytes: 384 * MIB,
+            checkpoint_bytes: 128 * MIB,
             checkpoint_interval: Duration::from_secs(30),
             skip_journal_bytes: 128 * KIB,
             skip_page_cache: false,
-            defer_bytes_per_second: 4 * MIB,
-            defer_bytes: 32 * GIB,
-            defer_min_free_bytes: 4 * GIB,
-            sort_delay: Duration::from_secs(60),
-            slow_commit_margin: Duration::from_millis(8),
-            flush_bytes: 4 * MIB,
-            backlog_bytes: 32 * MIB,
             segment_bytes: 1024 * MIB,
             burst_segment_bytes: 32 * KIB,
             index_interval_bytes: 64 * KIB,
-            open_files: 256,
             reserve_bytes: 128 * MIB,
             compaction_keys: 800_000,
             tick: Duration::from_secs(1),
@@ -104,17 +76,9 @@ impl Options {
             checkpoint_interval: Duration::from_secs(3),
             skip_journal_bytes: 2 * KIB,
             skip_page_cache: false,
-            defer_bytes_per_second: 32 * KIB,
-            defer_bytes: 4 * MIB,
-            defer_min_free_bytes: 64 * KIB,
-            sort_delay: Duration::from_secs(1),
-            slow_commit_margin: Duration::ZERO,
-            flush_bytes: KIB,
-            backlog_bytes: 16 * KIB,
             segment_bytes: 4 * KIB,
             burst_segment_bytes: 0,
             index_interval_bytes: 512,
-            open_files: 4,
             reserve_bytes: 16 * KIB,
             compaction_keys: 16,
             tick: Duration::from_millis(200),
@@ -130,8 +94,7 @@ impl Options {
         let journal_bytes = self.journal_bytes.min(disk_bytes / 8).max(least_journal);
         Self {
             journal_bytes,
-            checkpoint_bytes: self.checkpoint_bytes.min(journal_bytes / 2),
-            backlog_bytes: self.backlog_bytes.max(self.flush_bytes).max(1),
+            checkpoint_bytes: self.checkpoint_bytes.min(journal_bytes / 3),
             segment_bytes: self.segment_bytes.min(disk_bytes / 16),
             reserve_bytes: self.reserve_bytes.min(disk_bytes / 32),
             tick: self.tick.max(Duration::from_millis(1)),

@@ -58,12 +58,6 @@ impl Policy {
 }
 
 impl SegmentLimits {
-    /// Whether a segment may take all that the next one holds.
-    pub fn allow_joining(self, first: &Segment, next: &Segment) -> bool {
-        first.size() + next.size() <= self.bytes
-            && next.last_appended_at.distance(first.first_appended_at) < self.age
-    }
-
     /// How many of these batches a segment may take. A new or empty one takes at least the first.
     pub fn count_admitted<'a>(
         self,

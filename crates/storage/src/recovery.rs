@@ -20,11 +20,10 @@ use crate::catalog::{Catalog, Tails};
 use crate::checkpoint::{CheckpointFiles, Loaded};
 use crate::commit::Committer;
 use crate::folder::{Folder, Label};
-use crate::fs::{Access, Claim, FileSystem, if_found, is_full};
-use crate::journal::{Blocks, Ending, GroupCommitWriter, JournalFile, Place, Pool, Replay};
-use crate::maintenance::{Flusher, Maintenance, check_whole_segment};
+use crate::fs::{Access, Claim, FileSystem, if_found};
+use crate::journal::{Ending, GroupCommitWriter, JournalFile, Place, Pool, Replay};
+use crate::maintenance::{Maintenance, check_whole_segment};
 use crate::name::{FileId, Name};
-use crate::segment::Segment;
 use crate::shared::Shared;
 use crate::{OpenError, Options, Owner, Recovered};
 
@@ -70,17 +69,14 @@ pub fn open(
     };
     let folder = Folder::new(fs, loaded.label.clone());
     let (mut checkpoint_files, mut catalog, tails) = loaded.settle(&*folder.fs)?;
-    let oldest_needed = tails.oldest_needed(&catalog);
     tails::restore(&folder, tails, &mut catalog)?;
     let shared = Shared::new(folder, options, catalog);
-    let mut flusher = Flusher::default();
 
     check_segments(&shared)?;
-    if replay(&shared, &mut flusher)? == Ending::Lossy {
-        abandon_journal(&shared, &mut flusher, &mut checkpoint_files)?;
+    if replay(&shared)? == Ending::Lossy {
+        abandon_journal(&shared, &mut checkpoint_files)?;
     }
     check_segments(&shared)?;
-    check_shelf(&shared)?;
     collect_garbage(&shared)?;
     tails::load_placed_tails(&shared)?;
     tails::cut_lost_tails(&shared);
@@ -92,8 +88,8 @@ pub fn open(
     let mut committer = Committer::new(GroupCommitWriter::open(&shared.folder, place)?);
     // The end marker is written now, so that what is about to be reported can never be mistaken for
     // a torn tail.
-    while committer.work(&shared, now.instant, &mut Vec::new())? {}
-    let maintenance = Maintenance::new(&shared, flusher, checkpoint_files, oldest_needed, now);
+    while committer.work(&shared, &mut Vec::new())? {}
+    let maintenance = Maintenance::new(&shared, checkpoint_files, now);
     Ok(Opened { shared, committer, maintenance, recovered })
 }
 
@@ -123,8 +119,7 @@ fn label(
         let advice = "it holds data but no checkpoint; empty it to use it as a new disk";
         return Err(OpenError::Failed(advice.into()));
     }
-    let journal =
-        JournalFile::create(&folder, options.least_journal_file_bytes(), Blocks::Written)?;
+    let journal = JournalFile::create(&folder, options.least_journal_file_bytes())?;
     CheckpointFiles::create(&**fs, &folder.label, &Catalog::new(Place::at_start(journal, 0)))?;
     CheckpointFiles::load(&**fs)?
         .ok_or_else(|| OpenError::Failed("its new label has vanished".into()))
@@ -161,39 +156,15 @@ fn check_segments(shared: &Shared) -> io::Result<()> {
     Ok(())
 }
 
-/// Turns pointers into journal files that are gone or too short into gaps.
-fn check_shelf(shared: &Shared) -> io::Result<()> {
-    let shelved = shared.catalog.lock().shelf.files().clone();
-    let mut broken = BTreeSet::new();
-    for (volume, file) in shelved {
-        let found = shared.folder.open(file.name(), Access::Buffered)?;
-        if found.map(|it| it.size()).transpose()? != Some(file.bytes) {
-            broken.insert(volume.generation());
-        }
-    }
-    let mut suspects = Vec::new();
-    for (&replica_id, log) in shared.catalog.lock().logs() {
-        let segments = log.history.pointer_segments();
-        let is_suspect = |(generation, segment): &(_, &Segment)| {
-            broken.contains(generation) && segment.end > log.retained_from()
-        };
-        suspects.extend(segments.filter(is_suspect).map(|(_, &segment)| (replica_id, segment)));
-    }
-    suspects
-        .into_iter()
-        .try_for_each(|(replica_id, segment)| check_whole_segment(shared, replica_id, segment))
-}
-
 fn files(catalog: &Catalog) -> impl Iterator<Item = Name> {
     let shelved = catalog.shelf.files().values().map(|file| file.name());
     catalog.logs().values().flat_map(|log| log.files()).chain(shelved)
 }
 
-fn replay(shared: &Shared, flusher: &mut Flusher) -> io::Result<Ending> {
+fn replay(shared: &Shared) -> io::Result<Ending> {
     let place = shared.catalog.lock().journal();
     let shelved = shared.catalog.lock().shelf.files().values().map(|file| file.id).collect();
     let mut replay = Replay::open(&shared.folder, place, &shelved)?;
-    let mut has_free_space = true;
     while let Some(records) = replay.next_group_commit()? {
         let mut catalog = shared.catalog.lock();
         if let Err(illegal) = records.into_iter().try_for_each(|record| catalog.apply(record)) {
@@ -201,36 +172,18 @@ fn replay(shared: &Shared, flusher: &mut Flusher) -> io::Result<Ending> {
             return Ok(Ending::Lossy);
         }
         catalog.advance(replay.place);
-        let is_flush_due = catalog.backlog_bytes() >= shared.options.flush_bytes;
-        drop(catalog);
-        if is_flush_due && has_free_space {
-            match flusher.flush(shared) {
-                Err(error) if is_full(&error) => has_free_space = false,
-                flushed => flushed?,
-            }
-        }
     }
-    replay.settle()?;
     *shared.pool.lock() = Pool::new(replay.chain.clone(), replay.spare(), replay.replayed_bytes);
     Ok(replay.ending())
 }
 
 /// Starts a new journal, numbered so that no group commit of the old one can be mistaken for one of
 /// its own.
-fn abandon_journal(
-    shared: &Shared,
-    flusher: &mut Flusher,
-    checkpoint_files: &mut CheckpointFiles,
-) -> io::Result<()> {
+fn abandon_journal(shared: &Shared, checkpoint_files: &mut CheckpointFiles) -> io::Result<()> {
     let folder = &shared.folder;
     tracing::warn!(disk = %folder.label.disk, "the journal is corrupt, and durable writes are lost");
-    let file =
-        JournalFile::create(folder, shared.options.least_journal_file_bytes(), Blocks::Written)?;
+    let file = JournalFile::create(folder, shared.options.least_journal_file_bytes())?;
     *shared.pool.lock() = Pool::new(vec![file], Vec::new(), 0);
-    let mut names = flusher.unsynced.names();
-    while !names.is_empty() {
-        flusher.unsynced.fsync_some(shared, &mut names, usize::MAX)?;
-    }
     folder.fs.sync_folder()?;
     let mut catalog = shared.catalog.lock();
     let group_commit = catalog.journal().group_commit + NUMBERING_GAP;
@@ -238,7 +191,8 @@ fn abandon_journal(
     catalog.position += NUMBERING_GAP;
     catalog.closed_by = None;
     catalog.lossy = true;
-    let encoded = checkpoint_files.encode(&folder.label, &catalog, &Tails::of(&catalog, None));
+    let encoded =
+        checkpoint_files.snapshot(&folder.label, &catalog, &Tails::all(&catalog)).encode(&[]);
     drop(catalog);
     checkpoint_files.write(&*folder.fs, &encoded)
 }

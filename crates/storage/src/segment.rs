@@ -8,7 +8,6 @@
 mod encoder;
 mod frame;
 mod index;
-mod pointer;
 mod scanner;
 
 use std::ops::Range;
@@ -19,10 +18,8 @@ use serde::{Deserialize, Serialize};
 
 pub use self::encoder::Encoder;
 pub use self::index::{Index, Slots};
-pub use self::pointer::{JournalLocation, Pointer, PointerReader};
 pub use self::scanner::{Corruption, Cursor, Scanner, Step};
 use crate::name::{FileId, Name};
-use crate::volume::Generation;
 
 pub const BEFORE_ALL_TIME: Timestamp = Timestamp::new(i64::MIN);
 /// For retention, a record's timestamp counts as at most this far ahead of the append time.
@@ -37,8 +34,6 @@ pub struct Segment {
     pub end: Offset,
     /// The bytes of the file that are in use.
     pub bytes: u64,
-    /// The size of the batch bodies in the journal that the segment points to.
-    pub pointed_bytes: u64,
     /// The size of its batches in Kafka's format, without our framing and padding.
     pub batch_bytes: u64,
     /// The greatest timestamp of any record.
@@ -58,10 +53,6 @@ pub enum Origin {
     Compaction,
     /// Written directly, before its batches were committed, instead of through the journal.
     Bypass,
-    /// Its frames may point into these journal files, instead of holding their bodies.
-    Pointers(Generation),
-    /// Copied from segments of pointers.
-    Sorted,
 }
 
 impl Segment {
@@ -72,7 +63,6 @@ impl Segment {
             start,
             end: start,
             bytes: 0,
-            pointed_bytes: 0,
             batch_bytes: 0,
             greatest_time: BEFORE_ALL_TIME,
             greatest_known_time: BEFORE_ALL_TIME,
@@ -81,10 +71,8 @@ impl Segment {
         }
     }
 
-    /// The bytes of log that the segment represents, including bodies that are still in the
-    /// journal.
     pub fn size(&self) -> u64 {
-        self.bytes + self.pointed_bytes
+        self.bytes
     }
 
     pub fn range(&self) -> Range<Offset> {

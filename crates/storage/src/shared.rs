@@ -19,7 +19,7 @@ use crate::folder::Folder;
 use crate::journal::Pool;
 use crate::name::FileId;
 use crate::policy::Policy;
-use crate::record::{Entry, LogEntry, Record};
+use crate::record::Record;
 use crate::search::Search;
 use crate::segment::Corruption;
 use crate::{
@@ -78,15 +78,12 @@ pub struct JournalStatus {
     /// Whether the last group commit holds data, so that corruption in it must not be mistaken for
     /// a torn tail.
     pub needs_end_marker: bool,
-    /// Whether a group commit has been slow since the last tick.
-    pub had_slow_commit: bool,
 }
 
 /// Records that go into one group commit together.
 pub struct Request {
     pub records: Vec<Record>,
     pub most_bytes: u64,
-    pub has_batches: bool,
     pub purpose: Purpose,
 }
 
@@ -95,7 +92,6 @@ pub enum Purpose {
     Fill(ReplicaId, Range<Offset>),
     /// Has the outcome if this is the last request of its pass.
     Compaction(ReplicaId, Option<Compacted>),
-    Sorting,
     Recovery,
     EndMarker,
 }
@@ -130,9 +126,7 @@ struct Wakeup {
 impl Request {
     pub fn new(records: Vec<Record>, purpose: Purpose) -> Self {
         let most_bytes = records.iter().map(Record::most_bytes).sum::<usize>() as u64;
-        let has_batches =
-            records.iter().any(|it| matches!(it.entry, Entry::Log(_, LogEntry::Batch(_))));
-        Self { records, most_bytes, has_batches, purpose }
+        Self { records, most_bytes, purpose }
     }
 }
 

@@ -28,15 +28,13 @@ pub struct Walk<'a> {
     pub range: Range<Offset>,
     pub access: Access,
     /// The walk stops before exceeding this many bytes, but returns at least one batch. A walk with
-    /// such a limit also stops once it has spent long on pointers, or on one segment after another.
+    /// such a limit also stops once it has spent long on one segment after another.
     pub max_bytes: u64,
     /// Batches with no record this late are passed over.
     pub earliest: Timestamp,
     /// Whether to include batches before the log start offset that have not been deleted yet.
     pub includes_trimmed: bool,
     bytes: u64,
-    /// Times the following of pointers, from the first one.
-    following: Option<Turn<'a>>,
     pause: Option<Pause<'a>>,
 }
 
@@ -64,7 +62,6 @@ impl<'a> Walk<'a> {
             earliest: BEFORE_ALL_TIME,
             includes_trimmed: false,
             bytes: 0,
-            following: None,
             pause: None,
         }
     }
@@ -156,7 +153,7 @@ impl<'a> Walk<'a> {
         Ok(Flow::Continue(()))
     }
 
-    fn open(&self, segment: Segment) -> io::Result<Scanner<'a>> {
+    fn open(&self, segment: Segment) -> io::Result<Scanner> {
         let folder = &self.shared.folder;
         let mut scanner = Scanner::open(folder, self.replica_id, segment, self.access)?;
         scanner.read_ahead_bytes = self.read_ahead_bytes();
@@ -203,18 +200,10 @@ impl<'a> Walk<'a> {
         if wanted != ControlFlow::Continue(true) {
             return Ok(Stride::Taken(wanted.map_continue(drop)));
         }
-        if frame.pointer.is_some() && self.has_followed_for_long() {
-            return Ok(Stride::Taken(Flow::Break(())));
-        }
         Ok(match scanner.body(&frame)? {
             Some(body) => Stride::Taken(self.hand_over(Batch { header, body }, visit)),
             None => Stride::Corruption(Corruption::of_body(header)),
         })
-    }
-
-    fn has_followed_for_long(&mut self) -> bool {
-        let turn = self.following.get_or_insert_with(|| Turn::begin(&self.shared.folder));
-        turn.is_over() && self.may_stop()
     }
 
     fn may_stop(&self) -> bool {

@@ -146,7 +146,6 @@ fn controller_settings(dice: &mut Dice) -> hawser_controller::Settings {
 fn storage_options(dice: &mut Dice) -> Options {
     Options {
         checkpoint_interval: dice.time(millis(200)..seconds(30)),
-        flush_bytes: dice.size(1..=8 << 10),
         segment_bytes: dice.size(1 << 10..=1 << 17),
         index_interval_bytes: dice.size(128..=4096),
         scrub_bytes_per_second: 256 << 10,

@@ -57,8 +57,7 @@ impl Broker {
                 self.suggest_compaction(replica_id, before, compaction);
             }
             Completion::Compacted { replica_id, done } => self.finish_compaction(replica_id, done),
-            Completion::Usage { replicas, total_bytes, free_bytes, deferred_bytes } => {
-                disk.deferred_bytes = deferred_bytes;
+            Completion::Usage { replicas, total_bytes, free_bytes } => {
                 (disk.total_bytes, disk.free_bytes) = (total_bytes, free_bytes);
                 replicas
                     .into_iter()

@@ -54,7 +54,6 @@ impl Disks {
             path: disk.path.clone(),
             report: disk.report(),
             backlog: disk.writes.backlog(now),
-            deferred_bytes: disk.deferred_bytes,
             scrub: disk.scrub,
             fsync_waits: disk.writes.fsync_waits.clone(),
         });

@@ -135,13 +135,6 @@ impl Reading {
                 |disk| Some(disk.report?.free_bytes as f64),
             ),
             (
-                "disk_deferred_bytes",
-                "Bytes of journal that are kept because a busy disk has put off copying their \
-                 batches to segments. They are durable. At storage.defer_bytes the disk must \
-                 write everything twice again, which can halve its throughput.",
-                |disk| Some(disk.deferred_bytes as f64),
-            ),
-            (
                 "disk_scrub_checked_bytes",
                 "Bytes that the current pass of the scrub, which reads the disk back in search of \
                  corruption, has checked so far.",

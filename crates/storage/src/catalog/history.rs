@@ -15,8 +15,7 @@ use hawser_model::Offset;
 use serde::{Deserialize, Serialize};
 
 use crate::name::FileId;
-use crate::segment::{Origin, Segment};
-use crate::volume::Generation;
+use crate::segment::Segment;
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct History {
@@ -42,13 +41,6 @@ impl History {
 
     pub fn segments(&self) -> &BTreeMap<FileId, Segment> {
         &self.segments
-    }
-
-    pub fn pointer_segments(&self) -> impl Iterator<Item = (Generation, &Segment)> {
-        self.segments.values().filter_map(|segment| match segment.origin {
-            Origin::Pointers(generation) => Some((generation, segment)),
-            _ => None,
-        })
     }
 
     /// The whole of each extent that overlaps the range, in order.

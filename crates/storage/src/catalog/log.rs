@@ -18,9 +18,10 @@ use serde::{Deserialize, Serialize};
 use super::Saved;
 use super::history::History;
 use super::uncommitted::{Body, Uncommitted};
+use crate::journal::JournalLocation;
 use crate::name::{FileId, Name};
 use crate::record::{HistoryVersion, LogEntry, ReplicaInstance};
-use crate::segment::{JournalLocation, Origin, Segment};
+use crate::segment::{Origin, Segment};
 
 /// Keeps the checkpoint small when much of a disk is corrupt.
 const MOST_CORRUPT_HEADERS: usize = 1000;
@@ -42,7 +43,7 @@ pub struct Log {
     /// be rebuilt from headers alone, so it need not be lost with such a batch.
     corrupt: BTreeMap<Offset, BatchHeader>,
     #[serde(skip)]
-    unwritten: VecDeque<Unwritten>,
+    unwritten: VecDeque<Batch>,
     #[serde(skip)]
     unwritten_bytes: u64,
     #[serde(skip)]
@@ -50,14 +51,6 @@ pub struct Log {
     /// The segment that receives this replica's batches while they bypass the journal.
     #[serde(skip)]
     pub placing: Option<FileId>,
-}
-
-/// A committed batch that has not been written to a segment yet.
-pub struct Unwritten {
-    pub batch: Batch,
-    /// Where its body is in the journal. `None` if that is not known, as after a restore from a
-    /// checkpoint.
-    pub location: Option<JournalLocation>,
 }
 
 /// Where to read from some offset on.
@@ -106,7 +99,7 @@ impl Log {
         self.unwritten_bytes + if self.saved.is_large() { self.saved.unwritten_bytes } else { 0 }
     }
 
-    pub fn unwritten(&self) -> &VecDeque<Unwritten> {
+    pub fn unwritten(&self) -> &VecDeque<Batch> {
         &self.unwritten
     }
 
@@ -128,9 +121,9 @@ impl Log {
         self.uncommitted.push_back(batch);
     }
 
-    pub fn push_unwritten(&mut self, batch: Batch, location: Option<JournalLocation>) {
+    pub fn push_unwritten(&mut self, batch: Batch) {
         self.unwritten_bytes += batch.size() as u64;
-        self.unwritten.push_back(Unwritten { batch, location });
+        self.unwritten.push_back(batch);
     }
 
     pub fn uncommitted_mut(&mut self) -> impl Iterator<Item = &mut Uncommitted> {
@@ -204,9 +197,7 @@ impl Log {
                     segment.note(&header, placement.batch_bytes, placement.end);
                     self.history.store(segment, header.base..header.end());
                 }
-                Body::Journaled(Some(body), location) => {
-                    self.push_unwritten(Batch { header, body }, location)
-                }
+                Body::Journaled(Some(body), _) => self.push_unwritten(Batch { header, body }),
                 Body::Journaled(None, _) => self.note_corrupt(header),
             }
         }
@@ -226,7 +217,7 @@ impl Log {
     /// The first offset at or after this one that is not missing, or else `committed`.
     pub fn next_held(&self, offset: Offset) -> Offset {
         let stored = self.history.extents(offset..self.committed).next().map(|it| it.0.start);
-        let mut unwritten = self.unwritten.iter().map(|it| it.batch.header);
+        let mut unwritten = self.unwritten.iter().map(|it| it.header);
         let unwritten = unwritten.find(|it| it.end() > offset).map(|it| it.base);
         stored.into_iter().chain(unwritten).fold(self.committed, Offset::min).max(offset)
     }
@@ -237,9 +228,9 @@ impl Log {
 
     /// Records that a segment holds the range, and drops those batches from memory.
     pub fn store(&mut self, segment: Segment, range: Range<Offset>) {
-        let first = self.unwritten.partition_point(|it| it.batch.header.base < range.start);
-        let after = self.unwritten.partition_point(|it| it.batch.header.end() <= range.end);
-        for Unwritten { batch, .. } in self.unwritten.drain(first..after.max(first)) {
+        let first = self.unwritten.partition_point(|it| it.header.base < range.start);
+        let after = self.unwritten.partition_point(|it| it.header.end() <= range.end);
+        for batch in self.unwritten.drain(first..after.max(first)) {
             self.unwritten_bytes -= batch.size() as u64;
         }
         if self.unwritten.is_empty() {
@@ -268,8 +259,8 @@ impl Log {
     }
 
     fn drop_unwritten_before(&mut self, end: Offset) {
-        while let Some(first) = self.unwritten.pop_front_if(|it| it.batch.header.end() <= end) {
-            self.unwritten_bytes -= first.batch.size() as u64;
+        while let Some(first) = self.unwritten.pop_front_if(|it| it.header.end() <= end) {
+            self.unwritten_bytes -= first.size() as u64;
         }
     }
 
@@ -277,7 +268,7 @@ impl Log {
     pub fn missing(&self, range: Range<Offset>) -> Vec<Range<Offset>> {
         let range = range.start.max(self.start)..range.end.min(self.committed);
         let mut held: Vec<_> = self.history.extents(range.clone()).map(|it| it.0).collect();
-        let in_memory = self.unwritten.iter().map(|it| it.batch.header.base..it.batch.header.end());
+        let in_memory = self.unwritten.iter().map(|it| it.header.base..it.header.end());
         held.extend(in_memory.take_while(|batch| batch.start < range.end));
         held.sort_by_key(|part| part.start);
         held.push(range.end..range.end);
@@ -313,11 +304,11 @@ impl Log {
         if let Some((extent, &segment)) = self.history.extents(offset..offset + 1).next() {
             return Some(Location::Segment { segment, end: extent.end });
         }
-        let unwritten = self.unwritten.partition_point(|it| it.batch.header.end() <= offset);
+        let unwritten = self.unwritten.partition_point(|it| it.header.end() <= offset);
         let uncommitted = self.uncommitted.partition_point(|it| it.header.end() <= offset);
         let mut batches = Vec::new();
         let (mut next, mut bytes) = (offset, 0);
-        let in_memory = self.unwritten.range(unwritten..).map(|it| it.batch.clone());
+        let in_memory = self.unwritten.range(unwritten..).cloned();
         for batch in in_memory.chain(self.uncommitted_from(uncommitted)) {
             if batch.header.base > next || bytes > max_bytes {
                 break;

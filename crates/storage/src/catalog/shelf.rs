@@ -1,16 +1,11 @@
-//! The *shelf*: journal files that are no longer written, but that segments may still point into.
-//!
-//! # Invariant
-//!
-//! A file stays here, unchanged, while any segment points into its generation. Pointers are made
-//! only into files that are here or are being written.
+//! The *shelf*: journal files that are no longer written, but that a checkpoint may still need.
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
 use crate::journal::JournalFile;
-use crate::volume::{Generation, Volume};
+use crate::volume::Volume;
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Shelf {
@@ -38,14 +33,9 @@ impl Shelf {
         self.current = self.current.next();
     }
 
-    /// Removes and returns the files before a volume, except those of the generations that are
-    /// needed.
-    pub fn release(
-        &mut self,
-        before: Volume,
-        is_needed: impl Fn(Generation) -> bool,
-    ) -> Vec<JournalFile> {
-        let released = self.files.extract_if(..before, |volume, _| !is_needed(volume.generation()));
+    /// Removes and returns the files before a volume.
+    pub fn release(&mut self, before: Volume) -> Vec<JournalFile> {
+        let released = self.files.extract_if(..before, |_, _| true);
         released.map(|(_, file)| file).collect()
     }
 }

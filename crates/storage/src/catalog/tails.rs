@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 
 use super::uncommitted::Uncommitted;
 use super::{Body, Catalog, Log};
+use crate::journal::JournalLocation;
 use crate::record::Placement;
-use crate::segment::JournalLocation;
 use crate::volume::Volume;
 
 #[derive(Default, Serialize, Deserialize)]
@@ -32,8 +32,23 @@ enum Whereabouts {
 }
 
 impl Tails {
-    /// Copies the bodies, except those that lie in the volume `left_from` or a later one.
-    pub fn of(catalog: &Catalog, left_from: Option<Volume>) -> Self {
+    /// The uncommitted batches, which a flush leaves in memory. Those in the last two volumes stay
+    /// in the journal, and the bodies of older ones are copied.
+    pub fn uncommitted(catalog: &Catalog) -> Self {
+        let left_from = Some(catalog.shelf.current().previous());
+        Self::of(
+            catalog,
+            left_from.filter(|&it| catalog.shelf.holds(it)).or(Some(catalog.shelf.current())),
+            false,
+        )
+    }
+
+    /// Copies the body of every batch that is in memory.
+    pub fn all(catalog: &Catalog) -> Self {
+        Self::of(catalog, None, true)
+    }
+
+    fn of(catalog: &Catalog, left_from: Option<Volume>, with_unwritten: bool) -> Self {
         let locate = |body: Option<&Bytes>, location: Option<JournalLocation>| {
             let left = location.filter(|it| left_from.is_some_and(|from| it.volume >= from));
             match left.zip(body) {
@@ -45,12 +60,8 @@ impl Tails {
         };
         let mut tails = Vec::new();
         for (&replica_id, log) in catalog.logs() {
-            for it in log.unwritten() {
-                tails.push((
-                    replica_id,
-                    it.batch.header,
-                    locate(Some(&it.batch.body), it.location),
-                ));
+            for batch in log.unwritten().iter().take_while(|_| with_unwritten) {
+                tails.push((replica_id, batch.header, locate(Some(&batch.body), None)));
             }
             for it in log.uncommitted_entries() {
                 let whereabouts = match &it.body {
@@ -95,9 +106,7 @@ impl Tails {
 fn restore_batch(log: &mut Log, header: BatchHeader, body: Body) {
     match body {
         _ if header.base >= log.committed => log.push_uncommitted(Uncommitted { header, body }),
-        Body::Journaled(Some(body), location) => {
-            log.push_unwritten(Batch { header, body }, location)
-        }
+        Body::Journaled(Some(body), _) => log.push_unwritten(Batch { header, body }),
         Body::Journaled(None, _) => log.note_corrupt(header),
         Body::Placed(..) => {}
     }

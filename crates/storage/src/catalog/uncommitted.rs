@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use hawser_protocol::batch::{Batch, BatchHeader};
 
+use crate::journal::JournalLocation;
 use crate::record::Placement;
-use crate::segment::JournalLocation;
 
 pub struct Uncommitted {
     pub header: BatchHeader,

@@ -29,6 +29,7 @@ use crate::shared::Shared;
 const SMOOTHING: u64 = 8;
 /// A replica returns to the journal when its usual append is this many times too small.
 const HYSTERESIS: u64 = 4;
+const MOST_OPEN_FILES: usize = 256;
 
 #[derive(Default)]
 pub struct Bypass {
@@ -223,7 +224,7 @@ impl Bypass {
         if let Some(file) = self.unsynced.get(&segment.id) {
             return Ok(Some(file.clone()));
         }
-        if self.unsynced.len() >= shared.options.open_files {
+        if self.unsynced.len() >= MOST_OPEN_FILES {
             self.sync(shared)?;
         }
         let access = if shared.options.skip_page_cache { Access::Direct } else { Access::Buffered };

@@ -292,8 +292,4 @@ impl File for FaultyFile {
     fn release(&self, range: Range<u64>) {
         self.inner.release(range);
     }
-
-    fn prefetch(&self, range: Range<u64>) {
-        self.inner.prefetch(range);
-    }
 }

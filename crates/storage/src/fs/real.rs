@@ -7,7 +7,7 @@ use std::io;
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -22,12 +22,14 @@ const SLOW_SYNC: Duration = Duration::from_micros(500);
 pub struct RealFileSystem {
     folder: PathBuf,
     made_at: Instant,
+    /// `syncfs` reports the writeback errors since its descriptor was opened, so this stays open.
+    watched: OnceLock<fs::File>,
 }
 
 impl RealFileSystem {
     /// Touches nothing. The folder is created, if need be, when it is locked.
     pub fn new(folder: impl Into<PathBuf>) -> Self {
-        Self { folder: folder.into(), made_at: Instant::now() }
+        Self { folder: folder.into(), made_at: Instant::now(), watched: OnceLock::new() }
     }
 
     fn open_file(&self, name: &str, access: Access, create: bool) -> io::Result<Arc<dyn File>> {
@@ -58,6 +60,7 @@ impl FileSystem for RealFileSystem {
         self.create_folder()?;
         let folder = fs::File::open(&self.folder)?;
         folder.try_lock()?;
+        _ = self.watched.set(fs::File::open(&self.folder)?);
         Ok(Box::new(folder))
     }
 
@@ -113,6 +116,12 @@ impl FileSystem for RealFileSystem {
                 helpers.into_iter().map(|it| it.join().expect("an fsync does not panic"));
             outcomes.fold(fsync_some(), Result::and)
         })
+    }
+
+    #[cfg(target_os = "linux")]
+    fn sync_many(&self, _names: &[String]) -> io::Result<()> {
+        let folder = self.watched.get().expect("a folder is locked before it is written");
+        rustix::fs::syncfs(folder).map_err(|error| sync_failure(error.into()))
     }
 
     fn stopwatch(&self) -> Duration {
@@ -194,11 +203,6 @@ impl File for RealFile {
     #[cfg(target_os = "linux")]
     fn release(&self, range: Range<u64>) {
         advise(&self.0, range, rustix::fs::Advice::DontNeed);
-    }
-
-    #[cfg(target_os = "linux")]
-    fn prefetch(&self, range: Range<u64>) {
-        advise(&self.0, range, rustix::fs::Advice::WillNeed);
     }
 }
 

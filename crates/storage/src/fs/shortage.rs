@@ -96,6 +96,10 @@ impl FileSystem for RetryingFileSystem {
         self.inner.sync_together(files)
     }
 
+    fn sync_many(&self, names: &[String]) -> io::Result<()> {
+        self.retrier.run(|| self.inner.sync_many(names))
+    }
+
     fn space(&self) -> io::Result<Space> {
         self.retrier.run(|| self.inner.space())
     }
@@ -132,10 +136,6 @@ impl File for RetryingFile {
 
     fn release(&self, range: Range<u64>) {
         self.inner.release(range);
-    }
-
-    fn prefetch(&self, range: Range<u64>) {
-        self.inner.prefetch(range);
     }
 }
 

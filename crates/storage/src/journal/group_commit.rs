@@ -21,14 +21,12 @@ use crate::folder::Folder;
 use crate::fs::{Access, AlignedBuffer, File};
 use crate::record::{Entry, Journaled, Record};
 
-const MAGIC: &[u8; 3] = b"HWJ";
+const MAGIC: &[u8; 4] = b"HWJ\0";
 pub const GROUP_COMMIT_HEADER_BYTES: usize = 48;
 
 #[derive(Clone, Copy)]
 pub struct Header {
     pub group_commit: u64,
-    /// Whether it was written through the page cache.
-    pub was_cached: bool,
     entry_bytes: u64,
     payload_bytes: u64,
     entry_checksum: u32,
@@ -53,7 +51,6 @@ impl Header {
         let verified = salt.verify(position, bytes.get(..GROUP_COMMIT_HEADER_BYTES)?)?;
         let mut fields = verified.strip_prefix(MAGIC)?;
         Some(Self {
-            was_cached: fields.get_u8() != 0,
             group_commit: fields.get_u64_le(),
             entry_bytes: fields.get_u64_le(),
             payload_bytes: fields.get_u64_le(),
@@ -83,7 +80,6 @@ impl Header {
     fn encode(&self, salt: Salt, position: u64, out: &mut [u8]) {
         let mut fields = &mut out[SALTED_CHECKSUM_BYTES..];
         fields.put_slice(MAGIC);
-        fields.put_u8(self.was_cached.into());
         fields.put_u64_le(self.group_commit);
         fields.put_u64_le(self.entry_bytes);
         fields.put_u64_le(self.payload_bytes);
@@ -118,7 +114,6 @@ impl Header {
 
 pub struct GroupCommitWriter {
     file: Arc<dyn File>,
-    access: Access,
     place: Place,
     entries: Vec<u8>,
     /// The position and checksum of each payload of the last group commit.
@@ -128,9 +123,9 @@ pub struct GroupCommitWriter {
 
 impl GroupCommitWriter {
     pub fn open(folder: &Folder, place: Place) -> io::Result<Self> {
-        let file = open(folder, place.file, Access::Direct)?;
+        let file = open(folder, place.file)?;
         let (entries, payloads, buffer) = Default::default();
-        Ok(Self { file, access: Access::Direct, place, entries, payloads, buffer })
+        Ok(Self { file, place, entries, payloads, buffer })
     }
 
     pub fn place(&self) -> Place {
@@ -164,15 +159,10 @@ impl GroupCommitWriter {
         Ok(header.group_commit_bytes())
     }
 
-    pub fn continue_in(
-        &mut self,
-        folder: &Folder,
-        next: JournalFile,
-        access: Access,
-    ) -> io::Result<()> {
-        let file = open(folder, next, access)?;
+    pub fn continue_in(&mut self, folder: &Folder, next: JournalFile) -> io::Result<()> {
+        let file = open(folder, next)?;
         self.write(folder, [Record::bare(Entry::Continue(next))].iter())?;
-        (self.file, self.access) = (file, access);
+        self.file = file;
         self.place = Place::at_start(next, self.place.group_commit);
         Ok(())
     }
@@ -198,7 +188,6 @@ impl GroupCommitWriter {
         self.payloads.iter_mut().for_each(|payload| payload.position += first);
         Header {
             group_commit: self.place.group_commit,
-            was_cached: self.access == Access::Buffered,
             entry_bytes: self.entries.len() as u64,
             payload_bytes,
             entry_checksum: checksum(&self.entries),
@@ -207,7 +196,7 @@ impl GroupCommitWriter {
     }
 }
 
-fn open(folder: &Folder, file: JournalFile, access: Access) -> io::Result<Arc<dyn File>> {
-    let opened = folder.open(file.name(), access)?;
+fn open(folder: &Folder, file: JournalFile) -> io::Result<Arc<dyn File>> {
+    let opened = folder.open(file.name(), Access::Direct)?;
     opened.ok_or_else(|| io::Error::other(format!("{} has been deleted", file.name())))
 }

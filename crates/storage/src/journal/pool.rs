@@ -2,8 +2,7 @@
 //!
 //! # Invariant
 //!
-//! A file is spare only if neither checkpoint needs a group commit in it, and no segment points
-//! into it.
+//! A file is spare only if neither checkpoint needs a group commit in it.
 
 use std::collections::VecDeque;
 
@@ -12,12 +11,6 @@ use crate::Options;
 
 /// The journal at its largest has about this many files.
 const FILES_WHEN_GROWN: u64 = 16;
-/// While the disk defers, files are freed a generation at a time. It then keeps this many times
-/// more of them, since removing one and creating another costs the device about as much as filling
-/// it.
-const DEFERRING_FACTOR: u64 = 2;
-/// A deferring disk also fills files quickly, so it keeps this many ready.
-const DEFERRING_SPARES: u64 = 4;
 
 #[derive(Default)]
 pub struct Pool {
@@ -28,12 +21,11 @@ pub struct Pool {
     wanted_bytes: Option<u64>,
     /// All that has been journaled since the checkpoint that the disk was opened from.
     pub written_bytes: u64,
-    pub is_deferring: bool,
 }
 
 impl Pool {
     pub fn new(chain: Vec<JournalFile>, spare: Vec<JournalFile>, written_bytes: u64) -> Self {
-        Self { chain: chain.into(), spare, wanted_bytes: None, written_bytes, is_deferring: false }
+        Self { chain: chain.into(), spare, wanted_bytes: None, written_bytes }
     }
 
     /// Takes a spare file for a group commit of this size. If there is none, the size is remembered
@@ -79,25 +71,20 @@ impl Pool {
         let usual = self.bytes().min(options.journal_bytes / FILES_WHEN_GROWN).max(least);
         let size = usual.max(self.wanted_bytes.unwrap_or(0) + FILE_OVERHEAD_BYTES);
         let spare_bytes: u64 = self.spare.iter().map(|file| file.bytes).sum();
-        let ready_bytes = if self.is_deferring { DEFERRING_SPARES * usual } else { usual / 2 };
-        let is_short = self.wanted_bytes.is_some() || spare_bytes < ready_bytes;
-        let fits = self.bytes() + size <= self.most_bytes(options);
+        let is_short = self.wanted_bytes.is_some() || spare_bytes < usual / 2;
+        let fits = self.bytes() + size <= options.journal_bytes;
         (is_short && fits || self.awaits_growth()).then_some(size)
     }
 
     /// Gives up the smallest spare file, if the journal has outgrown its limit.
     pub fn shed(&mut self, options: &Options) -> Option<JournalFile> {
         self.spare.sort_by_key(|file| file.bytes);
-        let is_over = self.bytes() > self.most_bytes(options) && self.spare.len() > 1;
+        let is_over = self.bytes() > options.journal_bytes && self.spare.len() > 1;
         is_over.then(|| self.spare.remove(0))
     }
 
     pub fn files(&self) -> impl Iterator<Item = &JournalFile> {
         self.chain.iter().chain(&self.spare)
-    }
-
-    fn most_bytes(&self, options: &Options) -> u64 {
-        options.journal_bytes * if self.is_deferring { DEFERRING_FACTOR } else { 1 }
     }
 
     fn bytes(&self) -> u64 {

@@ -16,7 +16,7 @@ use bytes::Bytes;
 use super::group_commit::Header;
 use super::{BLOCK, JournalFile, Place};
 use crate::folder::Folder;
-use crate::fs::{Access, AlignedBuffer, BLOCK_BYTES, File, is_full};
+use crate::fs::{Access, AlignedBuffer, BLOCK_BYTES, File};
 use crate::name::{FileId, Name};
 use crate::record::{Entry, Record};
 
@@ -30,8 +30,6 @@ pub struct Replay<'a> {
     pub replayed_bytes: u64,
     /// The contents of the current file.
     contents: Bytes,
-    /// The last group commit, if it was written through the page cache.
-    in_doubt: Option<(Place, Bytes)>,
 }
 
 struct Found {
@@ -67,8 +65,7 @@ impl<'a> Replay<'a> {
             }
         }
         let (chain, contents) = Default::default();
-        let mut replay =
-            Self { folder, files, place, chain, replayed_bytes: 0, contents, in_doubt: None };
+        let mut replay = Self { folder, files, place, chain, replayed_bytes: 0, contents };
         replay.enter(place)?;
         Ok(replay)
     }
@@ -83,30 +80,12 @@ impl<'a> Replay<'a> {
                 .or_else(|| flawed.filter(|_| self.has_later_group_commit())),
         };
         let Some((header, records)) = found else { return Ok(None) };
-        let start = self.place.position as usize;
-        let end = self.contents.len().min(start + header.group_commit_bytes() as usize);
-        self.in_doubt = header.was_cached.then(|| (self.place, self.contents.slice(start..end)));
         self.replayed_bytes += header.group_commit_bytes();
         self.place = self.place.after(header.group_commit_bytes());
         if let [Record { entry: Entry::Continue(next), .. }] = records[..] {
             self.enter(Place::at_start(next, self.place.group_commit))?;
         }
         Ok(Some(records))
-    }
-
-    /// If the last group commit's fsync failed, the page cache may show it although the device
-    /// lacks it, and no later fsync would write it. So the same bytes are written again.
-    pub fn settle(&self) -> io::Result<()> {
-        let whole = self
-            .in_doubt
-            .as_ref()
-            .filter(|(_, group_commit)| group_commit.len() % BLOCK_BYTES == 0);
-        let Some((place, group_commit)) = whole else { return Ok(()) };
-        let file = &self.files[&place.file.id].file;
-        match file.write_at(place.position, group_commit) {
-            Err(error) if is_full(&error) => Ok(()),
-            written => written.and_then(|()| file.sync()),
-        }
     }
 
     pub fn ending(&self) -> Ending {

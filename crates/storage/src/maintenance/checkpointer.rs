@@ -1,119 +1,112 @@
-//! Takes checkpoints, a little at a time, while writes go on.
+//! Takes checkpoints, one after another, at the pace at which the journal is written.
 //!
 //! # Invariant
 //!
-//! A checkpoint is the catalog at one moment. It is written only after every file that it refers to
-//! has been fsynced, and the journal before it is freed only after that.
+//! A checkpoint is the catalog at one moment, with the segments into which a [`Flush`] then wrote
+//! the committed batches that were in memory at that moment. It is written only after every file
+//! that it refers to has been fsynced, and the journal before it is freed only after that.
 
 use std::io;
 
-use hawser_model::{Instant, Now};
+use hawser_model::Instant;
 
-use super::Flusher;
+use super::flush::Flush;
 use crate::WorkQueue;
-use crate::catalog::{JournalUsage, Tails};
-use crate::checkpoint::CheckpointFiles;
+use crate::catalog::Tails;
+use crate::checkpoint::{CheckpointFiles, Snapshot};
+use crate::fs::BLOCK_BYTES;
 use crate::journal::JournalFile;
-use crate::name::Name;
+use crate::segment::Encoder;
 use crate::shared::Shared;
-use crate::volume::Volume;
-
-const FILES_PER_TURN: usize = 16;
 
 pub struct Checkpointer {
     checkpoint_files: CheckpointFiles,
-    /// Set if a checkpoint is due. It begins once this many flushes have finished.
-    awaited_flush: Option<u64>,
     underway: Option<Underway>,
     /// Set to request a checkpoint although nothing has been journaled.
     pub is_wanted: bool,
-    /// Recovery needs no journal before this.
-    pub oldest_needed: Volume,
-    /// The volume in which the last checkpoint began. Batches in memory that are older are copied
-    /// into the next checkpoint, so that they do not keep journal files from being freed.
-    last_begun_in: Volume,
-    last_ended_at: Instant,
+    /// What had been journaled when the disk was last found idle.
+    pub idle_at_bytes: Option<u64>,
+    last_begun_at: Instant,
     journaled_bytes_at_last: u64,
 }
 
 struct Underway {
-    encoded: Vec<u8>,
-    oldest_needed: (Volume, JournalFile),
+    snapshot: Snapshot,
+    flush: Flush,
+    oldest_needed: JournalFile,
     /// The journal files that only earlier checkpoints need.
     released: Vec<JournalFile>,
-    to_fsync: Vec<Name>,
 }
 
 impl Checkpointer {
-    pub fn new(checkpoint_files: CheckpointFiles, oldest_needed: Volume, now: Instant) -> Self {
+    pub fn new(checkpoint_files: CheckpointFiles, now: Instant) -> Self {
         Self {
             checkpoint_files,
-            awaited_flush: None,
             underway: None,
             is_wanted: false,
-            oldest_needed,
-            last_begun_in: oldest_needed,
-            last_ended_at: now,
+            idle_at_bytes: None,
+            last_begun_at: now,
             journaled_bytes_at_last: 0,
         }
     }
 
-    pub fn work(&mut self, shared: &Shared, now: Now, flusher: &mut Flusher) -> io::Result<bool> {
+    pub fn work(
+        &mut self,
+        shared: &Shared,
+        now: Instant,
+        encoder: &mut Encoder,
+    ) -> io::Result<bool> {
+        let progress = self.progress(shared, now);
         match &mut self.underway {
-            Some(underway) if underway.to_fsync.is_empty() => {
-                shared.folder.fs.sync_folder()?;
-                self.checkpoint_files.write(&*shared.folder.fs, &underway.encoded)?;
-                recycle(shared, &underway.released, underway.oldest_needed.1)?;
-                self.oldest_needed = underway.oldest_needed.0;
-                shared.wake(WorkQueue::Journal);
-                self.underway = None;
-                self.last_ended_at = now.instant;
+            None if progress >= 1.0 => self.begin(shared, now),
+            None => return Ok(false),
+            Some(underway) if !underway.flush.is_done() => {
+                return underway.flush.advance(shared, encoder, progress);
             }
             Some(underway) => {
-                // A fill does one fsync in its turn. Where fsyncs are slow, many in each turn here
-                // would starve backfill.
-                let most = if shared.inbox.lock().fills.is_empty() { FILES_PER_TURN } else { 1 };
-                flusher.unsynced.fsync_some(shared, &mut underway.to_fsync, most)?;
-            }
-            None => {
-                if self.awaited_flush.is_none() && !self.is_due(shared, now.instant) {
-                    return Ok(false);
-                }
-                // Whatever is still in memory would have to go into the checkpoint itself.
-                let awaited = *self.awaited_flush.get_or_insert(flusher.finished + 1);
-                if flusher.finished < awaited {
-                    flusher.flush(shared)?;
-                }
-                if flusher.finished >= awaited {
-                    self.begin(shared, flusher);
-                }
+                underway.flush.sync(shared)?;
+                let encoded = underway.snapshot.encode(underway.flush.stored());
+                self.checkpoint_files.write(&*shared.folder.fs, &encoded)?;
+                recycle(shared, &underway.released, underway.oldest_needed)?;
+                shared.wake(WorkQueue::Journal);
+                self.underway = None;
             }
         }
         Ok(true)
     }
 
-    fn is_due(&self, shared: &Shared, now: Instant) -> bool {
+    /// How much of the way from the last checkpoint's beginning to the next one's has been gone.
+    fn progress(&self, shared: &Shared, now: Instant) -> f64 {
+        let has_backlog = shared.catalog.lock().backlog_bytes() > 0;
         let pool = shared.pool.lock();
+        // The end marker does not count as traffic.
+        let is_idle =
+            self.idle_at_bytes.is_some_and(|it| pool.written_bytes <= it + BLOCK_BYTES as u64);
+        if self.is_wanted || pool.awaits_checkpoint() || is_idle && has_backlog {
+            return 1.0;
+        }
         let journaled_bytes = pool.written_bytes - self.journaled_bytes_at_last;
+        if journaled_bytes == 0 && self.underway.is_none() {
+            return 0.0;
+        }
         let interval = shared.staggered(shared.options.checkpoint_interval);
-        self.is_wanted
-            || pool.awaits_checkpoint()
-            || journaled_bytes >= shared.options.checkpoint_bytes.max(1)
-            || journaled_bytes > 0 && now - self.last_ended_at >= interval
+        let by_bytes = journaled_bytes as f64 / shared.options.checkpoint_bytes.max(1) as f64;
+        by_bytes.max((now - self.last_begun_at).div_duration_f64(interval))
     }
 
-    fn begin(&mut self, shared: &Shared, flusher: &Flusher) {
+    fn begin(&mut self, shared: &Shared, now: Instant) {
         self.journaled_bytes_at_last = shared.pool.lock().written_bytes;
-        (self.is_wanted, self.awaited_flush) = (false, None);
+        (self.is_wanted, self.last_begun_at) = (false, now);
         let mut catalog = shared.catalog.lock();
-        let tails = Tails::of(&catalog, flusher.is_deferring.then_some(self.last_begun_in));
-        self.last_begun_in = catalog.shelf.current();
-        let (journal_usage, volume) = (JournalUsage::of(&catalog), tails.oldest_needed(&catalog));
-        let released = catalog.shelf.release(volume, |it| journal_usage.needs(it));
-        let encoded = self.checkpoint_files.encode(&shared.folder.label, &catalog, &tails);
-        let oldest_needed = (volume, catalog.journal().file);
-        let to_fsync = flusher.unsynced.names();
-        self.underway = Some(Underway { encoded, oldest_needed, released, to_fsync });
+        let tails = Tails::uncommitted(&catalog);
+        let volume = tails.oldest_needed(&catalog);
+        let released = catalog.shelf.release(volume);
+        self.underway = Some(Underway {
+            snapshot: self.checkpoint_files.snapshot(&shared.folder.label, &catalog, &tails),
+            flush: Flush::of(&mut catalog),
+            oldest_needed: catalog.journal().file,
+            released,
+        });
     }
 }
 

@@ -128,7 +128,7 @@ fn write(
         }
     };
     let batches = batches_within(chunk, &part.range);
-    let grown = maintenance.flusher.encoder.append(folder, replica_id, segment, &*file, batches)?;
+    let grown = maintenance.encoder.append(folder, replica_id, segment, &*file, batches)?;
     file.sync()?;
     file.release(segment.bytes..grown.bytes);
     if segment.start == part.range.start {

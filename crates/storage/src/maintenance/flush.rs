@@ -1,120 +1,127 @@
-//! Flushes committed batches and large saved producer states from memory into their replicas'
-//! files.
+//! A flush writes the committed batches and large saved producer states that were in memory at one
+//! moment into their replicas' files, evenly over the time until the next.
 //!
 //! # Invariant
 //!
-//! Data leaves memory only once it can be read from its file. Nothing is fsynced here: until the
-//! next checkpoint, the journal makes the data durable. While the disk defers, the batch bodies
-//! stay in the journal after that too, and the segments get only pointers.
+//! Data leaves memory only once it can be read from its file. Writeback of each write starts at
+//! once, so the one sync at the end finds little to do, and the journal never queues behind much.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::io;
+use std::mem::take;
+use std::sync::Arc;
 
 use hawser_model::{Offset, ReplicaId};
+use hawser_protocol::batch::Batch;
 
-use super::unsynced::Unsynced;
-use crate::WorkQueue;
-use crate::catalog::{Log, Shelf, Unwritten};
+use crate::catalog::{Catalog, Log};
+use crate::checkpoint::Flushed;
+use crate::fs::{Access, BLOCK_BYTES, File};
 use crate::name::Name;
 use crate::policy::SegmentLimits;
 use crate::record::ReplicaInstance;
 use crate::segment::{Encoder, Origin, Segment};
 use crate::shared::Shared;
 use crate::state_file::StateFile;
-use crate::turn::Turn;
 
 /// Small enough to stay in the processor's cache between encoding and writing.
 const WRITE_BYTES: u64 = 512 << 10;
 
-#[derive(Default)]
-pub struct Flusher {
-    pub unsynced: Unsynced,
-    pub encoder: Encoder,
-    pub is_deferring: bool,
-    /// Counts the flushes that have reached every replica.
-    pub finished: u64,
-    /// The replicas that the present flush has yet to reach.
-    remaining: BTreeSet<ReplicaId>,
+pub struct Flush {
+    /// Each replica that is still to be written, with the offset to stop at. The smallest is first.
+    remaining: VecDeque<(ReplicaInstance, Offset)>,
+    replicas: usize,
+    bytes: u64,
+    written_bytes: u64,
+    stored: Vec<Flushed>,
+    written: BTreeSet<Name>,
 }
 
 /// Consecutive batches, and the segment that they continue unless they begin one.
 struct Run {
     instance: ReplicaInstance,
-    origin: Origin,
     segment: Option<Segment>,
-    /// Those that have a journal location are written as pointers.
-    batches: Vec<Unwritten>,
+    batches: Vec<Batch>,
 }
 
-impl Flusher {
-    /// Writes all that is waiting now, but does not chase what arrives meanwhile. On a slow disk it
-    /// pauses, and the next call carries on.
-    pub fn flush(&mut self, shared: &Shared) -> io::Result<()> {
-        if !self.is_paused() {
-            self.remaining = std::mem::take(&mut shared.catalog.lock().unflushed);
-        }
-        let flushed = self.take_turn(shared);
-        if flushed.is_err() {
-            shared.catalog.lock().unflushed.append(&mut self.remaining);
-        }
-        shared.wake(WorkQueue::Journal);
-        flushed
-    }
-
-    pub fn is_paused(&self) -> bool {
-        !self.remaining.is_empty()
-    }
-
-    /// Frees the buffers, which may have grown under load.
-    pub fn release_buffers(&mut self) {
-        self.encoder = Encoder::default();
-    }
-
-    fn take_turn(&mut self, shared: &Shared) -> io::Result<()> {
-        let turn = Turn::begin(&shared.folder);
-        while let Some(&replica_id) = self.remaining.first() {
-            self.flush_batches(shared, replica_id)?;
-            self.flush_state(shared, replica_id)?;
-            self.remaining.remove(&replica_id);
-            if turn.is_over() {
-                break;
-            }
-        }
-        self.finished += u64::from(!self.is_paused());
-        Ok(())
-    }
-
-    fn flush_batches(&mut self, shared: &Shared, replica_id: ReplicaId) -> io::Result<()> {
-        let policy = shared.policy(replica_id);
-        let limits = policy.limits(&shared.options);
-        // A compacted topic gets no pointers, since compaction would soon have to read the batches
-        // again.
-        let may_point = self.is_deferring && policy.compaction.is_none();
-        let mut goal: Option<Offset> = None;
-        loop {
-            let catalog = shared.catalog.lock();
-            let shelf = may_point.then_some(&catalog.shelf);
-            let log = catalog.logs().get(&replica_id);
-            let run = log
-                .and_then(|log| Run::next(log, *goal.get_or_insert(log.committed), limits, shelf));
-            drop(catalog);
-            let Some(run) = run else { return Ok(()) };
-            self.write_run(shared, run)?;
+impl Flush {
+    pub fn of(catalog: &mut Catalog) -> Self {
+        let unflushed = take(&mut catalog.unflushed);
+        let mut logs = Vec::from_iter(unflushed.iter().filter_map(|it| catalog.logs().get(it)));
+        logs.retain(|log| log.backlog_bytes() > 0);
+        logs.sort_by_key(|log| log.backlog_bytes());
+        Self {
+            remaining: logs.iter().map(|log| (log.instance, log.committed)).collect(),
+            replicas: logs.len(),
+            bytes: catalog.backlog_bytes(),
+            written_bytes: 0,
+            stored: Vec::new(),
+            written: BTreeSet::new(),
         }
     }
 
-    fn write_run(&mut self, shared: &Shared, run: Run) -> io::Result<()> {
-        let (replica_id, start) = (run.instance.replica_id, run.batches[0].batch.header.base);
-        let fresh = || Segment::empty(shared.folder.new_file_id(), run.origin, start);
-        let segment = run.segment.unwrap_or_else(fresh);
-        let Some(file) = self.unsynced.open(shared, segment.name(replica_id), segment.bytes)?
-        else {
-            shared.report_corruption(replica_id, segment.id, segment.range().into());
-            return Ok(());
+    pub fn is_done(&self) -> bool {
+        self.remaining.is_empty()
+    }
+
+    pub fn stored(&self) -> &[Flushed] {
+        &self.stored
+    }
+
+    /// Does one write, unless the flush is this far along already. A device limits both bytes and
+    /// operations, so it takes from the largest replica when it is behind in bytes, and from the
+    /// smallest when it is behind in files.
+    pub fn advance(
+        &mut self,
+        shared: &Shared,
+        encoder: &mut Encoder,
+        progress: f64,
+    ) -> io::Result<bool> {
+        let finished = self.replicas - self.remaining.len();
+        let index = if (self.written_bytes as f64) < progress * self.bytes as f64 {
+            self.remaining.len() - 1
+        } else if (finished as f64) < progress * self.replicas as f64 {
+            0
+        } else {
+            return Ok(false);
         };
-        let batches = run.batches.iter().map(|it| (&it.batch, it.location));
-        let grown =
-            self.encoder.append_or_point(&shared.folder, replica_id, segment, &*file, batches);
+        let (instance, goal) = self.remaining[index];
+        let limits = shared.policy(instance.replica_id).limits(&shared.options);
+        let catalog = shared.catalog.lock();
+        let log = catalog.logs().get(&instance.replica_id).filter(|log| log.instance == instance);
+        let run = log.and_then(|log| Run::next(log, goal, limits));
+        drop(catalog);
+        let has_more = run.map_or(Ok(false), |run| self.write_run(shared, encoder, run, goal))?;
+        if !has_more {
+            self.write_state(shared, instance.replica_id)?;
+            self.remaining.remove(index);
+        }
+        Ok(true)
+    }
+
+    /// Makes all that was written durable, names included.
+    pub fn sync(&mut self, shared: &Shared) -> io::Result<()> {
+        let names = Vec::from_iter(self.written.iter().map(Name::to_string));
+        shared.folder.fs.sync_many(&names)?;
+        shared.folder.fs.sync_folder()
+    }
+
+    /// Returns whether there may be more to write before `goal`.
+    fn write_run(
+        &mut self,
+        shared: &Shared,
+        encoder: &mut Encoder,
+        run: Run,
+        goal: Offset,
+    ) -> io::Result<bool> {
+        let (replica_id, start) = (run.instance.replica_id, run.batches[0].header.base);
+        let fresh = || Segment::empty(shared.folder.new_file_id(), Origin::Journal, start);
+        let segment = run.segment.unwrap_or_else(fresh);
+        let Some(file) = self.open(shared, segment.name(replica_id), segment.bytes)? else {
+            shared.report_corruption(replica_id, segment.id, segment.range().into());
+            return Ok(true);
+        };
+        let grown = encoder.append(&shared.folder, replica_id, segment, &*file, &run.batches);
         let mut catalog = shared.catalog.lock();
         let stored = grown.as_ref().ok().and_then(|&grown| {
             catalog.update_instance(run.instance, |log| log.store(grown, start..grown.end))
@@ -123,11 +130,28 @@ impl Flusher {
             catalog.garbage.extend(segment.names(replica_id));
         }
         drop(catalog);
-        self.unsynced.note_written(segment.name(replica_id), grown?.bytes);
-        Ok(())
+        let grown = grown?;
+        self.stored.push(Flushed {
+            instance: run.instance,
+            segment: grown,
+            range: start..grown.end,
+        });
+        self.written_bytes += grown.batch_bytes - segment.batch_bytes;
+        let has_more = grown.end < goal;
+        let whole_blocks = |bytes: u64| bytes - bytes % BLOCK_BYTES as u64;
+        let end = if has_more { whole_blocks(grown.bytes) } else { grown.bytes };
+        file.release(whole_blocks(segment.bytes)..end);
+        if !has_more
+            && let Some(index) =
+                shared.folder.open(Name::Index(replica_id, grown.id), Access::Buffered)?
+        {
+            let end = index.size()?;
+            index.release(end.saturating_sub(BLOCK_BYTES as u64)..end.saturating_sub(1));
+        }
+        Ok(has_more)
     }
 
-    fn flush_state(&mut self, shared: &Shared, replica_id: ReplicaId) -> io::Result<()> {
+    fn write_state(&mut self, shared: &Shared, replica_id: ReplicaId) -> io::Result<()> {
         let catalog = shared.catalog.lock();
         let Some(log) = catalog.logs().get(&replica_id).filter(|log| log.saved.is_large()) else {
             return Ok(());
@@ -140,7 +164,7 @@ impl Flusher {
             existing.unwrap_or_else(|| StateFile { id: shared.folder.new_file_id(), bytes: 0 });
         let name = Name::State(replica_id, state.id);
         // If the file is gone the pieces go with it, and the scrub asks for the state anew.
-        let file = self.unsynced.open(shared, name, state.bytes)?;
+        let file = self.open(shared, name, state.bytes)?;
         let grown = file.map(|file| state.append(&shared.folder, &*file, &pieces)).transpose();
         let mut catalog = shared.catalog.lock();
         let stored = grown.as_ref().ok().and_then(|grown| {
@@ -153,38 +177,41 @@ impl Flusher {
         }
         grown.map(drop)
     }
+
+    /// A file to be written at `position`: a new one if that is zero. `None` if it is gone.
+    fn open(
+        &mut self,
+        shared: &Shared,
+        name: Name,
+        position: u64,
+    ) -> io::Result<Option<Arc<dyn File>>> {
+        self.written.insert(name);
+        match position {
+            0 => shared.folder.create(name, Access::Buffered).map(Some),
+            _ => shared.folder.open(name, Access::Buffered),
+        }
+    }
 }
 
 impl Run {
-    /// The next run of batches before `goal`. Given a shelf, it points to the bodies that lie
-    /// there.
-    fn next(log: &Log, goal: Offset, limits: SegmentLimits, shelf: Option<&Shelf>) -> Option<Self> {
-        let first = log.unwritten().front().filter(|first| first.batch.header.base < goal)?;
-        let location_of =
-            |it: &Unwritten| it.location.filter(|it| shelf.is_some_and(|s| s.holds(it.volume)));
-        let origin_of =
-            |it| location_of(it).map(|location| Origin::Pointers(location.volume.generation()));
-        let origin = shelf.and_then(|_| log.unwritten().iter().find_map(origin_of));
-        let origin = origin.unwrap_or(Origin::Journal);
+    /// The next run of batches before `goal`.
+    fn next(log: &Log, goal: Offset, limits: SegmentLimits) -> Option<Self> {
+        let first = log.unwritten().front().filter(|first| first.header.base < goal)?;
         // A segment that is partly trimmed or compacted is not continued, so that it can be deleted
         // once the rest is too.
-        let segment = log.history.ending_at(first.batch.header.base).copied().filter(|segment| {
-            segment.origin == origin
+        let segment = log.history.ending_at(first.header.base).copied().filter(|segment| {
+            segment.origin == Origin::Journal
                 && segment.start >= log.start.max(log.marks.clean)
-                && limits.count_admitted(Some(segment), [&first.batch]) > 0
+                && limits.count_admitted(Some(segment), [first]) > 0
         });
-        let (mut next, mut bytes) = (first.batch.header.base, 0);
-        let consecutive = log.unwritten().iter().take_while(|&it| {
-            let is_taken = it.batch.header.base == next
-                && bytes < WRITE_BYTES
-                && origin_of(it).is_none_or(|own| own == origin);
-            (next, bytes) = (it.batch.header.end(), bytes + it.batch.size() as u64);
+        let (mut next, mut bytes) = (first.header.base, 0);
+        let consecutive = log.unwritten().iter().take_while(|batch| {
+            let is_taken = batch.header.base == next && next < goal && bytes < WRITE_BYTES;
+            (next, bytes) = (batch.header.end(), bytes + batch.size() as u64);
             is_taken
         });
-        let count = limits.count_admitted(segment.as_ref(), consecutive.map(|it| &it.batch));
-        let taken = log.unwritten().range(..count);
-        let batches =
-            taken.map(|it| Unwritten { batch: it.batch.clone(), location: location_of(it) });
-        Some(Self { instance: log.instance, origin, segment, batches: batches.collect() })
+        let count = limits.count_admitted(segment.as_ref(), consecutive);
+        let batches = log.unwritten().range(..count).cloned().collect();
+        Some(Self { instance: log.instance, segment, batches })
     }
 }

@@ -24,7 +24,6 @@ pub struct FreeSpace {
     is_out_of_space: bool,
     was_refused: bool,
     reported: Option<Space>,
-    reported_deferred_bytes: u64,
 }
 
 impl FreeSpace {
@@ -70,17 +69,15 @@ impl FreeSpace {
         &mut self,
         replicas: Vec<(ReplicaId, u64)>,
         space: Space,
-        deferred_bytes: u64,
         out: &mut Vec<Completion>,
     ) {
         const NOTABLE_SHARE: u64 = 1000;
         let Space { total_bytes, free_bytes } = space;
         let change = self.reported.map_or(u64::MAX, |last| last.free_bytes.abs_diff(free_bytes));
-        let is_notable =
-            change > total_bytes / NOTABLE_SHARE || deferred_bytes != self.reported_deferred_bytes;
+        let is_notable = change > total_bytes / NOTABLE_SHARE;
         if !replicas.is_empty() || is_notable {
-            (self.reported, self.reported_deferred_bytes) = (Some(space), deferred_bytes);
-            out.push(Completion::Usage { replicas, total_bytes, free_bytes, deferred_bytes });
+            self.reported = Some(space);
+            out.push(Completion::Usage { replicas, total_bytes, free_bytes });
         }
     }
 

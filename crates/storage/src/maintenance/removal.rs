@@ -5,7 +5,6 @@
 
 use std::io;
 
-use super::unsynced::Unsynced;
 use crate::fs::{Access, is_full};
 use crate::name::Name;
 use crate::shared::Shared;
@@ -13,11 +12,10 @@ use crate::shared::Shared;
 const BYTES_PER_TURN: u64 = 16 << 20;
 pub const FILES_PER_TURN: usize = 8;
 
-pub fn work(shared: &Shared, unsynced: &mut Unsynced) -> io::Result<bool> {
+pub fn work(shared: &Shared) -> io::Result<bool> {
     let (mut files, mut bytes) = (0, 0);
     while files < FILES_PER_TURN && bytes < BYTES_PER_TURN {
         let Some(name) = shared.catalog.lock().garbage.pop() else { break };
-        unsynced.forget(name);
         bytes += remove_some(shared, name)?;
         files += 1;
     }

@@ -135,7 +135,7 @@ fn with_unflushed(log: &Log, before: Range<Offset>, mut segment: Segment) -> Opt
     if before.is_empty() {
         return Some(segment);
     }
-    let batches = log.unwritten().iter().map(|it| &it.batch);
+    let batches = log.unwritten().iter();
     let batches = batches.take_while(|it| it.header.base < before.end);
     for batch in batches.filter(|it| it.header.end() > before.start) {
         segment.note(&batch.header, batch.size() as u64, segment.bytes);

@@ -6,10 +6,6 @@
 //! A pass covers the checkpoints and all that each replica held when the pass reached it, so it
 //! ends however fast the logs grow. Corrupt indexes and checkpoints are repaired here; other
 //! corruption is reported. A restart resumes the pass, and the rate grows with the amount of data.
-//!
-//! The scrub reads sequentially. So it does not follow a deferring disk's pointers, but reads the
-//! journal files that they lead to. Only if one of those is corrupt does it follow them, to learn
-//! which batches are affected.
 
 mod bookmark;
 
@@ -21,15 +17,12 @@ use hawser_model::{Instant, Now, ReplicaId, Timestamp};
 
 use self::bookmark::Bookmark;
 use super::checkpointer::Checkpointer;
-use crate::catalog::{JournalUsage, Log};
+use crate::catalog::Log;
 use crate::checkpoint::CheckpointFiles;
 use crate::fs::{Access, BLOCK_BYTES, is_full};
-use crate::journal::{Finding, JournalCheck};
 use crate::name::FileId;
 use crate::segment::{Corruption, Cursor, Scanner, Segment, Slots, Step};
 use crate::shared::Shared;
-use crate::turn::Turn;
-use crate::volume::Generation;
 use crate::{Completion, Options, ScrubProgress};
 
 const BYTES_PER_TURN: u64 = 1 << 20;
@@ -55,8 +48,6 @@ pub struct Scrub {
     /// The last replica that this pass has come to, and its segments that are still to be checked.
     replica_id: Option<ReplicaId>,
     segments: Vec<Check>,
-    /// The journal files that were pointed into when the pass began, and are still to be checked.
-    shelved: Vec<(Generation, JournalCheck)>,
     is_underway: bool,
     /// A segment in which, or in whose index, a reader found corruption. It is checked at once,
     /// ignoring the rate limit.
@@ -71,7 +62,6 @@ struct Check {
     replica_id: ReplicaId,
     segment: Segment,
     cursor: Cursor,
-    follows_pointers: bool,
 }
 
 impl Scrub {
@@ -81,8 +71,7 @@ impl Scrub {
 
     /// Renews the read budget for the next tick, stores the bookmark and reports the progress.
     pub fn tick(&mut self, shared: &Shared, out: &mut Vec<Completion>) -> io::Result<()> {
-        let has_slow_commits = shared.inbox.lock().journal.had_slow_commit;
-        let rate = bytes_per_second(&shared.options, self.total_bytes, has_slow_commits);
+        let rate = bytes_per_second(&shared.options, self.total_bytes);
         self.credit_bytes = (rate * shared.options.tick.as_secs_f64()).ceil() as u64;
         if self.stored.is_some_and(|stored| stored != self.bookmark) {
             self.ticks_since_stored += 1;
@@ -124,13 +113,9 @@ impl Scrub {
         if let Some(check) = self.segments.last_mut() {
             let checked_bytes = check.advance(shared, self.credit_bytes.min(BYTES_PER_TURN))?;
             spent_bytes += checked_bytes;
-            if !check.follows_pointers {
-                self.bookmark.checked_bytes += checked_bytes;
-                self.bookmark.place = Some((check.replica_id, check.segment.id, check.cursor));
-            }
+            self.bookmark.checked_bytes += checked_bytes;
+            self.bookmark.place = Some((check.replica_id, check.segment.id, check.cursor));
             self.segments.pop_if(|check| check.is_done());
-        } else if let Some((generation, journal_check)) = self.shelved.pop() {
-            spent_bytes += self.check_shelved(shared, generation, journal_check)?;
         } else if let Some(replica_id) = self.enter_next_replica(shared) {
             spent_bytes += check_state(shared, replica_id, out)?;
         } else {
@@ -144,8 +129,7 @@ impl Scrub {
         Ok(true)
     }
 
-    /// The first pass after the disk is opened goes on from the bookmark. It leaves out the journal
-    /// files, which come first in a pass and so have been checked.
+    /// The first pass after the disk is opened goes on from the bookmark.
     fn begin_pass(&mut self, shared: &Shared) -> io::Result<()> {
         self.total_bytes = shared.catalog.lock().logs().values().map(Log::bytes).sum();
         if self.stored.is_none() {
@@ -153,7 +137,7 @@ impl Scrub {
             self.stored = Some(self.bookmark);
         }
         let Some((replica_id, segment, cursor)) = self.bookmark.place else {
-            (self.shelved, self.bookmark) = (files_pointed_into(shared), Bookmark::default());
+            self.bookmark = Bookmark::default();
             return Ok(());
         };
         self.replica_id = Some(replica_id);
@@ -163,29 +147,6 @@ impl Scrub {
         }
         let begun = self.segments.last_mut().filter(|check| check.segment.id == segment);
         begun.map_or(Ok(()), |check| check.skip_to(shared, cursor))
-    }
-
-    /// Checks part of a journal file, and returns the number of bytes checked.
-    fn check_shelved(
-        &mut self,
-        shared: &Shared,
-        generation: Generation,
-        mut journal_check: JournalCheck,
-    ) -> io::Result<u64> {
-        let from = journal_check.position;
-        let finding =
-            journal_check.advance(&shared.folder, self.credit_bytes.min(BYTES_PER_TURN))?;
-        let checked_bytes = journal_check.position - from;
-        self.bookmark.checked_bytes += checked_bytes;
-        match finding {
-            Finding::IntactSoFar => self.shelved.push((generation, journal_check)),
-            Finding::Intact => {}
-            Finding::Corrupt => {
-                self.shelved.retain(|(its_generation, _)| *its_generation != generation);
-                self.segments = segments_pointing_into(shared, generation);
-            }
-        }
-        Ok(checked_bytes)
     }
 
     fn next_urgent(&mut self, shared: &Shared) -> Option<Check> {
@@ -211,32 +172,13 @@ impl Scrub {
     }
 }
 
-/// A pass ends within `scrub_period` even if group commits are slow throughout. While they are not,
-/// it goes twice as fast, which also leaves time for what the logs gain meanwhile.
-fn bytes_per_second(options: &Options, total_bytes: u64, has_slow_commits: bool) -> f64 {
+/// Twice what ends a pass within `scrub_period`, which leaves time for what the logs gain meanwhile.
+fn bytes_per_second(options: &Options, total_bytes: u64) -> f64 {
     if options.scrub_bytes_per_second == 0 {
         return 0.0;
     }
     let needed = total_bytes as f64 / options.scrub_period.max(options.tick).as_secs_f64();
-    (if has_slow_commits { needed } else { 2.0 * needed })
-        .max(options.scrub_bytes_per_second as f64)
-}
-
-fn files_pointed_into(shared: &Shared) -> Vec<(Generation, JournalCheck)> {
-    let catalog = shared.catalog.lock();
-    let journal_usage = JournalUsage::of(&catalog);
-    let files = catalog.shelf.files().iter().map(|(volume, &file)| (volume.generation(), file));
-    let needed = files.filter(|&(generation, _)| journal_usage.needs(generation));
-    needed.map(|(generation, file)| (generation, JournalCheck::of(file))).collect()
-}
-
-fn segments_pointing_into(shared: &Shared, generation: Generation) -> Vec<Check> {
-    let mut checks = Vec::new();
-    for (&replica_id, log) in shared.catalog.lock().logs() {
-        let segments = log.history.pointer_segments().filter(|it| it.0 == generation);
-        checks.extend(segments.map(|(_, &segment)| Check::following_pointers(replica_id, segment)));
-    }
-    checks
+    (2.0 * needed).max(options.scrub_bytes_per_second as f64)
 }
 
 fn find(shared: &Shared, replica_id: ReplicaId, segment: FileId) -> Option<Segment> {
@@ -267,7 +209,7 @@ pub fn check_whole_segment(
     replica_id: ReplicaId,
     segment: Segment,
 ) -> io::Result<()> {
-    let mut check = Check::following_pointers(replica_id, segment);
+    let mut check = Check::new(replica_id, segment);
     while !check.is_done() {
         check.advance(shared, BYTES_PER_TURN)?;
     }
@@ -276,11 +218,7 @@ pub fn check_whole_segment(
 
 impl Check {
     fn new(replica_id: ReplicaId, segment: Segment) -> Self {
-        Self { replica_id, segment, cursor: Cursor::at_start(&segment), follows_pointers: false }
-    }
-
-    fn following_pointers(replica_id: ReplicaId, segment: Segment) -> Self {
-        Self { follows_pointers: true, ..Self::new(replica_id, segment) }
+        Self { replica_id, segment, cursor: Cursor::at_start(&segment) }
     }
 
     /// A crash may have made recovery write the segment's end again, so the cursor is taken only if
@@ -309,25 +247,18 @@ impl Check {
         let mut scanner = Scanner::open(folder, self.replica_id, self.segment, Access::Direct)?;
         scanner.cursor = self.cursor;
         let mut slots = Slots::new(folder, self.segment.id, from);
-        // The bytes of log per byte of the file, which is more than 1 for a segment of pointers.
-        let density = (self.segment.size() / self.segment.bytes.max(1)).max(1);
-        let cost_per_byte = if self.follows_pointers { density } else { 1 };
-        let end = from + bytes.div_ceil(cost_per_byte);
-        let turn = Turn::begin(folder);
+        let end = from + bytes;
         while self.cursor.position < self.segment.bytes.min(end) {
-            scanner.read_ahead_bytes = (end - self.cursor.position) * density;
+            scanner.read_ahead_bytes = end - self.cursor.position;
             self.check_frame(shared, &mut scanner, &mut slots)?;
             self.cursor = scanner.cursor;
-            if self.follows_pointers && turn.is_over() {
-                break;
-            }
         }
         if !slots.are_stored(folder, self.replica_id)? {
             slots
                 .write(folder, self.replica_id)
                 .or_else(|it| if is_full(&it) { Ok(()) } else { Err(it) })?;
         }
-        Ok((self.cursor.position - from) * cost_per_byte)
+        Ok(self.cursor.position - from)
     }
 
     fn check_frame(
@@ -343,9 +274,7 @@ impl Check {
                     Cursor::at_batch(position, &frame.header, greatest_time),
                     frame.end_position(),
                 );
-                let is_read = frame.pointer.is_none() || self.follows_pointers;
-                (is_read && scanner.body(&frame)?.is_none())
-                    .then(|| Corruption::of_body(frame.header))
+                scanner.body(&frame)?.is_none().then(|| Corruption::of_body(frame.header))
             }
             Step::Corruption(corruption) => Some(corruption),
             Step::End => None,

@@ -10,8 +10,9 @@ use crate::catalog::{Body, Catalog, Tails};
 use crate::checksum::checksum;
 use crate::folder::Folder;
 use crate::fs::Access;
+use crate::journal::PointerReader;
 use crate::record::{Entry, Placement, Record};
-use crate::segment::{Origin, PointerReader, Scanner, Segment, Step};
+use crate::segment::{Origin, Scanner, Segment, Step};
 use crate::shared::{Purpose, Shared};
 
 /// Reads the batches that a checkpoint left in the journal.

@@ -7,7 +7,7 @@ use hawser_model::ReplicaId;
 use hawser_protocol::batch::Batch;
 
 use super::frame::{self, MOST_HEADER_BYTES};
-use super::{Cursor, JournalLocation, Origin, Segment, Slots};
+use super::{Cursor, Origin, Segment, Slots};
 use crate::folder::Folder;
 use crate::fs::{BLOCK_BYTES, File};
 
@@ -24,34 +24,18 @@ impl Encoder {
         &mut self,
         folder: &Folder,
         replica_id: ReplicaId,
-        segment: Segment,
+        mut segment: Segment,
         file: &dyn File,
         batches: &[Batch],
     ) -> io::Result<Segment> {
-        self.append_or_point(folder, replica_id, segment, file, batches.iter().map(|it| (it, None)))
-    }
-
-    /// Like [`Self::append`], but writes only a pointer for a batch that comes with a journal
-    /// location.
-    pub fn append_or_point<'a>(
-        &mut self,
-        folder: &Folder,
-        replica_id: ReplicaId,
-        mut segment: Segment,
-        file: &dyn File,
-        batches: impl ExactSizeIterator<Item = (&'a Batch, Option<JournalLocation>)> + Clone,
-    ) -> io::Result<Segment> {
         let (salt, position) = (folder.salt(segment.id), segment.bytes);
         let mut slots = Slots::new(folder, segment.id, position);
-        let body_bytes =
-            |(batch, location): (&Batch, Option<_>)| location.map_or(batch.body.len(), |_| 0);
-        let skip = self.align(batches.clone().map(|it| MOST_HEADER_BYTES + body_bytes(it)).sum());
+        let skip = self.align(batches.iter().map(|it| MOST_HEADER_BYTES + it.body.len()).sum());
         self.frames.clear();
-        for (left, (batch, location)) in (0..batches.len()).rev().zip(batches) {
+        for (left, batch) in (0..batches.len()).rev().zip(batches) {
             let cursor = Cursor::at_batch(segment.bytes, &batch.header, segment.greatest_time);
             let ends_block = matches!(segment.origin, Origin::Bypass | Origin::Fill) && left == 0;
-            frame::encode(salt, segment.bytes, batch, location, ends_block, &mut self.buffer);
-            segment.pointed_bytes += location.map_or(0, |_| batch.body.len() as u64);
+            frame::encode(salt, segment.bytes, batch, ends_block, &mut self.buffer);
             let frame_end = position + (self.buffer.len() - skip) as u64;
             segment.note(&batch.header, batch.size() as u64, frame_end);
             slots.add(cursor, segment.bytes);

@@ -1,6 +1,5 @@
 //! A frame is one batch in a segment: a header with a salted checksum, the body, and perhaps
-//! padding to the end of a block. In place of the body, the header may have a pointer into the
-//! journal.
+//! padding to the end of a block.
 //!
 //! # Invariant
 //!
@@ -12,7 +11,6 @@ use std::ops::Range;
 use bytes::{Buf, BufMut};
 use hawser_protocol::batch::{Batch, BatchHeader};
 
-use super::{JournalLocation, Pointer};
 use crate::checksum::{SALTED_CHECKSUM_BYTES, Salt, checksum};
 use crate::fs::BLOCK_BYTES;
 
@@ -26,7 +24,6 @@ pub const MOST_HEADER_BYTES: usize = 160;
 #[derive(Clone, Copy, Debug)]
 pub struct Frame {
     pub header: BatchHeader,
-    pub pointer: Option<Pointer>,
     body_position: u64,
     pub body_bytes: u32,
     pub body_checksum: u32,
@@ -34,10 +31,8 @@ pub struct Frame {
 }
 
 impl Frame {
-    /// Empty if the body is in the journal.
     pub fn body_positions(&self) -> Range<u64> {
-        let bytes = if self.pointer.is_some() { 0 } else { self.body_bytes };
-        self.body_position..self.body_position + u64::from(bytes)
+        self.body_position..self.body_position + u64::from(self.body_bytes)
     }
 
     pub fn end_position(&self) -> u64 {
@@ -45,18 +40,10 @@ impl Frame {
     }
 }
 
-pub fn encode(
-    salt: Salt,
-    position: u64,
-    batch: &Batch,
-    location: Option<JournalLocation>,
-    ends_block: bool,
-    out: &mut Vec<u8>,
-) {
+pub fn encode(salt: Salt, position: u64, batch: &Batch, ends_block: bool, out: &mut Vec<u8>) {
     let mut header = [0; MOST_HEADER_BYTES];
-    let body = if location.is_some() { &[] } else { &batch.body[..] };
-    let contents = (&batch.header, location.map(|it| it.pointer));
-    let variable = postcard::to_slice(&contents, &mut header[FIXED_BYTES..]);
+    let body = &batch.body[..];
+    let variable = postcard::to_slice(&batch.header, &mut header[FIXED_BYTES..]);
     let size = FIXED_BYTES + variable.expect("a batch's header is small").len();
     let end = position + (size + body.len()) as u64;
     let padding = if ends_block { end.wrapping_neg() % BLOCK_BYTES as u64 } else { 0 };
@@ -64,7 +51,7 @@ pub fn encode(
     fields.put_slice(&MARKER);
     fields.put_u8(size as u8);
     fields.put_u32_le(batch.body.len().try_into().expect("a batch is under 4 GiB"));
-    fields.put_u32_le(location.map_or_else(|| checksum(body), |it| it.checksum));
+    fields.put_u32_le(checksum(body));
     fields.put_u16_le(padding as u16);
     salt.put_checksum(position, &mut header[..size]);
     out.extend_from_slice(&header[..size]);
@@ -77,10 +64,9 @@ pub fn decode(salt: Salt, position: u64, bytes: &[u8]) -> Option<Frame> {
     let mut fields = bytes.get(SALTED_CHECKSUM_BYTES..FIXED_BYTES)?.strip_prefix(&MARKER)?;
     let header = bytes.get(..usize::from(fields.get_u8()))?;
     salt.verify(position, header)?;
-    let (batch_header, pointer) = postcard::from_bytes(header.get(FIXED_BYTES..)?).ok()?;
+    let batch_header = postcard::from_bytes(header.get(FIXED_BYTES..)?).ok()?;
     Some(Frame {
         header: batch_header,
-        pointer,
         body_position: position + header.len() as u64,
         body_bytes: fields.get_u32_le(),
         body_checksum: fields.get_u32_le(),

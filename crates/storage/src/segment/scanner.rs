@@ -16,14 +16,10 @@ use hawser_protocol::batch::BatchHeader;
 use serde::{Deserialize, Serialize};
 
 use super::frame::{self, Frame, MOST_HEADER_BYTES};
-use super::pointer::PointerReader;
 use super::{BEFORE_ALL_TIME, Index, Segment};
 use crate::checksum::{Salt, checksum, decode_despite_flipped_bit};
 use crate::folder::Folder;
 use crate::fs::{Access, AlignedBuffer, BLOCK_BYTES, File};
-
-/// How many bodies in the journal are asked for at once, at most.
-const PREFETCHED_BODIES: usize = 256;
 
 /// A place between two frames.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -72,7 +68,7 @@ impl From<Range<Offset>> for Corruption {
     }
 }
 
-pub struct Scanner<'a> {
+pub struct Scanner {
     file: Option<Arc<dyn File>>,
     salt: Salt,
     segment: Segment,
@@ -82,14 +78,11 @@ pub struct Scanner<'a> {
     window: Bytes,
     /// The file positions that `window` was read from. It holds fewer bytes if the file is short.
     window_positions: Range<u64>,
-    pointed: PointerReader<'a>,
-    /// The bodies of the frames before this position have been asked for.
-    prefetched_to: u64,
 }
 
-impl<'a> Scanner<'a> {
+impl Scanner {
     pub fn open(
-        folder: &'a Folder,
+        folder: &Folder,
         replica_id: ReplicaId,
         segment: Segment,
         access: Access,
@@ -102,8 +95,6 @@ impl<'a> Scanner<'a> {
             read_ahead_bytes: 0,
             window: Bytes::new(),
             window_positions: 0..0,
-            pointed: PointerReader::new(folder),
-            prefetched_to: 0,
         })
     }
 
@@ -139,32 +130,9 @@ impl<'a> Scanner<'a> {
 
     /// The frame's body, or `None` if it is corrupt.
     pub fn body(&mut self, frame: &Frame) -> io::Result<Option<Bytes>> {
-        let body = match frame.pointer {
-            Some(pointer) => {
-                self.prefetch_after(frame)?;
-                self.pointed.read(pointer, frame.body_bytes)?
-            }
-            None => self.load(frame.body_positions()).map(|within| self.window.slice(within))?,
-        };
+        let body = self.load(frame.body_positions()).map(|within| self.window.slice(within))?;
         let is_whole = body.len() == frame.body_bytes as usize;
         Ok((is_whole && checksum(&body) == frame.body_checksum).then_some(body))
-    }
-
-    fn prefetch_after(&mut self, frame: &Frame) -> io::Result<()> {
-        if frame.end_position() <= self.prefetched_to {
-            return Ok(());
-        }
-        let (mut position, mut bodies, mut bytes) = (frame.end_position(), Vec::new(), 0);
-        while bodies.len() < PREFETCHED_BODIES
-            && bytes < self.read_ahead_bytes
-            && let Some(next) = self.frame_at(position)?
-            && let Some(pointer) = next.pointer
-        {
-            bodies.push((pointer, next.body_bytes));
-            (position, bytes) = (next.end_position(), bytes + u64::from(next.body_bytes));
-        }
-        self.prefetched_to = position;
-        self.pointed.prefetch(&bodies)
     }
 
     fn skip_corruption(&mut self) -> io::Result<Step> {
@@ -194,8 +162,7 @@ impl<'a> Scanner<'a> {
     fn load(&mut self, positions: Range<u64>) -> io::Result<Range<usize>> {
         let end = positions.end.min(self.segment.bytes).max(positions.start);
         if positions.start < self.window_positions.start || end > self.window_positions.end {
-            let density = self.segment.size() / self.segment.bytes.max(1);
-            let ahead = positions.start.saturating_add(self.read_ahead_bytes / density.max(1));
+            let ahead = positions.start.saturating_add(self.read_ahead_bytes);
             self.read_window(positions.start, end.max(ahead.min(self.segment.bytes)))?;
         }
         let within =

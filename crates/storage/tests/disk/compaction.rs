@@ -9,7 +9,7 @@ use hawser_storage::{
     Change, Command, Compacted, CompactionOrder, Completion, Options, ReadError, WorkQueue,
 };
 
-use crate::rig::{REPLICA, Rig, deferring, offsets};
+use crate::rig::{REPLICA, Rig, offsets};
 
 const TRUCK: ProducerId = ProducerId::new(5);
 const EPOCH: ProducerEpoch = ProducerEpoch::new(0);
@@ -213,31 +213,6 @@ fn a_pass_is_given_up_if_history_is_missing_or_the_marks_change() {
     assert_eq!(compact(&mut rig, order(0..end, 0)), None);
     assert_eq!(rig.read(0..end), Err(ReadError::Missing));
     assert_eq!(rig.restart().replicas[0].missing, [offsets(0..10)]);
-}
-
-#[test]
-fn sorting_never_brings_back_what_compaction_dropped_meanwhile() {
-    let log: Vec<_> = (0..60).map(|scan| format!("parcel={scan}")).collect();
-    for maintenance_turns_per_group_commit in 1..12 {
-        let mut rig = Rig::with(Options { sort_delay: Duration::from_secs(1), ..deferring() });
-        rig.pass(rig.options.tick);
-        let (mut rig, end) = holding_in(rig, &log);
-        rig.checkpoint();
-        rig.options.defer_bytes = 0;
-        rig.restart();
-        rig.run();
-
-        // Both become due at once.
-        rig.now.instant = rig.now.instant + Duration::from_secs(1);
-        rig.submit(Command::Compact { replica_id: REPLICA, order: order(0..end, 0) });
-        for _ in 0..40 {
-            (0..maintenance_turns_per_group_commit)
-                .for_each(|_| _ = rig.work(WorkQueue::Maintenance));
-            rig.work(WorkQueue::Journal);
-        }
-        assert!(outcome(&mut rig).is_some());
-        assert_eq!(contents(&mut rig, end), ["parcel=59"]);
-    }
 }
 
 #[test]

@@ -155,7 +155,7 @@ fn a_backfill_resumes_after_a_crash_and_continues_its_own_segment() {
 /// About 230 kB, with a corrupt batch near the end. At its least rate the scrub would take half a
 /// minute to get there.
 fn corrupt_near_the_end(options: Options) -> Rig {
-    let options = Options { segment_bytes: 1 << 20, defer_bytes: 0, ..options };
+    let options = Options { segment_bytes: 1 << 20, ..options };
     let mut rig = Rig::with(Options { scrub_bytes_per_second: 0, ..options.clone() });
     (0..600).step_by(10).for_each(|from| rig.append(from..from + 10));
     rig.save(600, b"state");

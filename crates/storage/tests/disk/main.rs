@@ -2,7 +2,6 @@
 
 mod compaction;
 mod corrupt;
-mod deferral;
 mod faults;
 mod journal;
 mod large;

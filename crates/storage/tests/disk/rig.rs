@@ -59,12 +59,7 @@ pub fn until_idle(mut work: impl FnMut(WorkQueue) -> bool) {
 
 /// Every append goes through the journal.
 pub fn journaling() -> Options {
-    Options { skip_journal_bytes: u64::MAX, defer_bytes: 0, ..Options::tiny() }
-}
-
-/// Any write is enough to make the disk defer.
-pub fn deferring() -> Options {
-    Options { defer_bytes_per_second: 0, ..Options::tiny() }
+    Options { skip_journal_bytes: u64::MAX, ..Options::tiny() }
 }
 
 pub struct Rig {

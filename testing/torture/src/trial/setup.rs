@@ -24,7 +24,6 @@ const CRAMPED: &[(&str, &str)] = &[
     ("broker.backfill_chunk_bytes", "32768"),
     ("storage.checkpoint_bytes", "1 MiB"),
     ("storage.checkpoint_interval", "2s"),
-    ("storage.flush_bytes", "128 KiB"),
     ("storage.index_interval_bytes", "4 KiB"),
     ("controller.leader_rebalance_delay", "2s"),
     ("controller.snapshot_bytes", "16384"),

@@ -27,7 +27,7 @@ use self::changes::between;
 use self::interleaved::{Interleaved, Interlude};
 use self::reference::{Log, Reference};
 use self::work_queues::WorkQueues;
-use crate::rig::{deferring, owner, until_idle, witness};
+use crate::rig::{owner, until_idle, witness};
 
 const OPENINGS: usize = 6;
 
@@ -52,15 +52,6 @@ fn a_disk_that_fills_up_drops_no_write() {
 #[test]
 fn corruption_is_never_served_and_never_hidden() {
     run_seeds(Trouble::Corrupt);
-}
-
-#[test]
-fn all_of_that_holds_while_the_disk_defers_whenever_it_may() {
-    for trouble in [Trouble::CrashesOnly, Trouble::Full, Trouble::Corrupt] {
-        for sort_delay in [Duration::ZERO, Duration::from_secs(3600)] {
-            run_seeds_with(trouble, &Options { sort_delay, ..deferring() }, Duration::ZERO);
-        }
-    }
 }
 
 #[test]

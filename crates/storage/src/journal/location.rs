@@ -1,19 +1,17 @@
-//! A pointer leads from a segment to a batch body that a deferring disk left in the journal.
+//! Where the journal holds a batch's body. A checkpoint records this for uncommitted batches.
 //!
 //! # Invariant
 //!
-//! The bytes that a pointer leads to are used only if they match the checksum in the pointer's
-//! frame. So a journal file that is gone or recycled is corruption like any other.
+//! The bytes are used only if they match the location's checksum.
 
 use std::io;
-use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::folder::Folder;
-use crate::fs::{Access, BLOCK_BYTES, File};
+use crate::fs::{Access, File};
 use crate::name::{FileId, Name};
 use crate::volume::Volume;
 
@@ -49,21 +47,6 @@ impl<'a> PointerReader<'a> {
         let read = file.map_or(Ok(0), |file| file.read_at(pointer.position, &mut body))?;
         body.truncate(read);
         Ok(body.into())
-    }
-
-    /// Has the device fetch these bodies all at once, instead of one after another.
-    pub fn prefetch(&mut self, bodies: &[(Pointer, u32)]) -> io::Result<()> {
-        let end = |(pointer, bytes): &(Pointer, u32)| pointer.position + u64::from(*bytes);
-        let are_close = |a: &(Pointer, u32), b: &(Pointer, u32)| {
-            a.0.journal == b.0.journal && b.0.position <= end(a) + BLOCK_BYTES as u64
-        };
-        for run in bodies.chunk_by(are_close) {
-            let positions: Range<u64> = run[0].0.position..end(&run[run.len() - 1]);
-            if let Some(file) = self.file(run[0].0.journal)? {
-                file.prefetch(positions);
-            }
-        }
-        Ok(())
     }
 
     fn file(&mut self, journal: FileId) -> io::Result<Option<&dyn File>> {
