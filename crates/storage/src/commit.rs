@@ -65,6 +65,7 @@ impl Committer {
         let status = &mut shared.inbox.lock().journal;
         status.is_out_of_space |= is_out_of_space;
         status.is_blocked = !advanced;
+        status.gap = self.spacing.gap();
         Ok(advanced || reported)
     }
 

@@ -96,7 +96,7 @@ impl Disk {
     pub fn wait(&self, work_queue: WorkQueue, now: Now) -> bool {
         if !self.is_stopped.load(Ordering::Acquire) {
             let timeout = (work_queue == WorkQueue::Maintenance)
-                .then(|| self.maintenance.lock().next_tick - now.instant);
+                .then(|| self.maintenance.lock().due_at(now.instant) - now.instant);
             self.shared.wait(work_queue, timeout);
         }
         !self.is_stopped.load(Ordering::Acquire)

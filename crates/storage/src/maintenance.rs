@@ -25,6 +25,7 @@ use hawser_model::{Instant, Now, ReplicaId, Timestamp};
 use self::checkpointer::Checkpointer;
 use self::compaction::Compactor;
 use self::free_space::FreeSpace;
+use self::removal::Remover;
 use self::retention::Retainer;
 use self::scrub::Scrub;
 pub use self::scrub::check_whole_segment;
@@ -50,9 +51,10 @@ enum Job {
 const JOBS: [Job; 5] = [Job::Remove, Job::Checkpoint, Job::Fill, Job::Compact, Job::Scrub];
 
 pub struct Maintenance {
-    pub next_tick: Instant,
+    next_tick: Instant,
     next_job: usize,
     encoder: Encoder,
+    remover: Remover,
     checkpointer: Checkpointer,
     compactor: Compactor,
     retainer: Retainer,
@@ -70,6 +72,7 @@ impl Maintenance {
             next_tick: now.instant,
             next_job: 0,
             encoder: Encoder::default(),
+            remover: Remover::default(),
             checkpointer: Checkpointer::new(checkpoint_files, now.instant),
             compactor: Compactor::default(),
             retainer: Retainer::default(),
@@ -112,6 +115,12 @@ impl Maintenance {
         Ok(is_tick)
     }
 
+    /// When there is next work to do, if nothing else happens.
+    pub fn due_at(&self, now: Instant) -> Instant {
+        let resting_until = self.remover.resting_until;
+        if resting_until > now { resting_until.min(self.next_tick) } else { self.next_tick }
+    }
+
     fn next_in_turn(&mut self) -> Job {
         let job = JOBS[self.next_job];
         self.next_job = (self.next_job + 1) % JOBS.len();
@@ -126,7 +135,7 @@ impl Maintenance {
         out: &mut Vec<Completion>,
     ) -> io::Result<bool> {
         match job {
-            Job::Remove => removal::work(shared),
+            Job::Remove => self.remover.work(shared, now.instant),
             Job::Fill => fill::store_next(shared, self, out),
             Job::Compact => self.compactor.work(shared, self.free_space.is_full, out),
             Job::Scrub => self.scrub.work(shared, now, &mut self.checkpointer, out),

@@ -78,6 +78,8 @@ pub struct JournalStatus {
     /// Whether the last group commit holds data, so that corruption in it must not be mistaken for
     /// a torn tail.
     pub needs_end_marker: bool,
+    /// The least time from one group commit to the next. It shows how short the device is.
+    pub gap: Duration,
 }
 
 /// Records that go into one group commit together.

@@ -34,6 +34,10 @@ impl Spacing {
         self.last_began_at = began_at;
     }
 
+    pub fn gap(&self) -> Duration {
+        self.gap
+    }
+
     /// How long to wait before the next group commit.
     pub fn rest(&self, now: Duration) -> Duration {
         (self.last_began_at + self.gap).saturating_sub(now)
