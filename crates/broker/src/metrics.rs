@@ -40,7 +40,7 @@ pub struct DiskMetrics {
     pub report: Option<DiskReport>,
     /// How long the oldest write that is not durable has waited.
     pub backlog: Duration,
-    pub deferred_bytes: u64,
+    pub journal_bytes: u64,
     pub scrub: ScrubProgress,
     pub fsync_waits: WaitHistogram,
 }

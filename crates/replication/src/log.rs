@@ -72,6 +72,8 @@ pub struct Log {
     /// The memory size in bytes of all batches committed since this log was opened.
     committed_weight: u64,
     last_save: (Offset, u64),
+    /// Whether the disk has asked for a save.
+    is_save_wanted: bool,
     /// How many pieces of an unfinished jump have been saved to disk, in place of this log's own
     /// producer state.
     pieces_saved: usize,
@@ -124,6 +126,7 @@ impl Log {
             // Any replay makes a save due, or repeated restarts would replay more and more.
             committed_weight: if replay.is_empty() { 0 } else { limits.replay_bytes },
             last_save: (replay.first().map_or(committed, |first| first.base), 0),
+            is_save_wanted: false,
             pieces_saved: 0,
             noted: committed,
             changes: Vec::new(),

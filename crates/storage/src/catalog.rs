@@ -1,41 +1,57 @@
-//! The catalog: which replicas a disk holds, and where their data is. It does no I/O.
+//! The catalog: which replicas a disk holds, and where their batches are. It does no I/O.
 //!
 //! # Invariant
 //!
-//! The catalog is the result of applying every durable record of the journal, in order, up to
-//! [`Catalog::journal`]. Apart from that only the location of data changes: it moves from memory
-//! into files, is found corrupt, or is deleted. A checkpoint is the catalog and its [`Tails`],
-//! serialized.
+//! The catalog is the result of applying every group commit before [`Contents::head`], in order.
+//! Apart from that only the location of data changes: it is sorted into a segment's file, found
+//! corrupt, or deleted. A checkpoint is the catalog's [`Contents`], written out.
 
 mod history;
-mod journal_usage;
 mod log;
 mod saved;
-mod shelf;
-mod tails;
-mod uncommitted;
+mod transient;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use hawser_model::metadata::Witness;
-use hawser_model::{BrokerEpoch, ReplicaId};
-use serde::{Deserialize, Serialize};
+use hawser_model::{BrokerEpoch, Offset, ReplicaId};
+use hawser_protocol::batch::{BatchHeader, PREFIX_BYTES};
 
-pub use self::journal_usage::{GenerationUsage, JournalUsage};
-pub use self::log::{Location, Log, Unwritten};
-pub use self::saved::Saved;
-pub use self::shelf::Shelf;
-pub use self::tails::Tails;
-pub use self::uncommitted::Body;
-use crate::journal::Place;
-use crate::name::Name;
-use crate::record::{Entry, LogEntry, Record, ReplicaInstance};
-use crate::segment::{JournalLocation, Pointer};
+pub use self::log::{Log, Source};
+use self::log::{NewSegments, Uncommitted};
+use self::transient::Transient;
+use crate::journal::BLOCK;
+use crate::journal::group_commit::Layout;
+use crate::name::{FileId, JournalId, JournalPosition, Name};
+use crate::options::Options;
+use crate::policy::Policy;
+use crate::record::{Entry, LogEntry, Record};
 
-#[derive(Serialize, Deserialize)]
 pub struct Catalog {
-    journal: Place,
-    pub shelf: Shelf,
+    pub contents: Contents,
+    pub options: Options,
+    pub policies: BTreeMap<ReplicaId, Policy>,
+    /// The replicas that have changed since the last tick of maintenance.
+    pub changed: BTreeSet<ReplicaId>,
+    /// For each replica that may have batches beyond its last save, the journal file of the first.
+    pub unsaved: BTreeMap<ReplicaId, JournalId>,
+    /// The ranges that have been found corrupt, until the broker has been told.
+    pub unreported: Vec<(ReplicaId, Range<Offset>)>,
+    /// Files that nothing refers to any more.
+    pub garbage: Vec<Name>,
+    /// The files that a fill is adding to. They are not garbage even if what they hold so far is.
+    pub growing: Vec<Name>,
+}
+
+#[derive(Default)]
+pub struct Contents {
+    /// Where the next group commit goes.
+    pub head: JournalPosition,
+    /// The journal's files before the head's, and their sizes.
+    pub sealed: BTreeMap<JournalId, u64>,
+    /// Every file id that has been given out is less than this, which is even.
+    next_file: FileId,
     /// The disk's *position*: the number of broker writes that it has applied. It leaps ahead when
     /// writes are lost to corruption.
     pub position: u64,
@@ -43,19 +59,46 @@ pub struct Catalog {
     pub closed_by: Option<BrokerEpoch>,
     pub lossy: bool,
     pub lost_tails: Vec<ReplicaId>,
-    logs: BTreeMap<ReplicaId, Log>,
-    /// The bytes in memory that are waiting to be flushed to files, over all replicas.
-    #[serde(skip)]
-    backlog_bytes: u64,
-    /// The replicas that may have bytes waiting to be flushed.
-    #[serde(skip)]
-    pub unflushed: BTreeSet<ReplicaId>,
-    /// The replicas that have changed since the last tick of maintenance.
-    #[serde(skip)]
-    pub changed: BTreeSet<ReplicaId>,
-    /// Files that nothing refers to any more.
-    #[serde(skip)]
-    pub garbage: Vec<Name>,
+    pub logs: BTreeMap<ReplicaId, Log>,
+}
+
+hawser_format::schema! {
+    struct Contents {
+        0 head: JournalPosition, 1 sealed: BTreeMap<JournalId, u64>, 2 next_file: FileId,
+        3 position: u64, 4 witness: Option<Witness>, 5 closed_by: Option<BrokerEpoch>, 6 lossy: bool,
+        7 lost_tails: Vec<ReplicaId>, 8 logs: BTreeMap<ReplicaId, Log>,
+    }
+}
+
+/// Batches that a reader has found corrupt. They may have moved or been deleted since it began.
+#[derive(Clone, Debug)]
+pub struct Corruption {
+    pub replica_id: ReplicaId,
+    pub site: Site,
+    pub offsets: Range<Offset>,
+    /// The header, if only one batch is corrupt and its header can still be read.
+    pub header: Option<BatchHeader>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Site {
+    Segment(FileId),
+    /// Frames that begin between these positions, both included.
+    Journal(JournalPosition, JournalPosition),
+}
+
+/// How the journal is used.
+#[derive(Default)]
+pub struct Survey {
+    /// The oldest file that holds committed batches.
+    pub oldest_unsorted: Option<JournalId>,
+    pub unsorted_bytes: u64,
+    /// The size of all segments, sorted or not.
+    pub stored_bytes: u64,
+    /// The sealed files that nothing refers to.
+    pub unused: Vec<JournalId>,
+    /// The size of all other files.
+    pub kept_bytes: u64,
 }
 
 /// A record that cannot follow those before it, which points to a bug in whoever sent the change.
@@ -66,51 +109,46 @@ pub struct Illegal {
     reason: String,
 }
 
+impl Contents {
+    pub fn of_new_disk() -> Self {
+        Self { head: JournalId(0).at(BLOCK), ..Self::default() }
+    }
+}
+
 impl Catalog {
-    pub fn new(journal: Place) -> Self {
-        Self {
-            journal,
-            shelf: Shelf::default(),
-            position: 0,
-            witness: None,
-            closed_by: None,
-            lossy: false,
-            lost_tails: Vec::new(),
-            logs: BTreeMap::new(),
-            backlog_bytes: 0,
-            unflushed: BTreeSet::new(),
-            changed: BTreeSet::new(),
-            garbage: Vec::new(),
-        }
+    pub fn new(contents: Contents, options: Options) -> Self {
+        let changed = BTreeSet::from_iter(contents.logs.keys().copied());
+        let unsaved = changed.iter().map(|&replica_id| (replica_id, JournalId(0))).collect();
+        let (policies, unreported, garbage, growing) = Default::default();
+        Self { contents, options, policies, changed, unsaved, unreported, garbage, growing }
     }
 
-    /// Recomputes the fields that a checkpoint does not store.
-    pub fn restored(mut self) -> Self {
-        self.logs.values_mut().for_each(|log| log.history.recheck_every_segment());
-        self.backlog_bytes = self.logs.values().map(Log::backlog_bytes).sum();
-        self.unflushed = self.logs.keys().copied().collect();
-        self.changed = self.unflushed.clone();
-        self
-    }
-
-    /// Where the next group commit goes.
-    pub fn journal(&self) -> Place {
-        self.journal
-    }
-
-    pub fn advance(&mut self, place: Place) {
-        if place.file != self.journal.file {
-            self.shelf.add(self.journal.file);
-        }
-        self.journal = place;
+    pub fn head(&self) -> JournalPosition {
+        self.contents.head
     }
 
     pub fn logs(&self) -> &BTreeMap<ReplicaId, Log> {
-        &self.logs
+        &self.contents.logs
     }
 
-    pub fn backlog_bytes(&self) -> u64 {
-        self.backlog_bytes
+    pub fn policy(&self, replica_id: ReplicaId) -> Policy {
+        self.policies.get(&replica_id).copied().unwrap_or(Policy::UNKNOWN)
+    }
+
+    /// An id for a file that only a checkpoint will name. These are even.
+    pub fn new_file_id(&mut self) -> FileId {
+        self.contents.next_file.take_even()
+    }
+
+    /// An id for a file that a [`LogEntry::Stored`] will name. These are odd, because recovery
+    /// begins segments before it has seen which ids the rest of the journal names.
+    pub fn new_stored_file_id(&mut self) -> FileId {
+        FileId(self.new_file_id().0 + 1)
+    }
+
+    /// Makes sure that no new file gets this id, or a lower one.
+    pub fn retire_file_id(&mut self, id: FileId) {
+        self.contents.next_file = self.contents.next_file.max(FileId((id.0 | 1) + 1));
     }
 
     /// Changes a replica's log. Returns `None` if there is no such replica.
@@ -119,105 +157,136 @@ impl Catalog {
         replica_id: ReplicaId,
         change: impl FnOnce(&mut Log) -> T,
     ) -> Option<T> {
-        let log = self.logs.get_mut(&replica_id)?;
-        let before = log.backlog_bytes();
+        let log = self.contents.logs.get_mut(&replica_id)?;
         let result = change(log);
-        let after = log.backlog_bytes();
-        self.backlog_bytes = self.backlog_bytes - before + after;
-        if after > 0 {
-            self.unflushed.insert(replica_id);
-        }
+        self.garbage
+            .extend(log.take_garbage(replica_id).filter(|name| !self.growing.contains(name)));
         self.changed.insert(replica_id);
         Some(result)
     }
 
-    /// Like [`Self::update`], but returns `None` if this instance of the replica has been deleted
-    /// since.
-    pub fn update_instance<T>(
-        &mut self,
-        instance: ReplicaInstance,
-        change: impl FnOnce(&mut Log) -> T,
-    ) -> Option<T> {
-        self.update(instance.replica_id, |log| (log.instance == instance).then(|| change(log)))
-            .flatten()
-    }
-
-    /// Marks the files that `prune` returns as garbage, without counting the replica as changed.
-    pub fn prune(&mut self, replica_id: ReplicaId, prune: impl FnOnce(&mut Log) -> Vec<Name>) {
-        let Some(log) = self.logs.get_mut(&replica_id) else { return };
-        self.backlog_bytes -= log.backlog_bytes();
-        self.garbage.extend(prune(log));
-        self.backlog_bytes += log.backlog_bytes();
-    }
-
-    pub fn apply(&mut self, record: Record) -> Result<(), Illegal> {
-        match record.entry {
-            Entry::Write(witness) => {
-                self.position += 1;
-                self.witness = Some(witness);
-                self.closed_by = None;
-                self.lossy = false;
-                self.lost_tails.clear();
+    /// Applies the group commit at the head.
+    pub fn apply(&mut self, records: Vec<Record>, layout: &Layout) -> Result<(), Illegal> {
+        let (file, mut next_file) = (self.head().file, None);
+        for (record, frame) in records.into_iter().zip(&layout.frames) {
+            match record.entry {
+                Entry::Appended(replica_id, header, uncommitted) => {
+                    self.unsaved.entry(replica_id).or_insert(file);
+                    let batch = Uncommitted {
+                        header,
+                        position: file.at(frame.start),
+                        frame_bytes: frame.end - frame.start,
+                        batch_bytes: record
+                            .body
+                            .as_ref()
+                            .map(|it| (PREFIX_BYTES + it.len()) as u64),
+                        follows_truncation: false,
+                        body: Transient(record.body),
+                    };
+                    self.change_log(replica_id, |log, new| log.append(batch, uncommitted, new))?;
+                }
+                Entry::Replica(replica_id, _) => self.apply_to(replica_id, record)?,
+                Entry::Writes(writes) => {
+                    let contents = &mut self.contents;
+                    contents.position += writes.count;
+                    (contents.witness, contents.closed_by) =
+                        (Some(writes.witness), writes.closed_by);
+                    (contents.lossy, contents.lost_tails) = (false, Vec::new());
+                }
+                Entry::Continue(next) => next_file = Some(next),
+                Entry::Sorted(..) | Entry::GroupCommit | Entry::Bare => {}
             }
-            Entry::Close(broker_epoch) => self.closed_by = Some(broker_epoch),
-            Entry::Create(replica_id, partition) => {
-                self.delete(replica_id);
-                self.logs.insert(
-                    replica_id,
-                    Log::new(ReplicaInstance { replica_id, since: self.position }, partition),
-                );
+        }
+        self.contents.head.byte = layout.end;
+        next_file.into_iter().for_each(|next| self.continue_in(next));
+        Ok(())
+    }
+
+    /// Applies one [`Entry::Replica`].
+    pub fn apply_to(&mut self, replica_id: ReplicaId, record: Record) -> Result<(), Illegal> {
+        let Entry::Replica(_, entry) = record.entry else { return Ok(()) };
+        match &entry {
+            LogEntry::Create(_) | LogEntry::Delete => {
+                let deleted = self.contents.logs.remove(&replica_id);
+                self.garbage.extend(deleted.iter().flat_map(|log| log.files(replica_id)));
+                if let LogEntry::Create(partition) = entry {
+                    self.contents.logs.insert(replica_id, Log::new(partition));
+                }
                 self.changed.insert(replica_id);
+                return Ok(());
             }
-            Entry::Delete(replica_id) => self.delete(replica_id),
-            Entry::Log(replica_id, entry) => {
-                let location = record.journaled.map(|it| JournalLocation {
-                    volume: self.shelf.current(),
-                    pointer: Pointer { journal: self.journal.file.id, position: it.position },
-                    checksum: it.checksum,
-                });
-                let position = self.position;
-                let applied = self.update(replica_id, |log| {
-                    if matches!(entry, LogEntry::Forget(_)) {
-                        log.marked_at = position;
-                    }
-                    log.apply(entry, record.payload, location)
-                });
-                let applied = applied.unwrap_or_else(|| Err("precedes its creation".into()));
-                applied.map_err(|reason| Illegal { replica_id, reason })?;
+            LogEntry::Stored(_, segment) => {
+                self.retire_file_id(segment.id);
+                self.growing.retain(|&name| name != segment.name(replica_id));
             }
-            Entry::LostTail(replica_id, end) => {
-                self.update(replica_id, |log| log.cut_tail(end));
-                self.lost_tails.push(replica_id);
-            }
-            Entry::Stored(instance, segment, range) => {
-                if self.update_instance(instance, |log| log.store(segment, range)).is_none() {
-                    self.garbage.extend(segment.names(instance.replica_id));
-                }
-            }
-            Entry::Rewritten(history_version, segment, range) => {
-                let replica_id = history_version.instance.replica_id;
-                let log = self.logs.get(&replica_id);
-                if log.is_some_and(|log| log.history_version() == history_version) {
-                    self.update(replica_id, |log| log.store(segment, range));
-                } else if log.is_none_or(|log| !log.history.segments().contains_key(&segment.id)) {
-                    self.garbage.extend(segment.names(replica_id));
-                }
-            }
-            Entry::Mark(replica_id, marks) => {
-                let position = self.position;
-                self.update(replica_id, |log| (log.marks, log.marked_at) = (marks, position));
-            }
-            Entry::EndMarker | Entry::Continue(_) => {}
+            LogEntry::LostTail(_) => self.contents.lost_tails.push(replica_id),
+            _ => {}
+        }
+        let is_save = matches!(entry, LogEntry::SaveFull(_) | LogEntry::SaveDelta(_));
+        self.change_log(replica_id, |log, new| log.apply(entry, record.body, new))?;
+        if is_save {
+            let first = self.contents.logs[&replica_id].uncommitted.front();
+            self.unsaved.insert(replica_id, first.map_or(self.head(), |it| it.position).file);
         }
         Ok(())
     }
 
-    fn delete(&mut self, replica_id: ReplicaId) {
-        if let Some(log) = self.logs.remove(&replica_id) {
-            self.backlog_bytes -= log.backlog_bytes();
-            self.garbage.extend(log.files());
-            self.garbage
-                .extend(log.saved.replaced.iter().map(|&file| Name::State(replica_id, file)));
+    /// Seals the head's file.
+    pub fn continue_in(&mut self, next: JournalId) {
+        let sealed = std::mem::replace(&mut self.contents.head, next.at(BLOCK));
+        self.contents.sealed.insert(sealed.file, sealed.byte);
+    }
+
+    /// Turns corrupt batches into a gap, unless they have moved since they were read.
+    pub fn lose(&mut self, corruption: Corruption) {
+        let replica_id = corruption.replica_id;
+        let lost = self.update(replica_id, |log| log.lose(corruption)).unwrap_or_default();
+        self.unreported.extend(lost.into_iter().map(|range| (replica_id, range)));
+    }
+
+    /// Goes through every segment, so it is for rare occasions.
+    pub fn survey(&self) -> Survey {
+        let (mut survey, mut spans) = (Survey::default(), Vec::new());
+        for log in self.logs().values() {
+            survey.stored_bytes += log.history.bytes();
+            for unsorted in log.history.segments().values().filter_map(|it| it.unsorted) {
+                let oldest = survey.oldest_unsorted.get_or_insert(unsorted.first.file);
+                *oldest = unsorted.first.file.min(*oldest);
+                survey.unsorted_bytes += unsorted.bytes;
+                spans.push((unsorted.first.file, unsorted.last.file));
+            }
+            let uncommitted = log.uncommitted.front().zip(log.uncommitted.back());
+            spans
+                .extend(uncommitted.map(|(first, last)| (first.position.file, last.position.file)));
         }
+        spans.sort_unstable();
+        let (mut spans, mut needed_through) = (spans.into_iter().peekable(), None);
+        survey.kept_bytes = self.head().byte;
+        for (&file, &bytes) in &self.contents.sealed {
+            while let Some((_, last)) = spans.next_if(|&(first, _)| first <= file) {
+                needed_through = needed_through.max(Some(last));
+            }
+            match Some(file) <= needed_through {
+                true => survey.kept_bytes += bytes,
+                false => survey.unused.push(file),
+            }
+        }
+        survey
+    }
+
+    fn change_log(
+        &mut self,
+        replica_id: ReplicaId,
+        change: impl FnOnce(&mut Log, &mut NewSegments) -> Result<(), String>,
+    ) -> Result<(), Illegal> {
+        // The more files there are, the more a segment spans, so that the number of segments grows
+        // only slowly on a disk that never has the bandwidth to sort.
+        let most_files = (self.contents.sealed.len() as u64 / 16).clamp(8, 256);
+        let limits = self.policy(replica_id).limits(&self.options);
+        let mut new = NewSegments { limits, most_files, next_file: self.contents.next_file };
+        let changed = self.update(replica_id, |log| change(log, &mut new));
+        self.contents.next_file = new.next_file;
+        let changed = changed.unwrap_or_else(|| Err("precedes its creation".into()));
+        changed.map_err(|reason| Illegal { replica_id, reason })
     }
 }

@@ -3,28 +3,33 @@
 //! # Invariant
 //!
 //! The files are overwritten one after the other, the one known to be intact last, so a crash
-//! leaves at least one intact. The journal is freed only when both are new, so either is enough to
+//! leaves at least one intact. Journal files are freed only when both are new, so either is enough to
 //! recover from.
 
 use std::io;
 
 use bytes::{Buf, BufMut};
+use hawser_format::{FeatureLevel, Format};
 
-use crate::OpenError;
-use crate::catalog::{Catalog, Tails};
+use crate::catalog::Contents;
 use crate::checksum::checksum;
 use crate::folder::Label;
-use crate::fs::{Access, FileSystem, if_found, is_full};
+use crate::fs::{Access, FileSystem, if_found, unless_full};
 use crate::name::CHECKPOINT_FILES;
+use crate::opening::OpenError;
 
 const TEMPORARY: &str = "checkpoint.draft";
 const MAGIC: &[u8; 8] = b"HAWSERCK";
-/// The version of every format on the disk. The envelope that holds it must never change.
-const FORMAT_VERSION: u32 = 1;
+/// The version of the disk's fixed layouts. The envelope that holds it must never change.
+const FORMAT_VERSION: u32 = 2;
 /// The magic, the checksum of the rest, the version and the size of the contents.
 const ENVELOPE_BYTES: usize = 24;
 const CHECKED_FROM: usize = 12;
 
+/// The checkpoint's serial number, the label and the catalog.
+pub type Stored = ((u64, Label), Contents);
+
+#[derive(Clone, Copy)]
 pub struct CheckpointFiles {
     /// The index of a file that is known to be intact.
     intact: usize,
@@ -35,20 +40,17 @@ pub struct CheckpointFiles {
 /// The contents of the newer intact checkpoint file.
 pub struct Loaded {
     pub label: Label,
-    catalog: Catalog,
-    tails: Tails,
-    checkpoint_files: CheckpointFiles,
-    bytes: Vec<u8>,
+    pub contents: Contents,
+    pub checkpoint_files: CheckpointFiles,
+    pub bytes: Vec<u8>,
 }
 
 impl CheckpointFiles {
     /// Labels an empty disk, atomically.
-    pub fn create(fs: &dyn FileSystem, label: &Label, catalog: &Catalog) -> io::Result<()> {
+    pub fn create(fs: &dyn FileSystem, label: &Label) -> io::Result<()> {
+        let bytes = Self { intact: 0, serial: 0 }.encode(label, &Contents::of_new_disk());
         let temporary = fs.create(TEMPORARY, Access::Buffered)?;
-        temporary.write_at(
-            0,
-            &Self { intact: 0, serial: 0 }.encode(label, catalog, &Tails::default()),
-        )?;
+        temporary.write_at(0, &bytes)?;
         temporary.sync()?;
         fs.sync_folder()?;
         fs.rename(TEMPORARY, CHECKPOINT_FILES[0])
@@ -79,10 +81,14 @@ impl CheckpointFiles {
         Ok(true)
     }
 
-    pub fn encode(&mut self, label: &Label, catalog: &Catalog, tails: &Tails) -> Vec<u8> {
+    pub fn encode(&mut self, label: &Label, contents: &Contents) -> Vec<u8> {
         self.serial += 1;
-        let contents = (self.serial, label, catalog, tails);
-        let mut bytes = postcard::to_io(&contents, vec![0; ENVELOPE_BYTES]).expect("it is memory");
+        let stored = hawser_format::encode_with(FeatureLevel::OLDEST, 0, |to| {
+            to.begin_array(2);
+            (self.serial, label.clone()).write(to);
+            contents.write(to);
+        });
+        let mut bytes = [&[0; ENVELOPE_BYTES], &stored[..]].concat();
         let size = bytes.len() - ENVELOPE_BYTES;
         let mut checked = &mut bytes[CHECKED_FROM..];
         checked.put_u32_le(FORMAT_VERSION);
@@ -101,34 +107,31 @@ impl CheckpointFiles {
         }
         Ok(())
     }
-}
 
-impl Loaded {
-    /// Makes both files equal and durable. What was read may have been only in the page cache, and
-    /// after a failed fsync not even on its way to the device, so it is written again.
-    pub fn settle(self, fs: &dyn FileSystem) -> io::Result<(CheckpointFiles, Catalog, Tails)> {
+    /// Makes both files equal to the one that was loaded, and durable. What was read may have been
+    /// only in the page cache, and after a failed fsync not even on its way to the device, so it is
+    /// written again.
+    pub fn settle(self, fs: &dyn FileSystem, loaded: &[u8]) -> io::Result<()> {
         fs.sync_folder()?;
-        for file_index in [self.checkpoint_files.intact, 1 - self.checkpoint_files.intact] {
-            match overwrite(fs, file_index, &self.bytes) {
-                Err(error) if is_full(&error) => {}
-                written => written?,
-            }
-        }
-        Ok((self.checkpoint_files, self.catalog.restored(), self.tails))
+        unless_full(overwrite(fs, self.intact, loaded))?;
+        unless_full(overwrite(fs, 1 - self.intact, loaded))
     }
 }
 
-/// Overwrites in place, so that it usually needs no free space.
+/// Overwrites in place, and keeps the file larger than it needs to be, so that a full disk can
+/// usually take a checkpoint.
 fn overwrite(fs: &dyn FileSystem, file_index: usize, bytes: &[u8]) -> io::Result<()> {
-    const MOST_SLACK_BYTES: u64 = 1 << 20;
     let existing = if_found(fs.open(CHECKPOINT_FILES[file_index], Access::Buffered))?;
     let is_new = existing.is_none();
     let file =
         existing.map_or_else(|| fs.create(CHECKPOINT_FILES[file_index], Access::Buffered), Ok)?;
+    let (size, needed) = (file.size()?, bytes.len() as u64);
+    if size < needed + needed / 4 {
+        unless_full(file.allocate(needed + needed / 2))?;
+    }
     file.write_at(0, bytes)?;
-    let most_bytes = bytes.len() as u64 + MOST_SLACK_BYTES;
-    if file.size()? > 2 * most_bytes {
-        file.resize(most_bytes)?;
+    if size > (4 * needed).max(1 << 20) {
+        unless_full(file.resize(2 * needed))?;
     }
     file.sync()?;
     if is_new { fs.sync_folder() } else { Ok(()) }
@@ -150,12 +153,7 @@ fn decode(file_index: usize, bytes: &[u8]) -> Result<Option<Loaded>, OpenError> 
              run the release that wrote it"
         )));
     }
-    let decoded = postcard::from_bytes(&whole[ENVELOPE_BYTES..]).ok();
-    Ok(decoded.map(|(serial, label, catalog, tails)| Loaded {
-        label,
-        catalog,
-        tails,
-        checkpoint_files: CheckpointFiles { intact: file_index, serial },
-        bytes: whole.to_vec(),
-    }))
+    let ((serial, label), contents): Stored = hawser_format::decode(&whole[ENVELOPE_BYTES..])?;
+    let checkpoint_files = CheckpointFiles { intact: file_index, serial };
+    Ok(Some(Loaded { label, contents, checkpoint_files, bytes: whole.to_vec() }))
 }

@@ -8,7 +8,7 @@
 
 use hawser_model::DiskId;
 
-use crate::name::FileId;
+use crate::name::Name;
 
 pub fn checksum(bytes: &[u8]) -> u32 {
     crc_fast::crc32_iscsi(bytes)
@@ -55,11 +55,11 @@ pub fn decode_despite_flipped_bit<T>(
 pub struct Salt(u64);
 
 impl Salt {
-    pub fn new(disk: DiskId, file: FileId) -> Self {
-        Self(scramble(scramble(disk.get()) ^ file.0))
+    pub fn new(disk: DiskId, file: Name) -> Self {
+        Self(scramble(scramble(disk.get()) ^ file.serial()))
     }
 
-    pub fn checksum(self, position: u64, bytes: &[u8]) -> u32 {
+    fn checksum(self, position: u64, bytes: &[u8]) -> u32 {
         checksum(bytes) ^ (scramble(self.0 ^ position) >> 32) as u32
     }
 

@@ -156,7 +156,7 @@ pub enum SavedState {
 pub enum Priority {
     /// A client is waiting.
     Client,
-    /// Backfill, which yields to clients and bypasses the page cache.
+    /// Backfill, which yields to clients and reads segments past the page cache.
     Bulk,
 }
 
@@ -211,7 +211,7 @@ pub enum Completion {
         id: ReadId,
         result: Result<Option<TimeMatch>, ReadError>,
     },
-    /// A search by time has made progress but is not finished. This shows that reads do not hang.
+    /// A read or a search by time has made progress but is not finished. This shows that reads do not hang.
     Searching,
     ReadHeaders {
         id: ReadId,
@@ -231,6 +231,11 @@ pub enum Completion {
     },
     /// The saved producer state is corrupt. It is lost, deltas included, until a full one is saved.
     SaveNeeded {
+        replica_id: ReplicaId,
+    },
+    /// The batches since the last save lie so far back in the journal that recovery would be slow
+    /// to read them. It is repeated every tick until the producer state has been saved.
+    SaveDue {
         replica_id: ReplicaId,
     },
     /// The records before this offset have expired under `retention`. Nothing is deleted until a
@@ -259,9 +264,8 @@ pub enum Completion {
         replicas: Vec<(ReplicaId, u64)>,
         total_bytes: u64,
         free_bytes: u64,
-        /// The size of the journal files that are kept because their batches have not been copied
-        /// into segments yet.
-        deferred_bytes: u64,
+        /// The size of the journal's files, whose batches have not been sorted into segments yet.
+        journal_bytes: u64,
     },
     /// The scrub's progress. It is sent at most once a tick, when it has changed.
     Scrubbing(ScrubProgress),

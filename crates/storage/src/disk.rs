@@ -1,33 +1,46 @@
-//! An open disk, shared by the threads that work on it.
+//! An open disk: lets threads take jobs from its state machine, do them, and hand them back.
 //!
 //! # Invariant
 //!
-//! The first error other than a lack of free space takes the disk offline. The failure is reported
-//! once, no work queue starts any more work, and nothing else is reported after it.
+//! No lock is held during I/O. The first error other than a lack of free space takes the disk
+//! offline. The failure is reported once, no work queue starts any more work, and nothing else is
+//! reported after it.
 
+use std::io;
+use std::mem::take;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use hawser_model::{DiskId, Now};
-use parking_lot::Mutex;
+use parking_lot::{Condvar, Mutex, MutexGuard};
 
-use crate::commit::Committer;
-use crate::fs::{Claim, FileSystem};
-use crate::maintenance::Maintenance;
-use crate::reads::Reader;
+use crate::command::{Command, Completion};
+use crate::files::Files;
+use crate::fs::{Claim, FileSystem, is_full};
+use crate::machine::{Machine, Outcome};
+use crate::opening::{OpenError, Owner};
+use crate::options::Options;
+use crate::recovered::Recovered;
 use crate::recovery::{self, Opened};
-use crate::shared::Shared;
-use crate::{Command, Completion, OpenError, Options, Owner, Recovered, WorkQueue};
+use crate::work_queue::WorkQueue;
 
 pub struct Disk {
-    shared: Shared,
-    /// Each of these three locks is held across I/O, but only by its own work queue.
-    committer: Mutex<Committer>,
-    maintenance: Mutex<Maintenance>,
-    reader: Mutex<Reader>,
+    files: Files,
+    machine: Mutex<Machine>,
+    /// Commands wait here, so that whoever submits one never waits for the state machine.
+    inbox: Mutex<Vec<Command>>,
+    bells: [Bell; WorkQueue::ALL.len()],
     has_failed: AtomicBool,
     is_stopped: AtomicBool,
     _claim: Claim,
+}
+
+/// Wakes one work queue's thread, or keeps it from going to sleep.
+#[derive(Default)]
+struct Bell {
+    has_rung: Mutex<bool>,
+    sleeper: Condvar,
 }
 
 impl Disk {
@@ -40,64 +53,127 @@ impl Disk {
         options: Options,
         now: Now,
     ) -> Result<(Self, Recovered), OpenError> {
-        let claim = recovery::claim(&*fs)?;
-        let Opened { shared, committer, maintenance, recovered } =
+        let _claim = recovery::claim(&*fs)?;
+        let Opened { files, machine, recovered } =
             recovery::open(fs, owner, fresh_id, &options, now)?;
+        let (inbox, bells, has_failed, is_stopped) = Default::default();
         let disk = Self {
-            shared,
-            committer: Mutex::new(committer),
-            maintenance: Mutex::new(maintenance),
-            reader: Mutex::default(),
-            has_failed: AtomicBool::new(false),
-            is_stopped: AtomicBool::new(false),
-            _claim: claim,
+            files,
+            machine: Mutex::new(machine),
+            inbox,
+            bells,
+            has_failed,
+            is_stopped,
+            _claim,
         };
+        // Recovery has queued a group commit. It is written now, so that what is about to be
+        // reported can never be mistaken for a torn tail.
+        while disk.do_job(WorkQueue::Journal, now, &mut Vec::new())? {}
         Ok((disk, recovered))
     }
 
     /// Queues a command. Never waits for I/O, even if the disk hangs.
     pub fn submit(&self, command: Command) {
+        let queue = match command {
+            Command::Write { .. } => Some(WorkQueue::Journal),
+            Command::Read { .. } | Command::ReadHeaders { .. } | Command::FindTime { .. } => {
+                Some(WorkQueue::Reads)
+            }
+            Command::Fill { .. } | Command::Compact { .. } => Some(WorkQueue::Maintenance),
+            Command::SetTime(_) | Command::Retain { .. } => None,
+        };
         if !self.has_failed.load(Ordering::Acquire) {
-            self.shared.submit(command);
+            self.inbox.lock().push(command);
+            queue.into_iter().for_each(|queue| self.ring(queue));
         }
     }
 
     /// Does one bounded piece of a queue's work. Returns false if there was none.
-    pub fn work(&self, work_queue: WorkQueue, now: Now, out: &mut Vec<Completion>) -> bool {
+    pub fn work(&self, queue: WorkQueue, now: Now, out: &mut Vec<Completion>) -> bool {
         if self.has_failed.load(Ordering::Acquire) {
             return false;
         }
         let earlier = out.len();
-        let worked = match work_queue {
-            WorkQueue::Journal => self.committer.lock().work(&self.shared, now.instant, out),
-            WorkQueue::Maintenance => self.maintenance.lock().work(&self.shared, now, out),
-            WorkQueue::Reads => self.reader.lock().work(&self.shared, out),
-        };
+        let worked = self.do_job(queue, now, out);
         if self.has_failed.fetch_or(worked.is_err(), Ordering::AcqRel) {
             out.truncate(earlier);
             return false;
         }
-        worked.unwrap_or_else(|error| {
+        if let Err(error) = &worked {
             out.push(Completion::Failed { reason: error.to_string() });
             self.stop();
-            true
-        })
+        }
+        worked.unwrap_or(true) || out.len() > earlier
     }
 
     /// Parks the thread until the queue may have work. Returns false once the disk has failed or
     /// stopped.
-    pub fn wait(&self, work_queue: WorkQueue, now: Now) -> bool {
-        if !self.is_stopped.load(Ordering::Acquire) {
-            let timeout = (work_queue == WorkQueue::Maintenance)
-                .then(|| self.maintenance.lock().next_tick - now.instant);
-            self.shared.wait(work_queue, timeout);
+    pub fn wait(&self, queue: WorkQueue, now: Now) -> bool {
+        let (pause, timeout) = match queue {
+            WorkQueue::Journal => (self.machine.lock().next_commit_at() - now.instant, None),
+            WorkQueue::Maintenance => {
+                (Duration::ZERO, Some(self.machine.lock().next_maintenance_at() - now.instant))
+            }
+            WorkQueue::Reads => (Duration::ZERO, None),
+        };
+        // Writes that arrive between group commits do not wake the thread.
+        std::thread::sleep(pause);
+        let bell = &self.bells[queue as usize];
+        let mut has_rung = bell.has_rung.lock();
+        if !*has_rung && !self.is_stopped.load(Ordering::Acquire) {
+            match timeout {
+                Some(timeout) => _ = bell.sleeper.wait_for(&mut has_rung, timeout),
+                None => bell.sleeper.wait(&mut has_rung),
+            }
         }
+        *has_rung = false;
         !self.is_stopped.load(Ordering::Acquire)
     }
 
     /// Makes every `wait` return false.
     pub fn stop(&self) {
         self.is_stopped.store(true, Ordering::Release);
-        WorkQueue::ALL.into_iter().for_each(|work_queue| self.shared.wake(work_queue));
+        WorkQueue::ALL.into_iter().for_each(|queue| self.ring(queue));
+    }
+
+    fn do_job(&self, queue: WorkQueue, now: Now, out: &mut Vec<Completion>) -> io::Result<bool> {
+        let mut machine = self.machine(out);
+        let job = machine.next_job(queue, now, out);
+        let is_paced = queue == WorkQueue::Journal && now.instant < machine.next_commit_at();
+        let Some(mut job) = job else {
+            let roused = if is_paced { Some(queue) } else { machine.roused_by(queue) };
+            drop(machine);
+            roused.filter(|&it| it == WorkQueue::Journal).into_iter().for_each(|it| self.ring(it));
+            return Ok(false);
+        };
+        drop(machine);
+
+        let began_at = self.files.folder.fs.stopwatch();
+        let is_done = match job.run(&self.files) {
+            Err(error) if is_full(&error) => false,
+            result => result.map(|()| true)?,
+        };
+        let took = self.files.folder.fs.stopwatch() - began_at;
+
+        let mut machine = self.machine(out);
+        machine.finish(job, Outcome { began: now, took, is_done }, out);
+        let roused = machine.roused_by(queue);
+        drop(machine);
+        roused.into_iter().for_each(|queue| self.ring(queue));
+        Ok(true)
+    }
+
+    /// The state machine, with every command that has been submitted.
+    fn machine(&self, out: &mut Vec<Completion>) -> MutexGuard<'_, Machine> {
+        let mut machine = self.machine.lock();
+        let commands = take(&mut *self.inbox.lock());
+        commands.into_iter().for_each(|command| machine.accept(command, out));
+        machine
+    }
+
+    fn ring(&self, queue: WorkQueue) {
+        let bell = &self.bells[queue as usize];
+        *bell.has_rung.lock() = true;
+        bell.sleeper.notify_one();
     }
 }

@@ -49,12 +49,6 @@ pub trait FileSystem: Send + Sync {
     /// [shortage](is_shortage) only if the fsync itself was never attempted.
     fn sync_folder(&self) -> io::Result<()>;
 
-    /// Fsyncs each of these files. If that is done concurrently, they share one flush of the
-    /// device.
-    fn sync_together(&self, files: &[Arc<dyn File>]) -> io::Result<()> {
-        files.iter().try_for_each(|file| file.sync())
-    }
-
     /// Fails if the folder is gone, or may no longer be read and written.
     fn space(&self) -> io::Result<Space>;
 
@@ -98,6 +92,11 @@ pub trait File: Send + Sync {
 
     /// Hints that these bytes are about to be read.
     fn prefetch(&self, _range: Range<u64>) {}
+
+    /// Whether the byte at this position is known to be in the page cache.
+    fn is_cached(&self, _position: u64) -> bool {
+        false
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -120,6 +119,11 @@ pub type Claim = Box<dyn Send + Sync>;
 /// Whether an error means that there is no free space, as opposed to a broken disk.
 pub fn is_full(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+}
+
+/// For a write that the disk can do without while it has no free space.
+pub fn unless_full(result: io::Result<()>) -> io::Result<()> {
+    result.or_else(|error| if is_full(&error) { Ok(()) } else { Err(error) })
 }
 
 /// Turns "no such file" into `None`.

@@ -5,40 +5,47 @@
 //! It shows what a broker would find, since it runs the same recovery, and it changes no file.
 
 use std::io;
-use std::ops::{ControlFlow, Range};
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
 use hawser_model::{Now, Offset};
 use hawser_protocol::batch::Batch;
+use parking_lot::Mutex;
 
+use crate::catalog::Catalog;
 use crate::checkpoint::CheckpointFiles;
+use crate::files::Files;
 use crate::fs::{Claim, OverlayFileSystem};
-use crate::shared::Shared;
-use crate::walk::Walk;
-use crate::{OpenError, Options, Owner, Recovered, RecoveredReplica, recovery};
+use crate::opening::{OpenError, Owner};
+use crate::options::Options;
+use crate::recovered::{Recovered, RecoveredReplica};
+use crate::recovery::{self, Opened, walk_past_gaps};
+use crate::walk::Purpose;
 
 pub struct Inspection {
     pub owner: Owner,
     pub recovered: Recovered,
-    shared: Shared,
+    files: Files,
+    catalog: Mutex<Catalog>,
     _claim: Claim,
 }
 
 impl Inspection {
     pub fn of(folder: &Path) -> Result<Self, OpenError> {
         let fs = Arc::new(OverlayFileSystem::new(folder));
-        let claim = recovery::claim(&*fs)?;
+        let _claim = recovery::claim(&*fs)?;
         let unlabelled =
             || OpenError::Failed("it has no checkpoint, so is no broker's disk".into());
         let label = CheckpointFiles::load(&*fs)?.ok_or_else(unlabelled)?.label;
-        let opened =
+        let Opened { files, machine, recovered } =
             recovery::open(fs, &label.owner, label.disk, &Options::default(), Now::default())?;
         Ok(Self {
             owner: label.owner,
-            recovered: opened.recovered,
-            shared: opened.shared,
-            _claim: claim,
+            recovered,
+            files,
+            catalog: Mutex::new(machine.catalog),
+            _claim,
         })
     }
 
@@ -49,24 +56,17 @@ impl Inspection {
         from: Offset,
         mut visit: impl FnMut(&Batch),
     ) -> io::Result<Vec<Range<Offset>>> {
-        let mut rest = from.max(replica.start).min(replica.committed)..replica.committed;
-        let mut lacking = Vec::new();
-        loop {
-            let mut walk = Walk::new(&self.shared, replica.replica_id, rest.clone());
-            let _stopped_at_a_gap = walk.run(|batch| {
-                visit(&batch);
-                ControlFlow::Continue(())
-            })?;
-            let gaps =
-                self.shared.catalog.lock().logs()[&replica.replica_id].missing(walk.range.clone());
-            let gap = gaps.into_iter().next().unwrap_or(walk.range);
-            if gap.is_empty() {
-                break;
-            }
-            rest.start = gap.end;
-            lacking.push(gap);
-        }
+        let (catalog, replica_id) = (&mut self.catalog.lock(), replica.replica_id);
+        let range = from.max(replica.start).min(replica.committed)..replica.committed;
+        walk_past_gaps(
+            &self.files,
+            catalog,
+            replica_id,
+            range.clone(),
+            Purpose::Reading,
+            &mut |it| visit(&it),
+        )?;
         replica.uncommitted.iter().filter(|batch| batch.header.end() > from).for_each(visit);
-        Ok(lacking)
+        Ok(catalog.logs()[&replica_id].missing(range))
     }
 }

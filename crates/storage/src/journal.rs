@@ -1,125 +1,86 @@
-//! The journal: a write-ahead log that all replicas on a disk share. It is a chain of preallocated
-//! files, which are filled with group commits and recycled.
+//! The journal: the log that all replicas on a disk share, and where their batches are first
+//! stored. It is a chain of files, which are filled with group commits.
+//!
+//! The journal is not a temporary copy. A batch can be read from it for as long as it is kept, so a
+//! disk that has no bandwidth to spare writes each batch only once.
 //!
 //! # Invariant
 //!
-//! Group commits are numbered consecutively, and one begins only when the one before is fsynced.
-//! Each begins on a fresh block, so a block that holds a durable group commit is not written again
-//! until a checkpoint has freed its file. What is left in a recycled file has lower numbers than
-//! any group commit that recovery looks for.
+//! A group commit begins only when the one before is fsynced, and on a fresh block, so a block that
+//! holds a durable group commit is never written with anything else. Space is reserved, durably,
+//! before it is written to, and at least one block of it is left after the last group commit. A file
+//! begins with an empty group commit, and is named by its predecessor only once that is durable.
 
-mod group_commit;
-mod journal_check;
-mod pool;
-mod replay;
+pub mod group_commit;
+mod index;
+mod indexes;
+pub mod replay;
 
 use std::io;
+use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
+use bytes::BytesMut;
 
-pub use self::group_commit::{GROUP_COMMIT_HEADER_BYTES, GroupCommitWriter};
-pub use self::journal_check::{Finding, JournalCheck};
-pub use self::pool::Pool;
-pub use self::replay::{Ending, Replay};
-use crate::checksum::SALTED_CHECKSUM_BYTES;
+pub use self::index::Run;
+pub use self::indexes::Indexes;
 use crate::folder::Folder;
-use crate::fs::{Access, AlignedBuffer, BLOCK_BYTES, File};
-use crate::name::{FileId, Name};
+use crate::fs::{BLOCK_BYTES, File, if_found, unless_full};
+use crate::name::{JournalId, Name};
 
-const BLOCK: u64 = BLOCK_BYTES as u64;
-/// A file's first block holds its header, and its last is kept for naming its successor.
-pub const FILE_OVERHEAD_BYTES: u64 = 2 * BLOCK;
-/// The salted checksum and the file's size.
-const FILE_HEADER_BYTES: usize = SALTED_CHECKSUM_BYTES + size_of::<u64>();
+pub const BLOCK: u64 = BLOCK_BYTES as u64;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct JournalFile {
-    pub id: FileId,
-    pub bytes: u64,
+/// The file that is being written.
+#[derive(Clone)]
+pub struct OpenFile {
+    pub file: Arc<dyn File>,
+    pub reserved_bytes: u64,
 }
 
-/// How a new file gets its blocks.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Blocks {
-    /// Each block is written in advance, so that no later fsync has to wait for the file system's
-    /// own journal.
-    Written,
-    /// The blocks are only reserved. This is for a file that may be filled only once, where writing
-    /// them in advance would double the I/O.
-    Reserved,
-}
-
-/// Where a group commit goes, and its number.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Place {
-    pub file: JournalFile,
-    pub position: u64,
-    pub group_commit: u64,
-}
-
-impl Place {
-    pub fn at_start(file: JournalFile, group_commit: u64) -> Self {
-        Self { file, position: BLOCK, group_commit }
-    }
-
-    /// The most bytes that a group commit may take here.
-    pub fn free_bytes(&self) -> u64 {
-        self.file.bytes - BLOCK - self.position
-    }
-
-    fn after(self, group_commit_bytes: u64) -> Self {
-        Self {
-            position: self.position + group_commit_bytes,
-            group_commit: self.group_commit + 1,
-            ..self
+impl OpenFile {
+    /// Makes a file ready for group commits from its second block on.
+    ///
+    /// A `spare` file is renamed for it. Writing over blocks that have been written before changes
+    /// none of the file system's metadata, which on ext4 saves two thirds of an fsync's operations.
+    /// What is left in it cannot be misread, because checksums are salted with the file's number.
+    pub fn create(
+        folder: &Folder,
+        id: JournalId,
+        spare: Option<JournalId>,
+        headroom_bytes: u64,
+    ) -> io::Result<Self> {
+        let name = Name::Journal(id);
+        if let Some(spare) = spare {
+            if_found(folder.fs.rename(&Name::Journal(spare).to_string(), &name.to_string()))?;
         }
-    }
-}
-
-impl JournalFile {
-    pub fn name(self) -> Name {
-        Name::Journal(self.id)
-    }
-
-    pub fn create(folder: &Folder, bytes: u64, blocks: Blocks) -> io::Result<Self> {
-        let new = Self { id: folder.new_file_id(), bytes: bytes.next_multiple_of(BLOCK) };
-        let file = folder.create(new.name(), Access::Direct)?;
-        if let Err(error) = new.fill(folder, &*file, blocks) {
-            folder.remove(new.name())?;
+        let mut new = Self { file: folder.open_or_create(name)?, reserved_bytes: 0 };
+        let begun = new.reserve(BLOCK + headroom_bytes).and_then(|()| {
+            group_commit::write(folder, &*new.file, id.at(0), &[], &mut BytesMut::new())
+        });
+        if let Err(error) = begun {
+            folder.remove(name)?;
             return Err(error);
         }
         folder.fs.sync_folder()?;
         Ok(new)
     }
 
-    fn fill(self, folder: &Folder, file: &dyn File, blocks: Blocks) -> io::Result<()> {
-        const STEP_BYTES: u64 = 256 << 10;
-        let mut buffer = AlignedBuffer::default();
-        let written_bytes = if blocks == Blocks::Written { self.bytes } else { 0 };
-        file.allocate(self.bytes)?;
-        for position in (BLOCK..written_bytes).step_by(STEP_BYTES as usize) {
-            file.write_at(position, buffer.get(STEP_BYTES.min(self.bytes - position) as usize))?;
+    /// Cuts off what lies beyond a sealed file's last group commit. Besides the reservation, that may
+    /// be intact frames of a torn write, which a rebuilt index would take for batches of the log.
+    pub fn seal(file: &dyn File, end: u64) -> io::Result<()> {
+        if file.size()? > end {
+            unless_full(file.resize(end))?;
         }
-        let header = buffer.get(BLOCK_BYTES);
-        header[SALTED_CHECKSUM_BYTES..FILE_HEADER_BYTES].copy_from_slice(&self.bytes.to_le_bytes());
-        folder.salt(self.id).put_checksum(0, &mut header[..FILE_HEADER_BYTES]);
-        file.write_at(0, header)?;
         file.sync()
     }
 
-    /// Whether the file still exists and can be recycled.
-    pub fn is_intact(self, folder: &Folder) -> io::Result<bool> {
-        let Some(file) = folder.open(self.name(), Access::Direct)? else { return Ok(false) };
-        Ok(Self::identify(folder, self.id, &*file)? == Some(self))
-    }
-
-    /// `None` unless the file's header and size are as they were when it was created.
-    fn identify(folder: &Folder, id: FileId, file: &dyn File) -> io::Result<Option<Self>> {
-        let mut buffer = AlignedBuffer::default();
-        let block = buffer.get(BLOCK_BYTES);
-        file.read_at(0, block)?;
-        let bytes = file.size()?;
-        let claimed = folder.salt(id).verify(0, &block[..FILE_HEADER_BYTES]);
-        Ok((claimed == Some(&bytes.to_le_bytes())).then_some(Self { id, bytes }))
+    /// Makes sure that the first `bytes` of the file can be written however full the disk gets.
+    pub fn reserve(&mut self, bytes: u64) -> io::Result<()> {
+        let (bytes, size) = (bytes.next_multiple_of(BLOCK), self.file.size()?);
+        if size < bytes {
+            self.file.allocate(bytes)?;
+        }
+        self.file.sync()?;
+        self.reserved_bytes = bytes.max(size);
+        Ok(())
     }
 }

@@ -1,42 +1,43 @@
-//! One disk: a journal that makes writes durable, and segments that keep each replica's records.
+//! One disk: a journal that all its replicas are written to, and the segments into which that is
+//! sorted when there is bandwidth to spare.
 //!
 //! This is plain blocking code over [`fs::FileSystem`]. It keeps no thread and reads no clock: the
 //! node gives each [`WorkQueue`] a thread, and the simulator runs the queues in any order it likes.
 //!
-//! From the top down: `disk` is the interface, and `recovery` opens it. The work queues are
-//! `commit`, `reads` and `maintenance`, and they communicate through `shared`. The `catalog` says
-//! what the disk holds, and a `walk` reads it back. The formats are in `journal`, `record`,
-//! `segment`, `state_file`, `remnants` and `checkpoint`. An `inspection` recovers a disk without
+//! From the top down: `disk` is the interface, and `recovery` opens it. The state `machine` makes
+//! every decision, in three parts: `commits`, `reads` and `maintenance`, which the `pacer` keeps
+//! within what the device can do. Each part hands out jobs of I/O and takes them back. The `catalog`
+//! says where each `segment` is, and a `walk` reads it. The formats are in `frame`, `record`,
+//! `journal`, `segment_file`, `state_file` and `checkpoint`. An `inspection` recovers a disk without
 //! changing it.
 
 mod catalog;
 mod checkpoint;
 mod checksum;
 mod command;
-mod commit;
+mod commits;
 mod disk;
+mod files;
 mod folder;
+mod frame;
 pub mod fs;
-mod headers;
 mod inspection;
 mod journal;
+mod machine;
 mod maintenance;
 mod name;
 mod opening;
 mod options;
-mod piece;
+mod pacer;
 mod policy;
 mod reads;
 mod record;
 mod recovered;
 mod recovery;
-mod remnants;
-mod search;
 mod segment;
-mod shared;
+mod segment_file;
 mod state_file;
 mod turn;
-mod volume;
 mod walk;
 mod work_queue;
 

@@ -1,233 +1,305 @@
-//! The work queue for background jobs: flushes, checkpoints, retention, compaction and the scrub.
+//! Decides which background job goes next: a checkpoint, the removal of files, backfill,
+//! compaction, sorting or the scrub. Once a tick it also reviews free space and retention.
 //!
 //! # Invariant
 //!
-//! Only this queue removes files, and it does every write that no acknowledgement is waiting for.
-//! Its jobs take turns, so none starves another; only work that gives the journal its next file,
-//! and the rest of a paused flush, go out of turn. A job that runs out of free space leaves things
-//! as they were, and is tried again on the next tick.
+//! One job runs at a time, and only these jobs remove files or write segments. The tasks that are
+//! needed take turns, so none starves another, and all stay within what the [`Pacer`] allows. A job
+//! that runs out of free space leaves things as they were, and its task rests until the next tick.
 
 mod checkpointer;
 mod compaction;
-mod deferral;
-mod early_release;
+mod context;
 mod fill;
-mod flush;
 mod free_space;
 mod removal;
 mod retention;
 mod scrub;
-mod shelving;
 mod sorter;
-mod unsynced;
 
 use std::io;
 use std::mem::take;
 
-use hawser_model::{Instant, Now, ReplicaId, Timestamp};
+use hawser_model::{Instant, ReplicaId, Timestamp};
 
 use self::checkpointer::Checkpointer;
 use self::compaction::Compactor;
-pub use self::flush::Flusher;
+pub use self::context::Context;
+use self::fill::Fills;
 use self::free_space::FreeSpace;
 use self::retention::Retainer;
 use self::scrub::Scrub;
-pub use self::scrub::check_whole_segment;
-use self::shelving::Shelving;
+pub use self::scrub::{Bookmark, SegmentCheck};
+use self::sorter::{FILES_PER_PASS, Sorter};
+use crate::catalog::Catalog;
 use crate::checkpoint::CheckpointFiles;
-use crate::fs::is_full;
-use crate::journal::{Blocks, JournalFile};
-use crate::name::FileId;
-use crate::record::{Entry, Record};
-use crate::shared::{Purpose, Shared};
-use crate::volume::Volume;
-use crate::{Completion, WorkQueue};
+use crate::command::Completion;
+use crate::commits::Commits;
+use crate::files::Files;
+use crate::folder::Label;
+use crate::fs::Space;
+use crate::name::Name;
+use crate::pacer::{Cost, Pacer, Urgency};
 
-#[derive(Clone, Copy)]
-enum Job {
-    Remove,
-    GrowJournal,
-    Flush,
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Task {
     Checkpoint,
+    Remove,
     Fill,
     Compact,
-    Sort,
     Scrub,
+    Sort,
 }
 
-const JOBS: [Job; 7] =
-    [Job::Remove, Job::Flush, Job::Checkpoint, Job::Fill, Job::Compact, Job::Sort, Job::Scrub];
-
 pub struct Maintenance {
-    pub next_tick: Instant,
-    next_job: usize,
-    flusher: Flusher,
-    /// Set on each tick, so that even a small backlog is flushed and an idle disk holds none in
-    /// memory.
-    is_flush_due: bool,
+    next_tick: Instant,
+    /// When a task that the pacer has held back may go on.
+    held_until: Option<Instant>,
+    /// The task whose turn it is comes first.
+    turns: Vec<Task>,
+    /// The tasks that have run out of free space since the last tick.
+    resting: Vec<Task>,
+    was_tick_last: bool,
+    pub cluster_time: Timestamp,
+    space: Space,
+    pub free_space: FreeSpace,
+    pub retainer: Retainer,
+    pub fills: Fills,
+    pub compactor: Compactor,
     checkpointer: Checkpointer,
-    compactor: Compactor,
-    shelving: Shelving,
-    retainer: Retainer,
-    free_space: FreeSpace,
+    sorter: Sorter,
     scrub: Scrub,
-    /// Files with lower ids are from before the disk was opened.
-    first_file: FileId,
-    journaled_bytes_at_last_tick: u64,
+    /// Whether the use of the journal may have changed since it was last surveyed.
+    needs_survey: bool,
+}
+
+pub struct Job {
+    work: Work,
+    urgency: Urgency,
+    cost: Cost,
+}
+
+enum Work {
+    /// The free space, and whether a rebuilt index is waiting to be stored.
+    Tick(Space, bool),
+    Checkpoint(checkpointer::Job),
+    Remove(removal::Job),
+    Fill(fill::Job),
+    Compact(compaction::Job),
+    Scrub(scrub::Job),
+    Sort(Box<sorter::Job>),
 }
 
 impl Maintenance {
     pub fn new(
-        shared: &Shared,
-        flusher: Flusher,
+        catalog: &Catalog,
+        label: &Label,
         checkpoint_files: CheckpointFiles,
-        oldest_needed: Volume,
-        now: Now,
+        bookmark: Bookmark,
+        now: Instant,
     ) -> Self {
-        let first_file = shared.folder.new_file_id();
         Self {
-            next_tick: now.instant,
-            next_job: 0,
-            flusher,
-            is_flush_due: false,
-            checkpointer: Checkpointer::new(checkpoint_files, oldest_needed, now.instant),
-            compactor: Compactor::default(),
-            shelving: Shelving::new(first_file),
-            retainer: Retainer::default(),
+            next_tick: now,
+            held_until: None,
+            turns: vec![
+                Task::Checkpoint,
+                Task::Remove,
+                Task::Fill,
+                Task::Compact,
+                Task::Scrub,
+                Task::Sort,
+            ],
+            resting: Vec::new(),
+            was_tick_last: false,
+            cluster_time: Timestamp::MIN,
+            space: Space { total_bytes: 0, free_bytes: 0 },
             free_space: FreeSpace::default(),
-            scrub: Scrub::new(now.instant + shared.options.tick),
-            first_file,
-            journaled_bytes_at_last_tick: shared.pool.lock().written_bytes,
+            retainer: Retainer::default(),
+            fills: Fills::default(),
+            compactor: Compactor::default(),
+            checkpointer: Checkpointer::new(label.clone(), checkpoint_files),
+            sorter: Sorter::new(catalog, now),
+            scrub: Scrub::new(bookmark, label.disk, &catalog.options, now),
+            needs_survey: true,
         }
     }
 
-    pub fn work(
-        &mut self,
-        shared: &Shared,
-        now: Now,
-        out: &mut Vec<Completion>,
-    ) -> io::Result<bool> {
-        let replicas = take(&mut shared.inbox.lock().new_policies);
-        replicas.into_iter().for_each(|replica_id| self.retainer.note_new_policy(replica_id));
-        // A job runs even after a tick, or on a very slow disk there would be nothing but ticks.
-        let is_tick = now.instant >= self.next_tick;
-        if is_tick {
-            self.next_tick = now.instant + shared.options.tick;
-            self.tick(shared, now, out)?;
-        }
-        let paused = self.flusher.is_paused().then_some(Job::Flush);
-        let awaited = shared.pool.lock().awaits_checkpoint().then_some(Job::Checkpoint);
-        let out_of_turn = [Job::GrowJournal].into_iter().chain(paused).chain(awaited).map(Some);
-        for job in out_of_turn.chain([None; JOBS.len()]) {
-            let job = job.unwrap_or_else(|| self.next_in_turn());
-            match self.run(job, shared, now, out) {
-                Ok(false) => continue,
-                Ok(true) if shared.inbox.lock().journal.is_blocked => {
-                    out.push(Completion::CatchingUp)
-                }
-                Ok(true) => {}
-                Err(error) if is_full(&error) => self.free_space.note_out_of_space(out),
-                Err(error) => return Err(error),
-            }
-            return Ok(true);
-        }
-        Ok(is_tick)
+    /// When there will be work even if nothing else happens.
+    pub fn wake_at(&self) -> Instant {
+        self.held_until.map_or(self.next_tick, |at| at.min(self.next_tick))
     }
 
-    fn next_in_turn(&mut self) -> Job {
-        let job = JOBS[self.next_job];
-        self.next_job = (self.next_job + 1) % JOBS.len();
-        job
+    /// Whether a job of the journal's may have given it work.
+    pub fn follows_journal(&self, catalog: &Catalog, commits: &Commits) -> bool {
+        let is_waiting = !self.fills.is_empty() || !self.compactor.is_empty();
+        is_waiting || !catalog.garbage.is_empty() || commits.checkpointed < catalog.head().file
     }
 
-    fn run(
-        &mut self,
-        job: Job,
-        shared: &Shared,
-        now: Now,
-        out: &mut Vec<Completion>,
-    ) -> io::Result<bool> {
-        match job {
-            Job::Remove => removal::work(shared, &mut self.flusher.unsynced),
-            Job::Fill => fill::store_next(shared, self, out),
-            Job::Compact => self.compactor.work(shared, self.free_space.is_full, out),
-            Job::Scrub => self.scrub.work(shared, now, &mut self.checkpointer, out),
-            _ if self.free_space.must_wait(shared) => Ok(false),
-            Job::GrowJournal => self.grow_journal(shared),
-            Job::Flush => self.flush(shared),
-            Job::Sort => self.shelving.sort(shared, &mut self.flusher.encoder),
-            Job::Checkpoint => self.checkpointer.work(shared, now, &mut self.flusher),
+    pub fn next_job(&mut self, pacer: &mut Pacer, cx: &mut Context) -> Option<Job> {
+        if self.sorter.note_head(cx.catalog.head().file, cx.now.instant) {
+            self.sorter.ask_for_saves(cx);
+            self.needs_survey = true;
         }
-    }
-
-    fn tick(&mut self, shared: &Shared, now: Now, out: &mut Vec<Completion>) -> io::Result<()> {
-        let space = shared.folder.inspect()?;
-        self.free_space.review(shared, space, out)?;
-        let sizes = self.prune(shared);
-        let time = shared.inbox.lock().time.unwrap_or(Timestamp::MIN);
-        self.retainer.review(shared, sizes.iter().map(|(replica_id, _)| *replica_id), time, out);
-        self.free_space.report_usage(sizes, space, self.shelving.kept_bytes(), out);
-        self.is_flush_due = true;
-        self.scrub.tick(shared, out)?;
-        let written_bytes = shared.pool.lock().written_bytes;
-        let journaled_bytes = written_bytes - self.journaled_bytes_at_last_tick;
-        self.journaled_bytes_at_last_tick = written_bytes;
-        self.shelving.review(shared, journaled_bytes, space, now.instant);
-        self.shelving.clear(shared, self.checkpointer.oldest_needed);
-        self.flusher.is_deferring = self.shelving.is_deferring();
-        if journaled_bytes == 0 {
-            self.on_idle(shared);
-        }
-        Ok(())
-    }
-
-    /// Marks the files that the changed replicas no longer need as garbage, and returns those
-    /// replicas' sizes.
-    fn prune(&self, shared: &Shared) -> Vec<(ReplicaId, u64)> {
-        let growing = shared.inbox.lock().growing.clone();
-        let mut catalog = shared.catalog.lock();
-        let changed = take(&mut catalog.changed);
-        let size = |replica_id| {
-            catalog.prune(replica_id, |log| log.release(log.retained_from(), &growing));
-            Some((replica_id, catalog.logs().get(&replica_id)?.bytes()))
+        // Two ticks never follow each other while there is other work, or on a very slow disk there
+        // would be nothing but ticks.
+        let is_tick_due = cx.now.instant >= self.next_tick;
+        let job =
+            (!is_tick_due || self.was_tick_last).then(|| self.next_in_turn(pacer, cx)).flatten();
+        self.was_tick_last = job.is_none() && is_tick_due;
+        let tick = Job {
+            work: Work::Tick(self.space, false),
+            urgency: Urgency::Needed,
+            cost: Cost::default(),
         };
-        changed.into_iter().filter_map(size).collect()
+        job.or(is_tick_due.then_some(tick))
     }
 
-    /// Corruption in the last group commit looks like a torn write, so an idle journal ends with an
-    /// end marker.
-    fn on_idle(&mut self, shared: &Shared) {
-        self.flusher.release_buffers();
-        if take(&mut shared.inbox.lock().journal.needs_end_marker) {
-            shared.write_internal(vec![Record::bare(Entry::EndMarker)], Purpose::EndMarker);
+    fn next_in_turn(&mut self, pacer: &mut Pacer, cx: &mut Context) -> Option<Job> {
+        self.held_until = None;
+        loop {
+            self.drop_spares(cx);
+            let ready = self.turns.iter().filter_map(|&task| Some((task, self.urgency(task, cx)?)));
+            // Writes will soon wait for a checkpoint that has fallen behind.
+            let is_pressing = |task| {
+                task == Task::Checkpoint && cx.commits.files_since_checkpoint(cx.catalog) > 1
+            };
+            let (task, urgency) = ready
+                .min_by_key(|&(task, urgency)| (!is_pressing(task), urgency != Urgency::Needed))?;
+            let turn = pacer.turn_of(urgency, cx.now.instant);
+            if turn > cx.now.instant && !is_pressing(task) {
+                self.held_until = Some(turn);
+                return None;
+            }
+            self.turns.sort_by_key(|&other| other == task);
+            if let Some(work) = self.plan(task, cx) {
+                return Some(Job { work, urgency, cost: Cost::default() });
+            }
         }
     }
 
-    fn grow_journal(&mut self, shared: &Shared) -> io::Result<bool> {
-        let mut pool = shared.pool.lock();
-        let surplus = pool.shed(&shared.options);
-        let growth = pool
-            .growth(&shared.options)
-            .filter(|_| !self.free_space.is_full || pool.awaits_growth());
-        drop(pool);
-        if let Some(file) = surplus {
-            shared.folder.remove(file.name())?;
-        }
-        if let Some(bytes) = growth {
-            let blocks = if self.flusher.is_deferring { Blocks::Reserved } else { Blocks::Written };
-            let file = JournalFile::create(&shared.folder, bytes, blocks)?;
-            shared.pool.lock().add(file);
-            shared.wake(WorkQueue::Journal);
-        }
-        Ok(surplus.is_some() || growth.is_some())
+    /// `None` if the task has no work.
+    fn urgency(&self, task: Task, cx: &Context) -> Option<Urgency> {
+        let has_work = match task {
+            _ if self.resting.contains(&task) => false,
+            Task::Checkpoint => self.checkpointer.has_work(cx),
+            Task::Remove => !cx.catalog.garbage.is_empty(),
+            Task::Fill => self.fills.has_work(cx),
+            Task::Compact => self.compactor.has_work(cx),
+            Task::Scrub => self.scrub.has_work(cx.now.instant),
+            // The files of one pass are freed before the next needs space.
+            Task::Sort => {
+                return self
+                    .sorter
+                    .urgency(cx)
+                    .filter(|_| !cx.is_full || cx.catalog.garbage.is_empty());
+            }
+        };
+        has_work.then_some(Urgency::Needed)
     }
 
-    fn flush(&mut self, shared: &Shared) -> io::Result<bool> {
-        let least_bytes = if take(&mut self.is_flush_due) { 1 } else { shared.options.flush_bytes };
-        if !self.flusher.is_paused() && shared.catalog.lock().backlog_bytes() < least_bytes.max(1) {
-            return Ok(false);
+    /// `None` if the task has got on without I/O.
+    fn plan(&mut self, task: Task, cx: &mut Context) -> Option<Work> {
+        match task {
+            Task::Checkpoint => Some(Work::Checkpoint(self.checkpointer.next_job(cx))),
+            Task::Remove => Some(Work::Remove(removal::Job::take_from(&mut cx.catalog.garbage))),
+            Task::Fill => self.fills.next_job(cx).map(Work::Fill),
+            Task::Compact => self.compactor.next_job(cx).map(Work::Compact),
+            Task::Scrub => Some(Work::Scrub(self.scrub.next_job(cx))),
+            Task::Sort => {
+                let job = self.sorter.next_job(cx);
+                if job.is_none() {
+                    self.survey(cx);
+                }
+                job.map(|job| Work::Sort(Box::new(job)))
+            }
         }
-        self.flusher.flush(shared)?;
-        Ok(true)
+    }
+
+    /// `is_done` is false if the job ran out of free space.
+    pub fn finish(&mut self, job: Job, is_done: bool, pacer: &mut Pacer, cx: &mut Context) {
+        pacer.charge(job.cost, job.urgency, cx.now.instant);
+        let mut rest = |task| self.resting.extend((!is_done).then_some(task));
+        match job.work {
+            Work::Tick(space, has_index) => return self.tick(space, has_index, pacer, cx),
+            Work::Checkpoint(job) => {
+                if matches!(job, checkpointer::Job::Catalog { .. }) {
+                    rest(Task::Checkpoint);
+                }
+                self.checkpointer.finish(job, is_done, cx);
+            }
+            Work::Remove(job) => {
+                rest(Task::Remove);
+                cx.catalog.garbage.extend(job.0);
+            }
+            Work::Fill(job) => self.fills.finish(job, is_done, cx),
+            Work::Compact(job) => self.compactor.finish(job, is_done, cx),
+            Work::Scrub(job) => self.checkpointer.is_wanted |= self.scrub.finish(job, cx),
+            Work::Sort(job) => {
+                rest(Task::Sort);
+                self.sorter.finish(*job, is_done, cx);
+            }
+        }
+        if cx.commits.waits_for_checkpoint(cx.catalog) && is_done {
+            cx.out.push(Completion::CatchingUp);
+        }
+    }
+
+    fn tick(&mut self, space: Space, has_index: bool, pacer: &Pacer, cx: &mut Context) {
+        let tick = cx.catalog.options.tick;
+        (self.space, self.next_tick) = (space, cx.now.instant + tick);
+        self.resting.clear();
+        self.checkpointer.is_wanted |= has_index;
+        self.free_space.review(space, cx);
+        cx.commits.tick();
+
+        let changed = take(&mut cx.catalog.changed);
+        if take(&mut self.needs_survey) || cx.is_full || !changed.is_empty() {
+            self.survey(cx);
+        }
+        self.sorter.ask_for_saves(cx);
+        self.retainer.review(cx.catalog, changed.iter().copied(), self.cluster_time, cx.out);
+        let size = |id: ReplicaId| Some((id, cx.catalog.logs().get(&id)?.history.bytes()));
+        let sizes = changed.into_iter().filter_map(size).collect();
+        let journal_bytes = cx.catalog.contents.sealed.values().sum();
+        self.free_space.report_usage(sizes, space, journal_bytes, cx.out);
+        self.scrub.tick(!pacer.has_stalled_within(tick, cx.now.instant), cx);
+    }
+
+    fn survey(&mut self, cx: &mut Context) {
+        let survey = cx.catalog.survey();
+        self.checkpointer.is_wanted |= !survey.unused.is_empty();
+        self.sorter.review(&survey, self.space.free_bytes, cx);
+    }
+
+    /// Keeps the files that one pass of sorting frees, as long as the journal is likely to want them
+    /// and nothing else wants their space.
+    fn drop_spares(&self, cx: &mut Context) {
+        let options = &cx.catalog.options;
+        let is_tight = cx.is_full || self.space.free_bytes < 4 * options.reserve_bytes;
+        let most = if is_tight { 0 } else { FILES_PER_PASS };
+        while let Some(&(id, since)) = cx.commits.spares.front()
+            && (cx.commits.spares.len() > most || cx.now.instant - since > options.journal_file_age)
+        {
+            cx.commits.spares.pop_front();
+            cx.catalog.garbage.push(Name::Journal(id));
+        }
+    }
+}
+
+impl Job {
+    pub fn run(&mut self, files: &Files) -> io::Result<()> {
+        self.cost = match &mut self.work {
+            Work::Tick(space, has_index) => {
+                (*space, *has_index) = (files.folder.inspect()?, files.indexes.has_any_to_store());
+                Cost::default()
+            }
+            Work::Checkpoint(job) => job.run(files)?,
+            Work::Remove(job) => job.run(&files.folder)?,
+            Work::Fill(job) => job.run(files)?,
+            Work::Compact(job) => job.run(files)?,
+            Work::Scrub(job) => job.run(files)?,
+            Work::Sort(job) => job.run(files)?,
+        };
+        Ok(())
     }
 }

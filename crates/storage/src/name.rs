@@ -1,54 +1,87 @@
-//! What files are called.
+//! What files are called, and places in the journal.
 //!
 //! # Invariant
 //!
-//! A file's number is greater than that of any file which was in the folder, or in the catalog,
-//! when the disk was opened. Files with other kinds of name are not ours, and are left alone.
+//! A new file's number is greater than that of any file of its kind which was in the folder, or in
+//! the catalog, when the disk was opened. Files with other kinds of name are not ours, and are left
+//! alone.
 
 use std::fmt;
 
 use hawser_model::ReplicaId;
-use serde::{Deserialize, Serialize};
 
 /// The two copies of the checkpoint.
 pub const CHECKPOINT_FILES: [&str; 2] = ["a.checkpoint", "b.checkpoint"];
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+/// Numbers segments and files of producer state.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct FileId(pub u64);
+
+/// Numbers the journal's files in the order of their use. A crash may leave a number unused.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct JournalId(pub u64);
+
+/// A place in the journal. What was written later has a greater position.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct JournalPosition {
+    pub file: JournalId,
+    pub byte: u64,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Name {
-    Journal(FileId),
+    Journal(JournalId),
+    Index(JournalId),
     Segment(ReplicaId, FileId),
-    /// Has the number of its segment.
-    Index(ReplicaId, FileId),
     State(ReplicaId, FileId),
+    ScrubBookmark,
+}
+
+hawser_format::schema! {
+    newtype FileId(u64)
+    newtype JournalId(u64)
+    fixed JournalPosition { file: JournalId, byte: u64 }
+}
+
+impl FileId {
+    /// Treats this as a counter of even ids, and takes the next.
+    pub fn take_even(&mut self) -> Self {
+        std::mem::replace(self, Self(self.0 + 2))
+    }
+}
+
+impl JournalId {
+    pub fn next(self) -> Self {
+        Self(self.0 + 1)
+    }
+
+    pub fn at(self, byte: u64) -> JournalPosition {
+        JournalPosition { file: self, byte }
+    }
 }
 
 impl Name {
     pub fn parse(text: &str) -> Option<Self> {
-        let (stem, kind) = text.split_once('.')?;
-        let name = match stem.split_once('-') {
-            None => Self::Journal(FileId(stem.parse().ok()?)),
-            Some((replica_id, file)) => {
-                let (replica_id, file) =
-                    (ReplicaId::new(replica_id.parse().ok()?), FileId(file.parse().ok()?));
-                match kind {
-                    "segment" => Self::Segment(replica_id, file),
-                    "index" => Self::Index(replica_id, file),
-                    _ => Self::State(replica_id, file),
-                }
-            }
+        let (stem, kind) = text.split_once('.').unwrap_or((text, ""));
+        let (replica_id, number) = stem.split_once('-').unwrap_or(("", stem));
+        let (replica_id, number) = (replica_id.parse().map(ReplicaId::new), number.parse());
+        let name = match kind {
+            "journal" => Self::Journal(JournalId(number.ok()?)),
+            "index" => Self::Index(JournalId(number.ok()?)),
+            "segment" => Self::Segment(replica_id.ok()?, FileId(number.ok()?)),
+            "state" => Self::State(replica_id.ok()?, FileId(number.ok()?)),
+            _ => Self::ScrubBookmark,
         };
         (name.to_string() == text).then_some(name)
     }
 
-    pub fn file(self) -> FileId {
+    /// A number that no other file of the disk has.
+    pub fn serial(self) -> u64 {
         match self {
-            Self::Journal(file)
-            | Self::Segment(_, file)
-            | Self::Index(_, file)
-            | Self::State(_, file) => file,
+            Self::Journal(file) => file.0 << 2,
+            Self::Index(file) => file.0 << 2 | 1,
+            Self::Segment(_, file) | Self::State(_, file) => file.0 << 2 | 2,
+            Self::ScrubBookmark => 3,
         }
     }
 }
@@ -57,9 +90,10 @@ impl fmt::Display for Name {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Journal(file) => write!(f, "{:08}.journal", file.0),
+            Self::Index(file) => write!(f, "{:08}.index", file.0),
             Self::Segment(replica_id, file) => write!(f, "{replica_id}-{:08}.segment", file.0),
-            Self::Index(replica_id, file) => write!(f, "{replica_id}-{:08}.index", file.0),
             Self::State(replica_id, file) => write!(f, "{replica_id}-{:08}.state", file.0),
+            Self::ScrubBookmark => write!(f, "scrub"),
         }
     }
 }

@@ -2,14 +2,18 @@
 
 use std::io;
 
+use hawser_format::Unreadable;
 use hawser_model::NodeId;
-use serde::{Deserialize, Serialize};
 
 /// The cluster and node that a disk belongs to.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Owner {
     pub cluster: String,
     pub node: NodeId,
+}
+
+hawser_format::schema! {
+    struct Owner { 0 cluster: String, 1 node: NodeId }
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -26,5 +30,11 @@ pub enum OpenError {
 impl From<io::Error> for OpenError {
     fn from(error: io::Error) -> Self {
         Self::Failed(error.to_string())
+    }
+}
+
+impl From<Unreadable> for OpenError {
+    fn from(error: Unreadable) -> Self {
+        Self::Refused(format!("{error}; run the release that wrote it"))
     }
 }

@@ -3,13 +3,13 @@
 use std::time::Duration;
 
 use hawser_model::{Compaction, Retention};
-use hawser_protocol::batch::Batch;
+use hawser_protocol::batch::BatchHeader;
 
-use crate::Options;
+use crate::options::Options;
 use crate::segment::Segment;
 
-/// Each segment costs a file and an fsync, which the whole disk waits for. A topic with tiny limits
-/// must not get one for every batch of a burst.
+/// Each segment costs a file and an fsync. A topic with tiny limits must not get one for every batch
+/// of a burst.
 const BURST: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy)]
@@ -28,12 +28,13 @@ pub struct SegmentLimits {
 }
 
 impl Policy {
-    /// The policy of a replica whose own has not been given yet.
-    pub const KEEP_ALL: Self = Self {
+    /// The policy of a replica whose own has not been given yet, as during recovery. Nothing
+    /// expires, and no new batch is added to an old segment, whose expiry it might put off.
+    pub const UNKNOWN: Self = Self {
         retention: Retention {
             age: None,
             bytes: None,
-            segment_age: Duration::MAX,
+            segment_age: Duration::from_secs(60),
             segment_bytes: u64::MAX,
         },
         compaction: None,
@@ -45,8 +46,7 @@ impl Policy {
 
     pub fn limits(&self, options: &Options) -> SegmentLimits {
         let bytes = self.retention.segment_bytes.min(options.segment_bytes);
-        let least_bytes = options.burst_segment_bytes;
-        SegmentLimits { bytes, age: self.segment_age(), least_bytes }
+        SegmentLimits { bytes, age: self.segment_age(), least_bytes: options.piece_bytes() / 32 }
     }
 
     /// Compaction merges old and new segments, unless that would keep the old records from
@@ -58,29 +58,15 @@ impl Policy {
 }
 
 impl SegmentLimits {
-    /// Whether a segment may take all that the next one holds.
-    pub fn allow_joining(self, first: &Segment, next: &Segment) -> bool {
-        first.size() + next.size() <= self.bytes
-            && next.last_appended_at.distance(first.first_appended_at) < self.age
-    }
-
-    /// How many of these batches a segment may take. A new or empty one takes at least the first.
-    pub fn count_admitted<'a>(
-        self,
-        segment: Option<&Segment>,
-        batches: impl IntoIterator<Item = &'a Batch>,
-    ) -> usize {
-        let mut bytes = segment.map_or(0, Segment::size);
-        let mut begun_at = segment.filter(|_| bytes > 0).map(|segment| segment.first_appended_at);
-        let is_admitted = |batch: &&Batch| {
-            let (is_first, appended_at) = (bytes == 0, batch.header.appended_at);
-            bytes += batch.size() as u64;
-            // Time runs backwards when clocks that were all ahead are set right. A segment that was
-            // begun meanwhile must end too, or nothing in it would expire until that time had come.
-            let age = appended_at.distance(*begun_at.get_or_insert(appended_at));
-            let is_within = |most_age, most_bytes| age < most_age && bytes <= most_bytes;
-            is_first || is_within(self.age, self.bytes) || is_within(BURST, self.least_bytes)
-        };
-        batches.into_iter().take_while(is_admitted).count()
+    /// Whether a segment may take one more batch. An empty one takes any.
+    pub fn admit(self, segment: &Segment, header: &BatchHeader, batch_bytes: u64) -> bool {
+        // Time runs backwards when clocks that were all ahead are set right. A segment that was
+        // begun meanwhile must end too, or nothing in it would expire until that time had come.
+        let age = header.appended_at.distance(segment.first_appended_at);
+        let bytes = segment.batch_bytes + batch_bytes;
+        let is_within = |most_age, most_bytes| age < most_age && bytes <= most_bytes;
+        segment.batch_bytes == 0
+            || is_within(self.age, self.bytes)
+            || is_within(BURST, self.least_bytes)
     }
 }

@@ -1,87 +1,201 @@
-//! The work queue that answers reads and searches by time.
+//! Decides which read or search by time goes next, and answers it.
 //!
 //! # Invariant
 //!
-//! A client's read waits for at most one piece of a search, however many searches there are.
+//! A client's read waits for at most one piece of a search, however many searches there are. A read
+//! whose batches moved while it ran is done again, and never answered from the old place.
 
+mod search;
+
+use std::collections::VecDeque;
 use std::io;
-use std::mem::take;
 use std::ops::Range;
 
-use hawser_model::{Offset, ReplicaId};
+use hawser_model::{Map, Offset, ReplicaId};
+use hawser_protocol::batch::{Batch, BatchHeader};
 use hawser_protocol::peer::backfill::Chunk;
 
+pub use self::search::Search;
+use self::search::{Piece, Searches};
+use crate::catalog::{Catalog, Log};
+use crate::command::{Completion, Headers, Priority, ReadError, ReadId};
+use crate::files::Files;
 use crate::fs::Access;
-use crate::headers;
-use crate::search::Searches;
-use crate::shared::{Read, Shared, Wanted};
-use crate::walk::Walk;
-use crate::{Completion, Priority, ReadError};
+use crate::pacer::Cost;
+use crate::walk::{Cursor, Walk};
 
 /// Guarantees backfill a minimum share of the reads, however busy clients are.
 const CLIENT_READS_PER_BULK_READ: u32 = 16;
+const MOST_CURSORS: usize = 16_384;
+const BYTES_PER_READ_OF_HEADERS: u64 = 4 << 20;
 
 #[derive(Default)]
-pub struct Reader {
+pub struct Reads {
+    client_reads: VecDeque<Read>,
+    bulk_reads: VecDeque<Read>,
     client_reads_in_a_row: u32,
     searches: Searches,
     /// How many of the reads that waited at the end of the last piece of a search are left.
     reads_before_search: usize,
+    /// Where earlier reads ended, since that is where the next ones are likely to begin.
+    cursors: Map<(ReplicaId, Offset), Cursor>,
 }
 
-impl Reader {
-    pub fn work(&mut self, shared: &Shared, out: &mut Vec<Completion>) -> io::Result<bool> {
-        let new_searches = take(&mut shared.inbox.lock().searches);
-        new_searches.into_iter().for_each(|search| self.searches.add(search, out));
+pub struct Read {
+    pub id: ReadId,
+    pub replica_id: ReplicaId,
+    pub range: Range<Offset>,
+    pub wanted: Wanted,
+}
+
+#[derive(Clone, Copy)]
+pub enum Wanted {
+    Batches { max_bytes: u32, priority: Priority },
+    Headers,
+}
+
+pub enum Job {
+    Read(Read, Walk, Vec<Batch>),
+    Search(Piece),
+}
+
+impl Reads {
+    pub fn add(&mut self, read: Read) {
+        if read.is_for_client() { &mut self.client_reads } else { &mut self.bulk_reads }
+            .push_back(read);
+    }
+
+    pub fn add_search(&mut self, search: Search, out: &mut Vec<Completion>) {
+        self.searches.add(search, out);
+    }
+
+    /// Answers instead what needs no I/O, such as a read of a gap.
+    pub fn next_job(&mut self, catalog: &Catalog, out: &mut Vec<Completion>) -> Option<Job> {
         if self.reads_before_search == 0 && !self.searches.is_empty() {
-            self.searches.work(shared, out)?;
-            let inbox = shared.inbox.lock();
-            self.reads_before_search = inbox.client_reads.len() + inbox.bulk_reads.len();
-            return Ok(true);
+            return self.searches.next_piece(catalog, out).map(Job::Search);
         }
         self.reads_before_search = self.reads_before_search.saturating_sub(1);
-        let Some(Read { id, replica_id, range, wanted }) = self.next(shared) else {
-            return Ok(!self.searches.is_empty());
+        let read = self.next_read()?;
+        let Read { replica_id, ref range, .. } = read;
+        let Some(log) = catalog.logs().get(&replica_id).filter(|log| range.start >= log.start)
+        else {
+            out.push(read.refusal(ReadError::Gone));
+            return None;
         };
-        out.push(match wanted {
-            Wanted::Batches { max_bytes, priority } => Completion::Read {
-                id,
-                result: read(shared, replica_id, range, max_bytes, priority)?,
-            },
-            Wanted::Headers => Completion::ReadHeaders {
-                id,
-                result: headers::read_some(shared, replica_id, range)?,
-            },
-        });
-        Ok(true)
+        let (range, max_bytes) = match read.wanted {
+            Wanted::Batches { max_bytes, .. } => {
+                (range.start..range.end.max(range.start + 1), max_bytes.into())
+            }
+            Wanted::Headers => (range.clone(), BYTES_PER_READ_OF_HEADERS),
+        };
+        let Some(mut walk) = Walk::plan(log, replica_id, range, max_bytes) else {
+            out.push(match read.wanted {
+                Wanted::Batches { .. } => read.refusal(ReadError::Missing),
+                Wanted::Headers => read.answer(
+                    log,
+                    Vec::new(),
+                    log.next_held(read.range.start).min(read.range.end),
+                ),
+            });
+            return None;
+        };
+        walk.cursor = self.cursors.remove(&(replica_id, walk.range.start));
+        walk.access = if read.is_for_client() { Access::Buffered } else { Access::Direct };
+        Some(Job::Read(read, walk, Vec::new()))
     }
 
-    fn next(&mut self, shared: &Shared) -> Option<Read> {
-        let mut inbox = shared.inbox.lock();
+    fn next_read(&mut self) -> Option<Read> {
         let is_bulks_turn = self.client_reads_in_a_row >= CLIENT_READS_PER_BULK_READ;
-        if inbox.client_reads.is_empty() || is_bulks_turn && !inbox.bulk_reads.is_empty() {
+        if self.client_reads.is_empty() || is_bulks_turn && !self.bulk_reads.is_empty() {
             self.client_reads_in_a_row = 0;
-            return inbox.bulk_reads.pop_front();
+            return self.bulk_reads.pop_front();
         }
         self.client_reads_in_a_row = self.client_reads_in_a_row.saturating_add(1);
-        inbox.client_reads.pop_front()
+        self.client_reads.pop_front()
+    }
+
+    /// Returns the cost of a read for backfill, which counts as background work.
+    pub fn finish(
+        &mut self,
+        job: Job,
+        catalog: &mut Catalog,
+        out: &mut Vec<Completion>,
+    ) -> Option<Cost> {
+        let (read, mut walk, batches) = match job {
+            Job::Read(read, walk, batches) => (read, walk, batches),
+            Job::Search(piece) => {
+                self.searches.finish(piece, catalog, out);
+                self.reads_before_search = self.client_reads.len() + self.bulk_reads.len();
+                return None;
+            }
+        };
+        walk.settle(catalog);
+        if self.cursors.len() >= MOST_CURSORS {
+            self.cursors.clear();
+        }
+        self.cursors
+            .extend(walk.cursor.map(|cursor| ((read.replica_id, walk.range.start), cursor)));
+        let cost = (!read.is_for_client()).then(|| Cost::of_read(walk.bytes));
+        match catalog.logs().get(&read.replica_id) {
+            None => out.push(read.refusal(ReadError::Gone)),
+            Some(log) if walk.range.start > read.range.start => {
+                out.push(read.answer(log, batches, walk.range.start))
+            }
+            Some(_) => {
+                out.push(Completion::Searching);
+                self.add(read);
+            }
+        }
+        cost
     }
 }
 
-fn read(
-    shared: &Shared,
-    replica_id: ReplicaId,
+impl Read {
+    fn is_for_client(&self) -> bool {
+        matches!(self.wanted, Wanted::Batches { priority: Priority::Client, .. })
+    }
+
+    fn refusal(&self, error: ReadError) -> Completion {
+        match self.wanted {
+            Wanted::Batches { .. } => Completion::Read { id: self.id, result: Err(error) },
+            Wanted::Headers => Completion::ReadHeaders { id: self.id, result: Err(error) },
+        }
+    }
+
+    /// `batches` are all that the disk has of the range, up to `end`.
+    fn answer(&self, log: &Log, batches: Vec<Batch>, end: Offset) -> Completion {
+        let (id, from) = (self.id, self.range.start);
+        match self.wanted {
+            Wanted::Batches { .. } => {
+                let start = batches.first().map_or(from, |first| first.header.base.min(from));
+                Completion::Read { id, result: Ok(Chunk { range: start..end, batches }) }
+            }
+            Wanted::Headers => {
+                let (end, intact) = (end.max(from), batches.iter().map(|it| it.header).collect());
+                let headers = with_corrupt_headers(intact, log, from..end);
+                Completion::ReadHeaders { id, result: Ok(Headers { headers, end }) }
+            }
+        }
+    }
+}
+
+/// Adds the headers of the range's corrupt batches, as far as they are known.
+pub fn with_corrupt_headers(
+    mut headers: Vec<BatchHeader>,
+    log: &Log,
     range: Range<Offset>,
-    max_bytes: u32,
-    priority: Priority,
-) -> io::Result<Result<Chunk, ReadError>> {
-    let mut walk = Walk::new(shared, replica_id, range.start..range.end.max(range.start + 1));
-    walk.max_bytes = max_bytes.into();
-    walk.access = if priority == Priority::Bulk { Access::Direct } else { Access::Buffered };
-    let (batches, walked) = walk.collect()?;
-    let start = batches.first().map_or(range.start, |first| first.header.base.min(range.start));
-    Ok(match walked {
-        Err(error) if walk.range.start == range.start => Err(error),
-        _ => Ok(Chunk { range: start..walk.range.start, batches }),
-    })
+) -> Vec<BatchHeader> {
+    headers.extend(log.corrupt_headers(range));
+    headers.sort_by_key(|header| header.base);
+    headers.dedup_by_key(|header| header.base);
+    headers
+}
+
+impl Job {
+    pub fn run(&mut self, files: &Files) -> io::Result<()> {
+        match self {
+            Self::Read(_, walk, batches) => walk.collect(files).map(|found| *batches = found),
+            Self::Search(piece) => piece.run(files),
+        }
+    }
 }

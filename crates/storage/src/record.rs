@@ -1,173 +1,184 @@
-//! The journal's records: small entries, some with a payload.
+//! What a frame can say: a small entry, and perhaps a body.
 //!
 //! # Invariant
 //!
-//! An entry can be decoded without its payload. So a corrupt payload costs only that one batch or
-//! saved producer state, and all that follows it can still be replayed.
-
-use std::ops::Range;
+//! An entry can be decoded without its body. So a corrupt body costs only that one batch or saved
+//! producer state, and all that follows it can still be read.
 
 use bytes::Bytes;
 use hawser_model::metadata::Witness;
 use hawser_model::{BrokerEpoch, CompactionMarks, LeaderEpoch, Offset, PartitionId, ReplicaId};
 use hawser_protocol::batch::BatchHeader;
-use serde::{Deserialize, Serialize};
 
-use crate::journal::JournalFile;
-use crate::name::FileId;
+use crate::command::{Change, SavedState};
+use crate::name::JournalId;
 use crate::segment::Segment;
-use crate::{Change, SavedState};
-
-/// No entry takes more than this in the journal, with its payload's size and checksum.
-const MOST_ENTRY_BYTES: usize = 176;
 
 #[derive(Clone, Debug)]
 pub struct Record {
     pub entry: Entry,
-    /// Empty if the entry has no payload, and `None` if the payload is corrupt.
-    pub payload: Option<Bytes>,
-    /// Known once the record is in a group commit.
-    pub journaled: Option<Journaled>,
+    /// Empty if the entry has no body, and `None` if the body is corrupt.
+    pub body: Option<Bytes>,
 }
 
-/// Where a payload lies in its journal file.
-#[derive(Clone, Copy, Debug)]
-pub struct Journaled {
-    pub position: u64,
-    pub checksum: u32,
-}
-
-/// Variants are stored by number: add new ones at the end.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub enum Entry {
-    /// Begins each of the broker's writes.
-    Write(Witness),
-    Close(BrokerEpoch),
-    Create(ReplicaId, PartitionId),
-    Delete(ReplicaId),
-    Log(ReplicaId, LogEntry),
-    /// Recovery found the uncommitted batch at this offset corrupt, and ended the log there.
-    LostTail(ReplicaId, Offset),
-    /// An fsynced segment now holds this backfilled range, in place of whatever did.
-    Stored(ReplicaInstance, Segment, Range<Offset>),
-    /// Has no effect, but proves that the group commit before it was not torn.
-    EndMarker,
+    /// A batch in the journal. The number says how far the high watermark is behind its end.
+    Appended(ReplicaId, BatchHeader, u64),
+    /// A batch in a segment's file. The number says by how much the greatest timestamp in the file
+    /// up to here exceeds the batch's own, so that the file can be bisected by time.
+    Sorted(BatchHeader, u64),
+    /// Any other change to a replica.
+    Replica(ReplicaId, LogEntry),
+    /// Begins a group commit. Its body has the size and the checksum of the whole.
+    GroupCommit,
+    /// Ends a group commit that has writes of the broker's.
+    Writes(Writes),
     /// The journal goes on in another file.
-    Continue(JournalFile),
-    /// An fsynced segment now holds this range, compacted or sorted. The entry is ignored if the
-    /// replica's history version has changed since.
-    Rewritten(HistoryVersion, Segment, Range<Offset>),
-    Mark(ReplicaId, CompactionMarks),
+    Continue(JournalId),
+    /// Only its body matters: padding, a piece of producer state, a part of an index.
+    Bare,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug)]
+pub struct Writes {
+    pub count: u64,
+    /// The witness of the last write.
+    pub witness: Witness,
+    /// Set if the last write was a clean shutdown.
+    pub closed_by: Option<BrokerEpoch>,
+}
+
+#[derive(Clone, Debug)]
 pub enum LogEntry {
-    /// Its payload is the batch's body.
-    Batch(BatchHeader),
+    Create(PartitionId),
+    Delete,
     Commit(Offset),
     Truncate(Offset),
     Adopt(LeaderEpoch),
-    /// Its payload is the whole producer state.
+    /// Its body is the whole producer state.
     SaveFull(Offset),
-    /// Its payload is a delta of the producer state.
+    /// Its body is a delta of the producer state.
     SaveDelta(Offset),
-    /// Moves the end up. A full save follows.
+    /// Moves the end up. A save follows.
     Skip(Offset),
     Trim(Offset),
     Forget(Offset),
-    /// A batch that bypassed the journal and is in an fsynced segment already. Its payload is not
-    /// journaled.
-    Placed(BatchHeader, Placement),
-    /// No more batches will be placed in the segment that received the last one.
-    Leave,
+    Mark(CompactionMarks),
+    /// Recovery found the uncommitted batch at this offset corrupt, and ended the log there.
+    LostTail(Offset),
+    /// A segment's fsynced file now holds the offsets from this one to its end, backfilled or
+    /// compacted, in place of whatever did.
+    Stored(Offset, Box<Segment>),
 }
 
-/// Where a batch's frame lies.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Placement {
-    pub segment: FileId,
-    pub start: u64,
-    pub end: u64,
-    /// The batch's size in Kafka's format.
-    pub batch_bytes: u64,
+hawser_format::schema! {
+    enum Entry {
+        0 Appended(replica_id: ReplicaId, header: BatchHeader, uncommitted: u64),
+        1 Sorted(header: BatchHeader, time_lead: u64),
+        2 Replica(replica_id: ReplicaId, entry: LogEntry),
+        3 GroupCommit, 4 Writes(writes: Writes), 5 Continue(next: JournalId), 6 Bare,
+    }
+    struct Writes { 0 count: u64, 1 witness: Witness, 2 closed_by: Option<BrokerEpoch> }
+    enum LogEntry {
+        0 Create(partition: PartitionId), 1 Delete, 2 Commit(offset: Offset),
+        3 Truncate(end: Offset), 4 Adopt(epoch: LeaderEpoch), 5 SaveFull(at: Offset),
+        6 SaveDelta(at: Offset), 7 Skip(to: Offset), 8 Trim(start: Offset),
+        9 Forget(before: Offset), 10 Mark(marks: CompactionMarks), 11 LostTail(end: Offset),
+        12 Stored(from: Offset, segment: Box<Segment>),
+    }
 }
 
-/// A replica from its creation to its deletion on this disk. Its id may be created again, and work
-/// that was begun for one instance never touches the next.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct ReplicaInstance {
-    pub replica_id: ReplicaId,
-    /// The disk's position at the creation.
-    pub since: u64,
-}
+impl Entry {
+    pub fn batch_header(&self) -> Option<BatchHeader> {
+        match *self {
+            Self::Appended(_, header, _) | Self::Sorted(header, _) => Some(header),
+            _ => None,
+        }
+    }
 
-/// Changes whenever a replica's compaction marks are set or its records are discarded as stale.
-/// Compaction and sorting take effect only if it has not changed while they ran.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct HistoryVersion {
-    pub instance: ReplicaInstance,
-    /// The disk's position at the last such change.
-    pub since: u64,
+    pub fn replica_id(&self) -> Option<ReplicaId> {
+        match *self {
+            Self::Appended(replica_id, ..) | Self::Replica(replica_id, _) => Some(replica_id),
+            _ => None,
+        }
+    }
 }
 
 impl Record {
     pub fn bare(entry: Entry) -> Self {
-        Self::with(entry, Bytes::new())
+        Self { entry, body: Some(Bytes::new()) }
     }
 
-    pub fn with(entry: Entry, payload: Bytes) -> Self {
-        Self { entry, payload: Some(payload), journaled: None }
+    pub fn of_replica(replica_id: ReplicaId, entry: LogEntry) -> Self {
+        Self::bare(Entry::Replica(replica_id, entry))
     }
 
-    /// The bytes that are written after the entries of a group commit.
-    pub fn payload(&self) -> &[u8] {
-        let is_placed = matches!(self.entry, Entry::Log(_, LogEntry::Placed(..)));
-        self.payload.as_deref().filter(|_| !is_placed).unwrap_or_default()
+    pub fn stored(replica_id: ReplicaId, from: Offset, segment: Segment) -> Self {
+        Self::of_replica(replica_id, LogEntry::Stored(from, Box::new(segment)))
     }
 
-    /// An upper bound on the bytes that the record takes in a group commit.
-    pub fn most_bytes(&self) -> usize {
-        MOST_ENTRY_BYTES + self.payload().len()
+    pub fn body(&self) -> &[u8] {
+        self.body.as_deref().unwrap_or_default()
     }
 
-    pub fn of_write(witness: Witness, changes: Vec<Change>) -> Vec<Self> {
-        let mut records = Vec::with_capacity(1 + 2 * changes.len());
-        records.push(Self::bare(Entry::Write(witness)));
-        changes.into_iter().for_each(|change| Self::of_change(change, &mut records));
-        records
-    }
-
-    fn of_change(change: Change, out: &mut Vec<Self>) {
-        let with = |replica_id, entry, bytes| Self::with(Entry::Log(replica_id, entry), bytes);
-        let log = |replica_id, entry| Self::bare(Entry::Log(replica_id, entry));
-        let save = |replica_id, at, state| match state {
-            SavedState::Full(state) => with(replica_id, LogEntry::SaveFull(at), state),
-            SavedState::Delta(delta) => with(replica_id, LogEntry::SaveDelta(at), delta),
-        };
-        let last = match change {
-            Change::Create { replica_id, partition } => {
-                Self::bare(Entry::Create(replica_id, partition))
-            }
-            Change::Append { replica_id, batches, committed } => {
-                for batch in batches {
-                    out.push(with(replica_id, LogEntry::Batch(batch.header), batch.body));
+    /// The records of one of the broker's writes.
+    pub fn of_write(witness: Witness, changes: Vec<Change>) -> (Vec<Self>, Writes) {
+        let mut records = Vec::with_capacity(changes.len());
+        let mut writes = Writes { count: 1, witness, closed_by: None };
+        for change in changes {
+            let last = match change {
+                Change::Create { replica_id, partition } => {
+                    Self::of_replica(replica_id, LogEntry::Create(partition))
                 }
-                log(replica_id, LogEntry::Commit(committed))
-            }
-            Change::Truncate { replica_id, end } => log(replica_id, LogEntry::Truncate(end)),
-            Change::Adopt { replica_id, epoch } => log(replica_id, LogEntry::Adopt(epoch)),
-            Change::Save { replica_id, at, state } => save(replica_id, at, state),
-            Change::Jump { replica_id, at, start, state } => {
-                out.push(log(replica_id, LogEntry::Skip(at)));
-                out.push(save(replica_id, at, state));
-                log(replica_id, LogEntry::Trim(start))
-            }
-            Change::Trim { replica_id, start } => log(replica_id, LogEntry::Trim(start)),
-            Change::Mark { replica_id, marks } => Self::bare(Entry::Mark(replica_id, marks)),
-            Change::Forget { replica_id, before } => log(replica_id, LogEntry::Forget(before)),
-            Change::Delete { replica_id } => Self::bare(Entry::Delete(replica_id)),
-            Change::Close { broker_epoch } => Self::bare(Entry::Close(broker_epoch)),
+                Change::Append { replica_id, batches, committed } if batches.is_empty() => {
+                    Self::of_replica(replica_id, LogEntry::Commit(committed))
+                }
+                Change::Append { replica_id, batches, committed } => {
+                    records.extend(batches.into_iter().map(|batch| {
+                        let uncommitted = batch.header.end().get().saturating_sub(committed.get());
+                        let entry = Entry::Appended(replica_id, batch.header, uncommitted);
+                        Self { entry, body: Some(batch.body) }
+                    }));
+                    continue;
+                }
+                Change::Truncate { replica_id, end } => {
+                    Self::of_replica(replica_id, LogEntry::Truncate(end))
+                }
+                Change::Adopt { replica_id, epoch } => {
+                    Self::of_replica(replica_id, LogEntry::Adopt(epoch))
+                }
+                Change::Save { replica_id, at, state } => Self::save(replica_id, at, state),
+                Change::Jump { replica_id, at, start, state } => {
+                    records.push(Self::of_replica(replica_id, LogEntry::Skip(at)));
+                    records.push(Self::save(replica_id, at, state));
+                    Self::of_replica(replica_id, LogEntry::Trim(start))
+                }
+                Change::Trim { replica_id, start } => {
+                    Self::of_replica(replica_id, LogEntry::Trim(start))
+                }
+                Change::Mark { replica_id, marks } => {
+                    Self::of_replica(replica_id, LogEntry::Mark(marks))
+                }
+                Change::Forget { replica_id, before } => {
+                    Self::of_replica(replica_id, LogEntry::Forget(before))
+                }
+                Change::Delete { replica_id } => Self::of_replica(replica_id, LogEntry::Delete),
+                Change::Close { broker_epoch } => {
+                    writes.closed_by = Some(broker_epoch);
+                    continue;
+                }
+            };
+            records.push(last);
+        }
+        (records, writes)
+    }
+
+    fn save(replica_id: ReplicaId, at: Offset, state: SavedState) -> Self {
+        let (entry, body) = match state {
+            SavedState::Full(state) => (LogEntry::SaveFull(at), state),
+            SavedState::Delta(delta) => (LogEntry::SaveDelta(at), delta),
         };
-        out.push(last);
+        Self { entry: Entry::Replica(replica_id, entry), body: Some(body) }
     }
 }

@@ -2,13 +2,13 @@
 //!
 //! # Invariant
 //!
-//! Recovery changes nothing that a second recovery would need, so a crash during it is safe. Its
-//! work is bounded by the journal's size and by what each replica has logged since it last saved
-//! its producer state, whatever the logs' size. It needs no free space, unless the disk is new or
-//! has lost group commits.
+//! Recovery changes nothing that a second recovery would need, so a crash during it is safe, and
+//! nothing at all on a disk that it refuses. It reads a few journal files and each replica's
+//! producer state, whatever the logs' size. It needs no free space, unless the disk is new or has
+//! lost group commits.
 
 mod report;
-mod tails;
+mod verify;
 
 use std::collections::BTreeSet;
 use std::io;
@@ -16,25 +16,28 @@ use std::sync::Arc;
 
 use hawser_model::{DiskId, Now};
 
-use crate::catalog::{Catalog, Tails};
+pub use self::verify::walk_past_gaps;
+use crate::catalog::Catalog;
 use crate::checkpoint::{CheckpointFiles, Loaded};
-use crate::commit::Committer;
+use crate::commits::{Commits, Request};
+use crate::files::Files;
 use crate::folder::{Folder, Label};
-use crate::fs::{Access, Claim, FileSystem, if_found, is_full};
-use crate::journal::{Blocks, Ending, GroupCommitWriter, JournalFile, Place, Pool, Replay};
-use crate::maintenance::{Flusher, Maintenance, check_whole_segment};
-use crate::name::{FileId, Name};
-use crate::segment::Segment;
-use crate::shared::Shared;
-use crate::{OpenError, Options, Owner, Recovered};
+use crate::fs::{Access, Claim, FileSystem, if_found};
+use crate::journal::replay::Replay;
+use crate::journal::{Indexes, OpenFile};
+use crate::machine::Machine;
+use crate::maintenance::{Bookmark, Maintenance};
+use crate::name::{JournalId, Name};
+use crate::opening::{OpenError, Owner};
+use crate::options::Options;
+use crate::recovered::Recovered;
 
-/// More group commits, and more writes, than any journal holds.
-const NUMBERING_GAP: u64 = 1 << 32;
+/// More writes than any journal holds after its checkpoint.
+const POSITION_LEAP: u64 = 1 << 32;
 
 pub struct Opened {
-    pub shared: Shared,
-    pub committer: Committer,
-    pub maintenance: Maintenance,
+    pub files: Files,
+    pub machine: Machine,
     pub recovered: Recovered,
 }
 
@@ -64,37 +67,57 @@ pub fn open(
     now: Now,
 ) -> Result<Opened, OpenError> {
     let options = options.fitted_to(fs.space()?.total_bytes);
-    let loaded = match load(&*fs, owner)? {
+    let Loaded { label, contents, mut checkpoint_files, bytes } = match load(&*fs, owner)? {
         Some(loaded) => loaded,
-        None => label(&fs, owner, fresh_id, &options)?,
+        None => label(&fs, Label { disk: fresh_id, owner: owner.clone() }, &options)?,
     };
-    let folder = Folder::new(fs, loaded.label.clone());
-    let (mut checkpoint_files, mut catalog, tails) = loaded.settle(&*folder.fs)?;
-    let oldest_needed = tails.oldest_needed(&catalog);
-    tails::restore(&folder, tails, &mut catalog)?;
-    let shared = Shared::new(folder, options, catalog);
-    let mut flusher = Flusher::default();
+    let mut catalog = Catalog::new(contents, options.clone());
+    let files = Files { folder: Folder { fs, label }, indexes: Indexes::new(&options), options };
+    let (folder, mut checkpointed) = (&files.folder, catalog.head().file);
+    let listed = folder.list()?;
+    let mut next_file = retire_ids(&listed, &mut catalog);
 
-    check_segments(&shared)?;
-    if replay(&shared, &mut flusher)? == Ending::Lossy {
-        abandon_journal(&shared, &mut flusher, &mut checkpoint_files)?;
+    let (replay, is_lossy) = replay(folder, &mut catalog)?;
+    checkpoint_files.settle(&*folder.fs, &bytes)?;
+    replay.settle()?;
+    let replayed = catalog.contents.sealed.range(checkpointed..).map(|(&file, &end)| file.at(end));
+    for end in replayed.chain([catalog.head()]) {
+        let file = folder.open(Name::Journal(end.file), Access::Buffered)?;
+        if let Some(file) = file.filter(|_| is_lossy || end != catalog.head()) {
+            OpenFile::seal(&*file, end.byte)?;
+        }
+        files.indexes.rebuild(
+            folder,
+            end.file,
+            end.byte.min(folder.size(Name::Journal(end.file))?),
+        )?;
     }
-    check_segments(&shared)?;
-    check_shelf(&shared)?;
-    collect_garbage(&shared)?;
-    tails::load_placed_tails(&shared)?;
-    tails::cut_lost_tails(&shared);
-    let recovered = report::report(&shared)?;
-    shared.inbox.lock().corruption.clear();
-    shared.inbox.lock().position = recovered.position;
+    next_file = next_file.max(catalog.head().file.next());
+    let abandoned = is_lossy.then_some(catalog.head().file);
+    if is_lossy {
+        abandon_journal(&files, &mut catalog, &mut checkpoint_files, next_file)?;
+        (checkpointed, next_file) = (next_file, next_file.next());
+    }
 
-    let place = shared.catalog.lock().journal();
-    let mut committer = Committer::new(GroupCommitWriter::open(&shared.folder, place)?);
-    // The end marker is written now, so that what is about to be reported can never be mistaken for
-    // a torn tail.
-    while committer.work(&shared, now.instant, &mut Vec::new())? {}
-    let maintenance = Maintenance::new(&shared, flusher, checkpoint_files, oldest_needed, now);
-    Ok(Opened { shared, committer, maintenance, recovered })
+    verify::check_files(&files, &mut catalog, &listed, abandoned)?;
+    let lost_tails = verify::load_tails(&files, &mut catalog)?;
+    let recovered = report::report(&files, &mut catalog, checkpointed)?;
+    catalog.unreported.clear();
+    collect_garbage(listed, &mut catalog);
+
+    let file = folder.open_or_create(Name::Journal(catalog.head().file))?;
+    let open = OpenFile { reserved_bytes: file.size()?, file };
+    let mut commits = Commits::new(open, checkpointed, next_file, &catalog, now.instant);
+    commits.submit(Request::internal(lost_tails, None));
+    let maintenance = Maintenance::new(
+        &catalog,
+        &folder.label,
+        checkpoint_files,
+        Bookmark::load(folder)?,
+        now.instant,
+    );
+    let machine = Machine::new(catalog, commits, maintenance, now.instant);
+    Ok(Opened { files, machine, recovered })
 }
 
 fn load(fs: &dyn FileSystem, owner: &Owner) -> Result<Option<Loaded>, OpenError> {
@@ -109,146 +132,69 @@ fn load(fs: &dyn FileSystem, owner: &Owner) -> Result<Option<Loaded>, OpenError>
     }
 }
 
-fn label(
-    fs: &Arc<dyn FileSystem>,
-    owner: &Owner,
-    disk: DiskId,
-    options: &Options,
-) -> Result<Loaded, OpenError> {
-    let index_interval_bytes = options.index_interval_bytes.max(1);
-    let folder =
-        Folder::new(fs.clone(), Label { disk, owner: owner.clone(), index_interval_bytes });
+fn label(fs: &Arc<dyn FileSystem>, label: Label, options: &Options) -> Result<Loaded, OpenError> {
+    let folder = Folder { fs: fs.clone(), label };
     // An earlier attempt may have come as far as the first journal file.
-    if folder.list()?.iter().any(|name| *name != Name::Journal(FileId(0))) {
+    if folder.list()?.iter().any(|name| *name != Name::Journal(JournalId(0))) {
         let advice = "it holds data but no checkpoint; empty it to use it as a new disk";
         return Err(OpenError::Failed(advice.into()));
     }
-    let journal =
-        JournalFile::create(&folder, options.least_journal_file_bytes(), Blocks::Written)?;
-    CheckpointFiles::create(&**fs, &folder.label, &Catalog::new(Place::at_start(journal, 0)))?;
+    OpenFile::create(&folder, JournalId(0), None, options.headroom_bytes(0))?;
+    CheckpointFiles::create(&**fs, &folder.label)?;
     CheckpointFiles::load(&**fs)?
         .ok_or_else(|| OpenError::Failed("its new label has vanished".into()))
 }
 
-/// Turns segments that are gone or too short into gaps. Only each replica's newest few have their
-/// size checked.
-fn check_segments(shared: &Shared) -> io::Result<()> {
-    const MEASURED_SEGMENTS: usize = 4;
-    let listed = shared.folder.list()?;
-    let mut to_measure = Vec::new();
-    let mut catalog = shared.catalog.lock();
-    let mut gone = Vec::new();
-    for (&replica_id, log) in catalog.logs() {
-        let segments = log.history.segments().values().rev().map(|&segment| (replica_id, segment));
-        gone.extend(segments.clone().filter(|(_, it)| !listed.contains(&it.name(replica_id))));
-        to_measure.extend(segments.take(MEASURED_SEGMENTS));
-    }
-    for (replica_id, segment) in gone {
-        catalog
-            .update(replica_id, |log| log.history.cut(segment.range(), |it| it.id == segment.id));
-    }
-    let known = files(&catalog).chain([catalog.journal().file.name()]).chain(listed);
-    known.for_each(|name| shared.folder.retire_file_id(name.file()));
-    drop(catalog);
-
-    for (replica_id, segment) in to_measure {
-        if let Some(file) = shared.folder.open(segment.name(replica_id), Access::Buffered)?
-            && file.size()? < segment.bytes
-        {
-            check_whole_segment(shared, replica_id, segment)?;
+/// Keeps new files from getting the numbers of existing ones. Returns the journal's next number.
+fn retire_ids(listed: &BTreeSet<Name>, catalog: &mut Catalog) -> JournalId {
+    let mut next = JournalId(0);
+    for &name in listed {
+        match name {
+            Name::Journal(id) | Name::Index(id) => next = next.max(id.next()),
+            Name::Segment(_, id) | Name::State(_, id) => catalog.retire_file_id(id),
+            Name::ScrubBookmark => {}
         }
     }
-    Ok(())
+    next
 }
 
-/// Turns pointers into journal files that are gone or too short into gaps.
-fn check_shelf(shared: &Shared) -> io::Result<()> {
-    let shelved = shared.catalog.lock().shelf.files().clone();
-    let mut broken = BTreeSet::new();
-    for (volume, file) in shelved {
-        let found = shared.folder.open(file.name(), Access::Buffered)?;
-        if found.map(|it| it.size()).transpose()? != Some(file.bytes) {
-            broken.insert(volume.generation());
+/// Also returns whether durable writes have been lost.
+fn replay<'a>(folder: &'a Folder, catalog: &mut Catalog) -> Result<(Replay<'a>, bool), OpenError> {
+    let mut replay = Replay::open(folder, catalog.head().file)?;
+    while let Some((records, layout)) = replay.read(catalog.head())? {
+        if let Err(illegal) = catalog.apply(records, &layout) {
+            tracing::error!(disk = %folder.label.disk, "journal abandoned: {illegal}");
+            return Ok((replay, true));
         }
     }
-    let mut suspects = Vec::new();
-    for (&replica_id, log) in shared.catalog.lock().logs() {
-        let segments = log.history.pointer_segments();
-        let is_suspect = |(generation, segment): &(_, &Segment)| {
-            broken.contains(generation) && segment.end > log.retained_from()
-        };
-        suspects.extend(segments.filter(is_suspect).map(|(_, &segment)| (replica_id, segment)));
-    }
-    suspects
-        .into_iter()
-        .try_for_each(|(replica_id, segment)| check_whole_segment(shared, replica_id, segment))
+    let is_lossy = replay.has_lost_writes();
+    Ok((replay, is_lossy))
 }
 
-fn files(catalog: &Catalog) -> impl Iterator<Item = Name> {
-    let shelved = catalog.shelf.files().values().map(|file| file.name());
-    catalog.logs().values().flat_map(|log| log.files()).chain(shelved)
-}
-
-fn replay(shared: &Shared, flusher: &mut Flusher) -> io::Result<Ending> {
-    let place = shared.catalog.lock().journal();
-    let shelved = shared.catalog.lock().shelf.files().values().map(|file| file.id).collect();
-    let mut replay = Replay::open(&shared.folder, place, &shelved)?;
-    let mut has_free_space = true;
-    while let Some(records) = replay.next_group_commit()? {
-        let mut catalog = shared.catalog.lock();
-        if let Err(illegal) = records.into_iter().try_for_each(|record| catalog.apply(record)) {
-            tracing::error!(disk = %shared.folder.label.disk, "journal abandoned: {illegal}");
-            return Ok(Ending::Lossy);
-        }
-        catalog.advance(replay.place);
-        let is_flush_due = catalog.backlog_bytes() >= shared.options.flush_bytes;
-        drop(catalog);
-        if is_flush_due && has_free_space {
-            match flusher.flush(shared) {
-                Err(error) if is_full(&error) => has_free_space = false,
-                flushed => flushed?,
-            }
-        }
-    }
-    replay.settle()?;
-    *shared.pool.lock() = Pool::new(replay.chain.clone(), replay.spare(), replay.replayed_bytes);
-    Ok(replay.ending())
-}
-
-/// Starts a new journal, numbered so that no group commit of the old one can be mistaken for one of
-/// its own.
+/// Goes on in a new file, and takes a checkpoint there, so that what lies beyond the corruption is
+/// never replayed.
 fn abandon_journal(
-    shared: &Shared,
-    flusher: &mut Flusher,
+    Files { folder, indexes, options }: &Files,
+    catalog: &mut Catalog,
     checkpoint_files: &mut CheckpointFiles,
+    next: JournalId,
 ) -> io::Result<()> {
-    let folder = &shared.folder;
     tracing::warn!(disk = %folder.label.disk, "the journal is corrupt, and durable writes are lost");
-    let file =
-        JournalFile::create(folder, shared.options.least_journal_file_bytes(), Blocks::Written)?;
-    *shared.pool.lock() = Pool::new(vec![file], Vec::new(), 0);
-    let mut names = flusher.unsynced.names();
-    while !names.is_empty() {
-        flusher.unsynced.fsync_some(shared, &mut names, usize::MAX)?;
-    }
-    folder.fs.sync_folder()?;
-    let mut catalog = shared.catalog.lock();
-    let group_commit = catalog.journal().group_commit + NUMBERING_GAP;
-    catalog.advance(Place::at_start(file, group_commit));
-    catalog.position += NUMBERING_GAP;
-    catalog.closed_by = None;
-    catalog.lossy = true;
-    let encoded = checkpoint_files.encode(&folder.label, &catalog, &Tails::of(&catalog, None));
-    drop(catalog);
+    OpenFile::create(folder, next, None, options.headroom_bytes(0))?;
+    indexes.add(next, &[], &[]);
+    catalog.continue_in(next);
+    let contents = &mut catalog.contents;
+    (contents.position, contents.closed_by, contents.lossy) =
+        (contents.position + POSITION_LEAP, None, true);
+    let encoded = checkpoint_files.encode(&folder.label, contents);
     checkpoint_files.write(&*folder.fs, &encoded)
 }
 
 /// Marks the files that nothing refers to as garbage, for maintenance to remove.
-fn collect_garbage(shared: &Shared) -> io::Result<()> {
-    let listed = shared.folder.list()?;
-    let mut needed: BTreeSet<Name> = shared.pool.lock().files().map(|file| file.name()).collect();
-    let mut catalog = shared.catalog.lock();
-    needed.extend(files(&catalog));
-    catalog.garbage = listed.difference(&needed).copied().collect();
-    Ok(())
+fn collect_garbage(mut listed: BTreeSet<Name>, catalog: &mut Catalog) {
+    let journal = catalog.contents.sealed.keys().copied().chain([catalog.head().file]);
+    let journal = journal.flat_map(|id| [Name::Journal(id), Name::Index(id)]);
+    let logs = catalog.logs().iter().flat_map(|(&replica_id, log)| log.files(replica_id));
+    journal.chain(logs).chain([Name::ScrubBookmark]).for_each(|needed| _ = listed.remove(&needed));
+    catalog.garbage = Vec::from_iter(listed);
 }

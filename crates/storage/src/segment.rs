@@ -1,45 +1,37 @@
-//! A segment: a file of one replica's committed batches, in order, and its index.
+//! A segment: a stretch of one replica's committed batches, which expires as a whole.
+//!
+//! A segment begins in the journal, where its batches lie among those of other replicas. Sorting
+//! moves them, oldest first, to a file of the segment's own. Backfill and compaction write straight
+//! to such a file.
 //!
 //! # Invariant
 //!
-//! A segment only grows, and its first [`Segment::bytes`] bytes are frames that hold every batch
-//! which the log has in its range. Whatever lies beyond is not committed, and may never be.
-
-mod encoder;
-mod frame;
-mod index;
-mod pointer;
-mod scanner;
+//! The batches before [`Sorted::end`] are in the segment's file, in order. The rest are the
+//! replica's batches with those offsets between [`Unsorted::first`] and [`Unsorted::last`] in the
+//! journal. No truncated batch can be taken for one of them, because a truncation begins a new
+//! segment.
 
 use std::ops::Range;
 
 use hawser_model::{Offset, ReplicaId, Timestamp};
 use hawser_protocol::batch::BatchHeader;
-use serde::{Deserialize, Serialize};
 
-pub use self::encoder::Encoder;
-pub use self::index::{Index, Slots};
-pub use self::pointer::{JournalLocation, Pointer, PointerReader};
-pub use self::scanner::{Corruption, Cursor, Scanner, Step};
-use crate::name::{FileId, Name};
-use crate::volume::Generation;
+use crate::name::{FileId, JournalId, JournalPosition, Name};
 
 pub const BEFORE_ALL_TIME: Timestamp = Timestamp::new(i64::MIN);
 /// For retention, a record's timestamp counts as at most this far ahead of the append time.
 /// Otherwise one producer whose clock is years ahead would stop retention for good.
 const MOST_CLOCK_LEAD_MS: i64 = 3_600_000;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Segment {
     pub id: FileId,
     pub origin: Origin,
     pub start: Offset,
     pub end: Offset,
-    /// The bytes of the file that are in use.
-    pub bytes: u64,
-    /// The size of the batch bodies in the journal that the segment points to.
-    pub pointed_bytes: u64,
-    /// The size of its batches in Kafka's format, without our framing and padding.
+    pub sorted: Sorted,
+    pub unsorted: Option<Unsorted>,
+    /// The size of its batches in Kafka's format, without our framing.
     pub batch_bytes: u64,
     /// The greatest timestamp of any record.
     pub greatest_time: Timestamp,
@@ -50,18 +42,44 @@ pub struct Segment {
     pub last_appended_at: Timestamp,
 }
 
-/// How a segment was written. It is only ever continued in the same way.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// Where a segment's batches came from. It is only ever continued from the same source.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Origin {
-    Journal,
+    Append,
     Fill,
     Compaction,
-    /// Written directly, before its batches were committed, instead of through the journal.
-    Bypass,
-    /// Its frames may point into these journal files, instead of holding their bodies.
-    Pointers(Generation),
-    /// Copied from segments of pointers.
-    Sorted,
+}
+
+/// The part of a segment that is in its own file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Sorted {
+    pub end: Offset,
+    /// The bytes of the file that are in use. While there are none, the file need not exist.
+    pub bytes: u64,
+    pub greatest_time: Timestamp,
+}
+
+/// The part of a segment that is still in the journal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Unsorted {
+    /// At or before the first batch's frame.
+    pub first: JournalPosition,
+    /// Where the last batch's frame begins.
+    pub last: JournalPosition,
+    /// About how much of the journal the frames take.
+    pub bytes: u64,
+}
+
+hawser_format::schema! {
+    struct Segment {
+        0 id: FileId, 1 origin: Origin, 2 start: Offset, 3 end: Offset, 4 sorted: Sorted,
+        5 unsorted: Option<Unsorted>, 6 batch_bytes: u64, 7 greatest_time: Timestamp,
+        8 greatest_known_time: Timestamp, 9 first_appended_at: Timestamp,
+        10 last_appended_at: Timestamp,
+    }
+    enum Origin { 0 Append, 1 Fill, 2 Compaction }
+    struct Sorted { 0 end: Offset, 1 bytes: u64, 2 greatest_time: Timestamp }
+    struct Unsorted { 0 first: JournalPosition, 1 last: JournalPosition, 2 bytes: u64 }
 }
 
 impl Segment {
@@ -71,8 +89,8 @@ impl Segment {
             origin,
             start,
             end: start,
-            bytes: 0,
-            pointed_bytes: 0,
+            sorted: Sorted { end: start, bytes: 0, greatest_time: BEFORE_ALL_TIME },
+            unsorted: None,
             batch_bytes: 0,
             greatest_time: BEFORE_ALL_TIME,
             greatest_known_time: BEFORE_ALL_TIME,
@@ -81,10 +99,9 @@ impl Segment {
         }
     }
 
-    /// The bytes of log that the segment represents, including bodies that are still in the
-    /// journal.
+    /// The bytes that it takes, in its file and in the journal.
     pub fn size(&self) -> u64 {
-        self.bytes + self.pointed_bytes
+        self.sorted.bytes + self.unsorted.map_or(0, |unsorted| unsorted.bytes)
     }
 
     pub fn range(&self) -> Range<Offset> {
@@ -93,10 +110,6 @@ impl Segment {
 
     pub fn name(&self, replica_id: ReplicaId) -> Name {
         Name::Segment(replica_id, self.id)
-    }
-
-    pub fn names(&self, replica_id: ReplicaId) -> [Name; 2] {
-        [self.name(replica_id), Name::Index(replica_id, self.id)]
     }
 
     /// The time from which retention counts the segment's age: its records' timestamps, or the
@@ -113,12 +126,11 @@ impl Segment {
         (self.batch_bytes > 0).then_some(Timestamp::new(latest))
     }
 
-    /// Accounts for a batch of this size, whose frame ends at this position in the file.
-    pub fn note(&mut self, header: &BatchHeader, batch_bytes: u64, frame_end: u64) {
-        if self.bytes == 0 {
+    /// Accounts for one more batch, wherever it is stored.
+    pub fn note(&mut self, header: &BatchHeader, batch_bytes: u64) {
+        if self.batch_bytes == 0 {
             self.first_appended_at = header.appended_at;
         }
-        self.bytes = frame_end;
         self.batch_bytes += batch_bytes;
         self.end = header.end();
         let time = header.contents.max_timestamp;
@@ -126,5 +138,28 @@ impl Segment {
         self.greatest_time = self.greatest_time.max(time);
         self.greatest_known_time = self.greatest_known_time.max(known_time);
         self.last_appended_at = self.last_appended_at.max(header.appended_at);
+    }
+
+    /// Records that the file has grown, and that what is left begins no earlier than in `rest`.
+    pub fn note_sorted(&mut self, sorted: Sorted, rest: JournalId) {
+        let moved_bytes = sorted.bytes - self.sorted.bytes;
+        self.sorted = sorted;
+        self.unsorted = self.unsorted.filter(|_| sorted.end < self.end).map(|it| Unsorted {
+            first: it.first.max(rest.at(0)),
+            bytes: it.bytes.saturating_sub(moved_bytes),
+            ..it
+        });
+    }
+
+    /// Ends a segment that is wholly in its file at this offset, which may be beyond its last batch.
+    pub fn ending_at(self, end: Offset) -> Self {
+        Self { end, sorted: Sorted { end, ..self.sorted }, ..self }
+    }
+}
+
+impl Unsorted {
+    /// Whether one of its frames may begin between these positions, both included.
+    pub fn overlaps(&self, first: JournalPosition, last: JournalPosition) -> bool {
+        first <= self.last && self.first <= last
     }
 }

@@ -1,49 +1,53 @@
-//! A file of saved producer state: a full state and then deltas, each stored as a [`piece`].
+//! A file of saved producer state: a full state and then deltas, each in a frame.
 
 use std::io;
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use hawser_model::ReplicaId;
-use serde::{Deserialize, Serialize};
 
 use crate::folder::Folder;
-use crate::fs::{Access, File};
+use crate::frame::{self, Scanner};
+use crate::fs::Access;
 use crate::name::{FileId, Name};
-use crate::piece;
+use crate::record::Entry;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct StateFile {
     pub id: FileId,
     pub bytes: u64,
 }
 
+hawser_format::schema! {
+    struct StateFile { 0 id: FileId, 1 bytes: u64 }
+}
+
 impl StateFile {
-    /// Writes pieces at the end of the file, and returns the file with its new size.
-    pub fn append(self, folder: &Folder, file: &dyn File, pieces: &[Bytes]) -> io::Result<Self> {
-        let mut bytes = Vec::new();
+    /// Writes and fsyncs pieces at the end of the file, and returns the file with its new size.
+    pub fn append(
+        self,
+        folder: &Folder,
+        replica_id: ReplicaId,
+        pieces: &[Bytes],
+    ) -> io::Result<Self> {
+        let (name, mut frames) = (Name::State(replica_id, self.id), BytesMut::new());
         for piece in pieces {
-            piece::encode(folder.salt(self.id), self.bytes, piece, &mut bytes);
+            frame::encode(folder.salt(name), self.bytes, &Entry::Bare, piece, &mut frames);
         }
-        file.write_at(self.bytes, &bytes)?;
-        Ok(Self { bytes: self.bytes + bytes.len() as u64, ..self })
+        folder.write(name, self.bytes, &frames)?;
+        Ok(Self { bytes: self.bytes + frames.len() as u64, ..self })
     }
 
     /// `None` if any piece is corrupt.
     pub fn read(self, folder: &Folder, replica_id: ReplicaId) -> io::Result<Option<Vec<Bytes>>> {
-        let mut bytes = vec![0; self.bytes as usize];
-        if let Some(file) = folder.open(Name::State(replica_id, self.id), Access::Buffered)? {
-            file.read_at(0, &mut bytes)?;
-        }
-        Ok(self.decode(folder, &bytes.into()))
-    }
-
-    fn decode(self, folder: &Folder, bytes: &Bytes) -> Option<Vec<Bytes>> {
-        let (mut pieces, mut at) = (Vec::new(), 0);
-        while at < bytes.len() {
-            let (piece, end) = piece::decode(folder.salt(self.id), bytes, at)?;
+        let name = Name::State(replica_id, self.id);
+        let mut scanner = Scanner::open(folder, name, Access::Direct, self.bytes)?;
+        scanner.read_ahead_bytes = self.bytes;
+        let (mut pieces, mut position) = (Vec::new(), 0);
+        while position < self.bytes {
+            let Some((piece, end)) = scanner.bare_at(position)? else { return Ok(None) };
             pieces.push(piece);
-            at = end;
+            position = end;
         }
-        Some(pieces)
+        Ok(Some(pieces))
     }
 }

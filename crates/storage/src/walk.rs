@@ -1,261 +1,438 @@
-//! A walk reads a range of one replica's batches in order, from segments or from memory.
+//! A walk reads the front of a range of one replica's batches, in order, wherever they are.
+//!
+//! It is planned from the catalog, runs without it, and is then settled with it. A batch that has
+//! been moved or deleted meanwhile looks corrupt to the walk, and the catalog knows better.
 //!
 //! # Invariant
 //!
 //! A batch is returned only once its header and body have passed their checksums, and none is
-//! skipped silently: a walk that meets corruption reports it, and stops there. Files are read
-//! without a lock, so one may be deleted meanwhile; the catalog then says what became of its range.
+//! skipped silently: a walk that meets corruption notes it, and stops there. Each walk gets
+//! somewhere, if only in its search for the first batch, and none takes long.
 
 use std::io;
+use std::mem::take;
 use std::ops::{ControlFlow, Range};
 
 use hawser_model::{Offset, ReplicaId, Timestamp};
 use hawser_protocol::batch::{Batch, BatchHeader, PREFIX_BYTES};
 
-use crate::catalog::Location;
+use crate::catalog::{Catalog, Corruption, Log, Site, Source};
+use crate::files::Files;
+use crate::frame::{Frame, Scanner, Step, Stretch};
 use crate::fs::Access;
-use crate::segment::{BEFORE_ALL_TIME, Corruption, Index, Scanner, Segment, Step};
-use crate::shared::Shared;
+use crate::journal::Run;
+use crate::name::{FileId, JournalId, Name};
+use crate::record::Entry;
+use crate::segment::{BEFORE_ALL_TIME, Segment, Unsorted};
+use crate::segment_file::greatest_time_through;
 use crate::turn::Turn;
-use crate::{ReadError, WorkQueue};
-
-const MOST_READ_AHEAD_BYTES: u64 = 4 << 20;
-
-pub struct Walk<'a> {
-    shared: &'a Shared,
-    replica_id: ReplicaId,
-    /// What is left to go through.
-    pub range: Range<Offset>,
-    pub access: Access,
-    /// The walk stops before exceeding this many bytes, but returns at least one batch. A walk with
-    /// such a limit also stops once it has spent long on pointers, or on one segment after another.
-    pub max_bytes: u64,
-    /// Batches with no record this late are passed over.
-    pub earliest: Timestamp,
-    /// Whether to include batches before the log start offset that have not been deleted yet.
-    pub includes_trimmed: bool,
-    bytes: u64,
-    /// Times the following of pointers, from the first one.
-    following: Option<Turn<'a>>,
-    pause: Option<Pause<'a>>,
-}
-
-/// When a walk that will be resumed stops. The batches that it passes over count too.
-struct Pause<'a> {
-    /// It does not stop before it has got past this offset.
-    from: Offset,
-    most_bytes: u64,
-    seen_bytes: u64,
-    /// Begins at the first batch, since the seek before it is repeated by every piece.
-    turn: Option<Turn<'a>>,
-}
 
 /// Breaks when the walk is over.
-type Flow = ControlFlow<()>;
+pub type Flow = ControlFlow<()>;
 
-impl<'a> Walk<'a> {
-    pub fn new(shared: &'a Shared, replica_id: ReplicaId, range: Range<Offset>) -> Self {
-        Self {
-            shared,
+pub struct Walk {
+    pub replica_id: ReplicaId,
+    sources: Vec<Source>,
+    /// What is left to go through.
+    pub range: Range<Offset>,
+    /// How segments' files are read. The journal is always read through the page cache.
+    pub access: Access,
+    /// The walk stops before exceeding this many bytes, but goes through at least one batch.
+    max_bytes: u64,
+    /// Batches with no record this late are passed over.
+    pub earliest: Timestamp,
+    pub purpose: Purpose,
+    /// Saves the next walk of the same range from searching again.
+    pub cursor: Option<Cursor>,
+    /// The bytes of the batches that have been gone through.
+    pub bytes: u64,
+    corruption: Vec<Corruption>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Purpose {
+    Reading,
+    /// Stops before this journal file. The files before it are in the page cache.
+    Sorting(JournalId),
+    /// Reads nothing of the journal but its indexes, to find the batches that those lack.
+    FindingGaps,
+}
+
+/// Where in a segment the next batch is: between two bytes of its file, or two files of the journal.
+#[derive(Clone, Copy, Debug)]
+pub struct Cursor {
+    segment: FileId,
+    is_in_journal: bool,
+    pub low: u64,
+    high: u64,
+    /// The offset that has been reached at `low`.
+    offset: Offset,
+}
+
+impl Walk {
+    /// `None` if the first offset is missing.
+    pub fn plan(
+        log: &Log,
+        replica_id: ReplicaId,
+        range: Range<Offset>,
+        max_bytes: u64,
+    ) -> Option<Self> {
+        let sources = log.sources(range.clone(), max_bytes);
+        (!sources.is_empty()).then_some(Self {
             replica_id,
+            sources,
             range,
             access: Access::Buffered,
-            max_bytes: u64::MAX,
+            max_bytes,
             earliest: BEFORE_ALL_TIME,
-            includes_trimmed: false,
+            purpose: Purpose::Reading,
+            cursor: None,
             bytes: 0,
-            following: None,
-            pause: None,
-        }
+            corruption: Vec::new(),
+        })
     }
 
-    /// Makes it stop once it has gone through this many bytes, or has taken long.
-    pub fn pause_after(&mut self, most_bytes: u64) {
-        self.pause = Some(Pause { from: self.range.start, most_bytes, seen_bytes: 0, turn: None });
-    }
-
-    /// All that [`Self::run`] hands over, and how it ended.
-    pub fn collect(&mut self) -> io::Result<(Vec<Batch>, Result<(), ReadError>)> {
-        let mut batches = Vec::new();
-        let walked = self.run(|batch| {
-            batches.push(batch);
-            Flow::Continue(())
-        })?;
-        Ok((batches, walked))
-    }
-
-    /// Afterwards, all before the start of `range` has been gone through, even on an error.
-    pub fn run(
-        &mut self,
-        mut visit: impl FnMut(Batch) -> Flow,
-    ) -> io::Result<Result<(), ReadError>> {
-        let turn = Turn::begin(&self.shared.folder);
-        while !self.range.is_empty() {
-            let flow = match self.locate() {
-                Ok(Location::Memory(batches)) => self.walk_memory(batches, &mut visit),
-                Ok(Location::Segment { segment, end }) => {
-                    self.walk_segment(segment, end, &mut visit)?
-                }
-                Err(error) => return Ok(Err(error)),
+    /// Afterwards, all before the start of `range` has been gone through.
+    pub fn run(&mut self, files: &Files, visit: &mut dyn FnMut(Batch) -> Flow) -> io::Result<()> {
+        let sources = take(&mut self.sources);
+        let mut walker = Walker { walk: self, files, turn: Turn::begin(&files.folder), visit };
+        for source in sources {
+            let flow = match source {
+                Source::Memory(batches) => walker.walk_memory(batches),
+                Source::Segment { segment, end } => walker.walk_segment(&segment, end)?,
             };
-            if flow.is_break() || self.may_stop() && turn.is_over() {
+            if flow.is_break() || walker.turn.is_over() {
                 break;
             }
         }
-        Ok(Ok(()))
+        Ok(())
     }
 
-    fn locate(&self) -> Result<Location, ReadError> {
-        let catalog = self.shared.catalog.lock();
-        let log = catalog.logs().get(&self.replica_id);
-        let log = log.filter(|log| self.includes_trimmed || self.range.start >= log.start);
-        let log = log.ok_or(ReadError::Gone)?;
-        log.locate(self.range.start, self.wanted_bytes()).ok_or(ReadError::Missing)
+    /// Runs the walk, and returns all its batches.
+    pub fn collect(&mut self, files: &Files) -> io::Result<Vec<Batch>> {
+        let mut batches = Vec::new();
+        self.run(files, &mut |batch| {
+            batches.push(batch);
+            Flow::Continue(())
+        })?;
+        Ok(batches)
     }
 
-    fn wanted_bytes(&self) -> u64 {
-        self.max_bytes.saturating_sub(self.bytes).min(MOST_READ_AHEAD_BYTES)
+    /// Tells the catalog of the corruption that the walk has met.
+    pub fn settle(&mut self, catalog: &mut Catalog) {
+        self.corruption.drain(..).for_each(|corruption| catalog.lose(corruption));
     }
+}
 
-    fn walk_memory(&mut self, batches: Vec<Batch>, visit: &mut impl FnMut(Batch) -> Flow) -> Flow {
+struct Walker<'a> {
+    walk: &'a mut Walk,
+    files: &'a Files,
+    turn: Turn<'a>,
+    visit: &'a mut dyn FnMut(Batch) -> Flow,
+}
+
+impl Walker<'_> {
+    fn walk_memory(&mut self, batches: Vec<Batch>) -> Flow {
         for batch in batches {
-            if self.wants(&batch.header, batch.size())? {
-                self.hand_over(batch, visit)?;
+            if self.wants(&batch.header, batch.size() as u64)? {
+                self.hand_over(batch)?;
             }
         }
-        Flow::Continue(())
+        Flow::Break(())
     }
 
-    fn walk_segment(
-        &mut self,
-        segment: Segment,
-        extent_end: Offset,
-        visit: &mut impl FnMut(Batch) -> Flow,
-    ) -> io::Result<Flow> {
-        if segment.greatest_time < self.earliest {
-            self.pass(extent_end);
-            return Ok(Flow::Continue(()));
+    fn walk_segment(&mut self, segment: &Segment, extent_end: Offset) -> io::Result<Flow> {
+        let end = extent_end.min(self.walk.range.end);
+        if segment.greatest_time < self.walk.earliest {
+            self.pass(end);
         }
-        let mut scanner = self.open(segment)?;
-        while self.range.start < extent_end.min(self.range.end) {
-            scanner.read_ahead_bytes = self.read_ahead_bytes();
-            match self.step(&mut scanner, extent_end, visit)? {
-                Stride::Taken(Flow::Continue(())) => {}
-                Stride::Taken(over) => return Ok(over),
-                Stride::Corruption(corruption) => {
-                    let range = corruption.range.clone();
-                    self.shared.report_corruption(self.replica_id, segment.id, corruption);
-                    self.have_scrubbed(segment);
-                    if range.end > self.range.start {
-                        self.pass(range.start.min(extent_end));
-                        break;
-                    }
+        let sorted_end = end.min(segment.sorted.end);
+        if self.next() < sorted_end && self.walk_file(segment, sorted_end)?.is_break() {
+            return Ok(Flow::Break(()));
+        }
+        match segment.unsorted.filter(|_| self.next() < end) {
+            Some(unsorted) => self.walk_journal(segment, unsorted, end),
+            None => Ok(Flow::Continue(())),
+        }
+    }
+
+    fn walk_file(&mut self, segment: &Segment, end: Offset) -> io::Result<Flow> {
+        let (name, bytes) = (segment.name(self.walk.replica_id), segment.sorted.bytes);
+        let mut scanner = Scanner::open(&self.files.folder, name, self.walk.access, bytes)?;
+        let mut cursor = self.cursor_in(segment, false, 0..bytes, segment.start);
+        while cursor.high - cursor.low > self.files.options.seek_bytes() {
+            let middle = cursor.low.midpoint(cursor.high);
+            match scanner.search(middle..cursor.high)? {
+                Some(Frame { position, entry: Entry::Sorted(header, lead), .. })
+                    if header.base <= self.next()
+                        || greatest_time_through(&header, lead) < self.walk.earliest =>
+                {
+                    (cursor.low, cursor.offset) = (position, header.base);
                 }
+                _ => cursor.high = middle,
+            }
+            if self.turn.is_over() {
+                self.walk.cursor = Some(cursor);
+                return Ok(Flow::Break(()));
+            }
+        }
+        self.pass(cursor.offset.min(end));
+        // A search by time usually ends at once, so it reads little ahead.
+        let is_search = self.walk.earliest > BEFORE_ALL_TIME;
+        let wanted = if is_search { self.files.options.seek_bytes() } else { self.bytes_left() };
+        scanner.read_ahead_bytes = cursor.high - cursor.low + wanted + wanted / 8;
+        let offsets = cursor.offset..segment.sorted.end;
+        let mut rest = Stretch { bytes: cursor.low..bytes, offsets };
+        let flow = self.walk_stretch(&mut scanner, &mut rest, end, Site::Segment(segment.id))?;
+        let (low, offset) = (rest.bytes.start, rest.offsets.start);
+        self.walk.cursor = Some(Cursor { low, high: low, offset, ..cursor });
+        if flow.is_continue() {
+            self.pass(end); // Compaction may have left no batch for the last offsets.
+        }
+        Ok(flow)
+    }
+
+    fn walk_journal(
+        &mut self,
+        segment: &Segment,
+        unsorted: Unsorted,
+        end: Offset,
+    ) -> io::Result<Flow> {
+        let (first, last) = (unsorted.first.file.0, unsorted.last.file.0);
+        let mut cursor = self.cursor_in(segment, true, first..last, segment.sorted.end);
+        let flow = match self.find_journal_file(unsorted, &mut cursor)? {
+            Flow::Continue(()) => self.walk_journal_files(unsorted, &mut cursor, end)?,
+            over => over,
+        };
+        self.walk.cursor = Some(cursor);
+        Ok(flow)
+    }
+
+    /// Bisects the journal's files, some of which may have no batch of this replica.
+    fn find_journal_file(&mut self, unsorted: Unsorted, cursor: &mut Cursor) -> io::Result<Flow> {
+        while cursor.low < cursor.high {
+            let (middle, mut found) = ((cursor.low + cursor.high).div_ceil(2), None);
+            for file in middle..=cursor.high {
+                let Some(runs) = self.runs(unsorted, file)? else { return Ok(Flow::Break(())) };
+                found = runs.first().map(|first| (file, first.stretch.offsets.start));
+                if found.is_some() {
+                    break;
+                }
+            }
+            match found.filter(|&(_, base)| base <= self.next()) {
+                Some(found) => (cursor.low, cursor.offset) = found,
+                None => cursor.high = middle - 1,
+            }
+            if self.turn.is_over() {
+                return Ok(Flow::Break(()));
             }
         }
         Ok(Flow::Continue(()))
     }
 
-    fn open(&self, segment: Segment) -> io::Result<Scanner<'a>> {
-        let folder = &self.shared.folder;
-        let mut scanner = Scanner::open(folder, self.replica_id, segment, self.access)?;
-        scanner.read_ahead_bytes = self.read_ahead_bytes();
-        let mut index = Index::open(folder, self.replica_id, &segment)?;
-        scanner.seek(&mut index, |to| {
-            to.offset <= self.range.start || to.greatest_time < self.earliest
-        })?;
-        if index.is_corrupt {
-            self.have_scrubbed(segment);
+    fn walk_journal_files(
+        &mut self,
+        unsorted: Unsorted,
+        cursor: &mut Cursor,
+        end: Offset,
+    ) -> io::Result<Flow> {
+        while cursor.low <= unsorted.last.file.0 {
+            let file = JournalId(cursor.low);
+            if matches!(self.walk.purpose, Purpose::Sorting(before) if file >= before) {
+                return Ok(Flow::Break(()));
+            }
+            let Some(runs) = self.runs(unsorted, file.0)? else { return Ok(Flow::Break(())) };
+            let flow = self.walk_runs(unsorted, file, &runs, cursor.offset, end)?;
+            if flow.is_break() || self.next() >= end {
+                return Ok(flow);
+            }
+            cursor.offset = runs.last().map_or(cursor.offset, |last| last.stretch.offsets.end);
+            (cursor.low, cursor.high) = (file.0 + 1, file.0 + 1);
+            if self.turn.is_over() && file < unsorted.last.file {
+                return Ok(Flow::Break(()));
+            }
+        }
+        let site = Site::Journal(unsorted.first, unsorted.last);
+        Ok(self.note_corruption(site, cursor.offset..end, None))
+    }
+
+    /// Goes through the runs in one journal file. Those in earlier files ended at `reached`.
+    fn walk_runs(
+        &mut self,
+        unsorted: Unsorted,
+        file: JournalId,
+        runs: &[Run],
+        mut reached: Offset,
+        end: Offset,
+    ) -> io::Result<Flow> {
+        let (behind, ahead) =
+            runs.split_at(runs.partition_point(|it| it.stretch.offsets.end <= self.next()));
+        reached = behind.last().map_or(reached, |last| last.stretch.offsets.end);
+        let (site, mut scanner) = (Site::Journal(unsorted.first, unsorted.last), None);
+        for Run { stretch, greatest_time } in ahead {
+            if self.next() >= end {
+                break;
+            } else if stretch.offsets.start > self.next() {
+                return Ok(self.note_corruption(site, reached..stretch.offsets.start, None));
+            }
+            reached = stretch.offsets.end;
+            if *greatest_time < self.walk.earliest || self.walk.purpose == Purpose::FindingGaps {
+                self.pass(reached.min(end));
+                continue;
+            }
+            let scanner = match &mut scanner {
+                Some(scanner) => scanner,
+                None => scanner.insert(self.open_journal(file, ahead, end)?),
+            };
+            (scanner.end, scanner.read_ahead_bytes) =
+                (stretch.bytes.end, stretch.bytes.end - stretch.bytes.start);
+            if self.walk_stretch(scanner, &mut stretch.clone(), end, site)?.is_break() {
+                return Ok(Flow::Break(()));
+            }
+        }
+        Ok(Flow::Continue(()))
+    }
+
+    /// Each run may be a read of its own from the device, so they are all asked for at once.
+    fn open_journal(&self, id: JournalId, runs: &[Run], end: Offset) -> io::Result<Scanner> {
+        const MOST_PREFETCHED_RUNS: usize = 64;
+        let scanner = Scanner::open(&self.files.folder, Name::Journal(id), Access::Buffered, 0)?;
+        let is_plain_read =
+            self.walk.purpose == Purpose::Reading && self.walk.earliest == BEFORE_ALL_TIME;
+        if let Some(file) = scanner.file.as_ref().filter(|_| is_plain_read) {
+            let mut bytes = 0;
+            for Run { stretch, .. } in runs.iter().take(MOST_PREFETCHED_RUNS) {
+                if bytes >= self.bytes_left() || stretch.offsets.start >= end {
+                    break;
+                }
+                file.prefetch(stretch.bytes.clone());
+                bytes += stretch.bytes.end - stretch.bytes.start;
+            }
         }
         Ok(scanner)
     }
 
-    /// The scrub rebuilds a corrupt index, and finds whatever else is corrupt in the segment.
-    fn have_scrubbed(&self, segment: Segment) {
-        self.shared.inbox.lock().suspect_segments.insert((self.replica_id, segment.id));
-        self.shared.wake(WorkQueue::Maintenance);
+    /// The segment's runs in one journal file. `None` while the file's index is being rebuilt.
+    fn runs(&self, unsorted: Unsorted, file: u64) -> io::Result<Option<Vec<Run>>> {
+        let (Files { folder, indexes, .. }, file) = (self.files, JournalId(file));
+        let mut runs = indexes.runs(folder, file, self.walk.replica_id)?;
+        let is_own = |Run { stretch, .. }: &Run| {
+            unsorted.overlaps(file.at(stretch.bytes.start), file.at(stretch.bytes.end - 1))
+        };
+        runs.iter_mut().for_each(|runs| runs.retain(is_own));
+        Ok(runs)
     }
 
-    /// Allows for framing, and for beginning an index interval too early. A search usually ends at
-    /// once, so it reads ahead only as much as it has already gone through.
-    fn read_ahead_bytes(&self) -> u64 {
-        let so_far = self.pause.as_ref().map_or(u64::MAX, |pause| pause.seen_bytes);
-        let wanted = self.wanted_bytes().min(so_far);
-        wanted + wanted / 16 + self.shared.folder.label.index_interval_bytes
-    }
-
-    fn step(
+    /// Goes through the batches that begin before `end`. What it does not take stays in `rest`.
+    fn walk_stretch(
         &mut self,
         scanner: &mut Scanner,
-        extent_end: Offset,
-        visit: &mut impl FnMut(Batch) -> Flow,
-    ) -> io::Result<Stride> {
-        let frame = match scanner.step()? {
-            Step::Corruption(corruption) => return Ok(Stride::Corruption(corruption)),
-            Step::Frame(frame) if frame.header.base < extent_end => frame,
-            Step::Frame(_) | Step::End => {
-                self.pass(extent_end);
-                return Ok(Stride::Taken(Flow::Continue(())));
+        rest: &mut Stretch,
+        end: Offset,
+        site: Site,
+    ) -> io::Result<Flow> {
+        while self.next() < end {
+            let mut after = rest.clone();
+            let flow = match scanner.step(&mut after)? {
+                Step::Batch(header, frame) if header.base < end => {
+                    let size = PREFIX_BYTES as u64 + frame.body.end - frame.body.start;
+                    match self.wants(&header, size) {
+                        ControlFlow::Break(()) => return Ok(Flow::Break(())),
+                        ControlFlow::Continue(false) => Flow::Continue(()),
+                        ControlFlow::Continue(true) => match scanner.body(&frame)? {
+                            Some(body) => self.hand_over(Batch { header, body }),
+                            None => {
+                                self.note_corruption(site, header.base..header.end(), Some(header))
+                            }
+                        },
+                    }
+                }
+                Step::Corrupt(offsets, header) if offsets.start < end => {
+                    self.note_corruption(site, offsets, header)
+                }
+                _ => break,
+            };
+            if after.offsets.start <= self.next() {
+                *rest = after;
             }
+            if flow.is_break() {
+                return Ok(flow);
+            }
+        }
+        Ok(Flow::Continue(()))
+    }
+
+    /// The walk's cursor if that is in this part of the segment, and otherwise all of the part.
+    fn cursor_in(
+        &self,
+        segment: &Segment,
+        is_in_journal: bool,
+        all: Range<u64>,
+        start: Offset,
+    ) -> Cursor {
+        let is_here = |it: &Cursor| {
+            (it.segment, it.is_in_journal) == (segment.id, is_in_journal)
+                && (all.start..=all.end).contains(&it.low)
         };
-        let header = frame.header;
-        let wanted = self.wants(&header, PREFIX_BYTES + frame.body_bytes as usize);
-        if wanted != ControlFlow::Continue(true) {
-            return Ok(Stride::Taken(wanted.map_continue(drop)));
-        }
-        if frame.pointer.is_some() && self.has_followed_for_long() {
-            return Ok(Stride::Taken(Flow::Break(())));
-        }
-        Ok(match scanner.body(&frame)? {
-            Some(body) => Stride::Taken(self.hand_over(Batch { header, body }, visit)),
-            None => Stride::Corruption(Corruption::of_body(header)),
-        })
-    }
-
-    fn has_followed_for_long(&mut self) -> bool {
-        let turn = self.following.get_or_insert_with(|| Turn::begin(&self.shared.folder));
-        turn.is_over() && self.may_stop()
-    }
-
-    fn may_stop(&self) -> bool {
-        self.bytes > 0 && self.max_bytes < u64::MAX
-    }
-
-    fn is_pause_due(&mut self, next_bytes: usize) -> bool {
-        let Some(pause) = &mut self.pause else { return false };
-        let turn = pause.turn.get_or_insert_with(|| Turn::begin(&self.shared.folder));
-        pause.seen_bytes += next_bytes as u64;
-        self.range.start > pause.from && (pause.seen_bytes > pause.most_bytes || turn.is_over())
+        let is_at_start =
+            self.next() <= start && (is_in_journal || self.walk.earliest == BEFORE_ALL_TIME);
+        let high = if is_at_start { all.start } else { all.end };
+        let whole =
+            Cursor { segment: segment.id, is_in_journal, low: all.start, high, offset: start };
+        self.walk.cursor.filter(is_here).unwrap_or(whole)
     }
 
     /// Whether to hand over the next batch, to pass over it, or to stop before it.
-    fn wants(&mut self, header: &BatchHeader, size: usize) -> ControlFlow<(), bool> {
+    fn wants(&mut self, header: &BatchHeader, size: u64) -> ControlFlow<(), bool> {
+        if header.end() <= self.next() {
+            return ControlFlow::Continue(false);
+        }
         self.pass(header.base);
-        if header.base >= self.range.end
-            || self.bytes > 0 && self.bytes + size as u64 > self.max_bytes
-            || self.is_pause_due(size)
-        {
+        let has_enough = || size > self.bytes_left() || self.turn.is_over();
+        if self.walk.range.is_empty() || self.walk.bytes > 0 && has_enough() {
             return ControlFlow::Break(());
         }
-        if header.contents.max_timestamp < self.earliest {
+        self.walk.bytes += size;
+        let is_wanted = header.contents.max_timestamp >= self.walk.earliest;
+        if !is_wanted {
             self.pass(header.end());
         }
-        ControlFlow::Continue(header.end() > self.range.start && !self.range.is_empty())
+        ControlFlow::Continue(is_wanted)
     }
 
-    fn hand_over(&mut self, batch: Batch, visit: &mut impl FnMut(Batch) -> Flow) -> Flow {
-        self.bytes += batch.size() as u64;
-        self.range.start = batch.header.end();
-        visit(batch)
+    fn hand_over(&mut self, batch: Batch) -> Flow {
+        self.walk.range.start = batch.header.end();
+        (self.visit)(batch)
+    }
+
+    /// Breaks unless the corrupt batches all lie before those that are wanted.
+    fn note_corruption(
+        &mut self,
+        site: Site,
+        offsets: Range<Offset>,
+        header: Option<BatchHeader>,
+    ) -> Flow {
+        let flow = if offsets.end > self.next() { Flow::Break(()) } else { Flow::Continue(()) };
+        self.pass(offsets.start);
+        self.walk.corruption.push(Corruption {
+            replica_id: self.walk.replica_id,
+            site,
+            offsets,
+            header,
+        });
+        flow
     }
 
     /// Records that there is nothing more to return before this offset.
     fn pass(&mut self, offset: Offset) {
-        self.range.start = self.range.start.max(offset.min(self.range.end));
+        self.walk.range.start = self.next().max(offset.min(self.walk.range.end));
     }
-}
 
-enum Stride {
-    Taken(Flow),
-    Corruption(Corruption),
+    fn next(&self) -> Offset {
+        self.walk.range.start
+    }
+
+    fn bytes_left(&self) -> u64 {
+        self.walk.max_bytes.saturating_sub(self.walk.bytes)
+    }
 }

@@ -5,7 +5,7 @@
 pub enum WorkQueue {
     /// Makes writes durable.
     Journal,
-    /// Writes segments, takes checkpoints, applies retention and scrubs.
+    /// Takes checkpoints, sorts, stores backfill, compacts, applies retention and scrubs.
     /// It has work once every [tick](crate::Options::tick), even without commands.
     Maintenance,
     Reads,

@@ -128,10 +128,10 @@ fn controller_settings(dice: &mut Dice) -> hawser_controller::Settings {
 
 fn storage_options(dice: &mut Dice) -> Options {
     Options {
-        checkpoint_interval: dice.time(millis(200)..seconds(30)),
-        flush_bytes: dice.size(1..=8 << 10),
+        journal_file_bytes: dice.size(32 << 10..=512 << 10),
+        journal_file_age: dice.time(millis(200)..seconds(30)),
+        sort_delay: dice.time(millis(10)..seconds(100)),
         segment_bytes: dice.size(1 << 10..=1 << 17),
-        index_interval_bytes: dice.size(128..=4096),
         scrub_bytes_per_second: 256 << 10,
         scrub_pause: dice.time(seconds(2)..seconds(10)),
         ..Options::tiny()

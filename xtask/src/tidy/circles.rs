@@ -24,7 +24,7 @@ use dependencies::Dependencies;
 use source::{Crate, ModuleId};
 
 /// The crates that still have circles. Remove a crate to see its circles, and add no other.
-const EXEMPT: &[&str] = &["crates/storage"];
+const EXEMPT: &[&str] = &[];
 
 /// Describes the circles in every library and program of the workspace.
 pub fn in_workspace(root: &Path) -> Result<Vec<String>> {

@@ -50,7 +50,7 @@ pub struct Disk {
     position: u64,
     total_bytes: u64,
     free_bytes: u64,
-    deferred_bytes: u64,
+    journal_bytes: u64,
     scrub: hawser_storage::ScrubProgress,
 }
 
@@ -145,7 +145,7 @@ impl Disk {
             path: self.path.clone(),
             report: self.report(),
             backlog: self.writes.backlog(now),
-            deferred_bytes: self.deferred_bytes,
+            journal_bytes: self.journal_bytes,
             scrub: self.scrub,
             fsync_waits: self.writes.fsync_waits().clone(),
         }
@@ -241,8 +241,8 @@ impl Disk {
                 let now = env.view.now();
                 self.health.finished(0, self.writes.backlog(now), self.allowance, now);
             }
-            Completion::Usage { total_bytes, free_bytes, deferred_bytes, .. } => {
-                self.deferred_bytes = deferred_bytes;
+            Completion::Usage { total_bytes, free_bytes, journal_bytes, .. } => {
+                self.journal_bytes = journal_bytes;
                 (self.total_bytes, self.free_bytes) = (total_bytes, free_bytes);
             }
             Completion::Scrubbing(progress) => self.scrub = progress,

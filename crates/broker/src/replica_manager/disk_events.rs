@@ -63,6 +63,11 @@ impl ReplicaManager {
                     log.save_in_full();
                 }
             }
+            Completion::SaveDue { replica_id } => {
+                if let Some(log) = self.log_on(slot, replica_id) {
+                    log.save_soon();
+                }
+            }
             Completion::Expired { replica_id, before, retention } => {
                 let reason = DeletionReason::Retention(retention);
                 self.propose_log_start(env, replica_id, before, reason, Waiter::Nobody);

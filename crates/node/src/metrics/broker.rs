@@ -157,11 +157,11 @@ impl Reading {
                 |disk| Some(disk.report?.free_bytes as f64),
             ),
             (
-                "disk_deferred_bytes",
-                "Bytes of journal that are kept because a busy disk has put off copying their \
-                 batches to segments. They are durable. At storage.defer_bytes the disk must \
-                 write everything twice again, which can halve its throughput.",
-                |disk| Some(disk.deferred_bytes as f64),
+                "disk_journal_bytes",
+                "Size of the disk's sealed journal files, in bytes. Their batches are durable, and \
+                 are sorted into segments when the device has bandwidth to spare. Until then they \
+                 are slower to read from the device.",
+                |disk| Some(disk.journal_bytes as f64),
             ),
             (
                 "disk_scrub_checked_bytes",

@@ -19,13 +19,19 @@ impl Log {
         let delta_bytes = changed * size_of::<Producer>();
         let unsaved = self.committed_weight - self.last_save.1;
         !self.producer_state_is_lost()
-            && unsaved >= self.limits.replay_bytes.max(4 * delta_bytes as u64)
+            && (self.is_save_wanted
+                || unsaved >= self.limits.replay_bytes.max(4 * delta_bytes as u64))
+    }
+
+    /// Makes a save due if anything has been committed since the last.
+    pub fn save_soon(&mut self) {
+        self.is_save_wanted = self.committed > self.last_save.0;
     }
 
     /// Saves the producer state, so that recovery replays nothing that is committed now. Returns
     /// the CPU cost, measured as the number of bytes encoded.
     pub fn save(&mut self) -> usize {
-        self.pieces_saved = 0;
+        (self.pieces_saved, self.is_save_wanted) = (0, false);
         if self.producer_state_is_lost() {
             return 0;
         }

@@ -1,4 +1,4 @@
-//! A replica's *history*: its committed batches in segments, and which segment holds which offsets.
+//! A replica's *history*: its segments, and which of them holds which offsets.
 //!
 //! An *extent* is a range of offsets that is read from one segment.
 //!
@@ -6,49 +6,52 @@
 //!
 //! Extents are disjoint, and each lies within the range of its segment. A segment is read only
 //! within its extents. So corruption removes a range from the extents, and a repair or a compaction
-//! assigns a range to another segment. A segment with no extent left is garbage.
+//! assigns a range to another segment. A segment is released as soon as it has no extent left.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 use hawser_model::Offset;
-use serde::{Deserialize, Serialize};
 
+use super::transient::Transient;
 use crate::name::FileId;
-use crate::segment::{Origin, Segment};
-use crate::volume::Generation;
+use crate::segment::Segment;
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default)]
 pub struct History {
     /// By first offset.
     extents: BTreeMap<Offset, Extent>,
     segments: BTreeMap<FileId, Segment>,
-    bytes: u64,
-    /// Segments that have lost an extent, perhaps their last.
-    #[serde(skip)]
-    maybe_unused: Vec<FileId>,
+    /// The segments that have been released, until their files have been marked as garbage.
+    pub released: Transient<Vec<FileId>>,
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy)]
 struct Extent {
     end: Offset,
     segment: FileId,
 }
 
+hawser_format::schema! {
+    struct History {
+        0 extents: BTreeMap<Offset, Extent>, 1 segments: BTreeMap<FileId, Segment>,
+        2 released: Transient<Vec<FileId>>,
+    }
+    fixed Extent { end: Offset, segment: FileId }
+}
+
 impl History {
     pub fn bytes(&self) -> u64 {
-        self.bytes
+        self.segments.values().map(Segment::size).sum()
     }
 
     pub fn segments(&self) -> &BTreeMap<FileId, Segment> {
         &self.segments
     }
 
-    pub fn pointer_segments(&self) -> impl Iterator<Item = (Generation, &Segment)> {
-        self.segments.values().filter_map(|segment| match segment.origin {
-            Origin::Pointers(generation) => Some((generation, segment)),
-            _ => None,
-        })
+    /// For changing where a segment's batches are, but not its range.
+    pub fn segment_mut(&mut self, id: FileId) -> Option<&mut Segment> {
+        self.segments.get_mut(&id)
     }
 
     /// The whole of each extent that overlaps the range, in order.
@@ -70,26 +73,17 @@ impl History {
         Some(&self.segments[&extent.segment]).filter(|found| extent.end == end && found.end == end)
     }
 
-    /// Registers a segment that holds nothing committed yet, unless it is known already.
-    pub fn expect(&mut self, segment: Segment) {
-        self.segments.entry(segment.id).or_insert_with(|| {
-            self.maybe_unused.push(segment.id);
-            segment
-        });
-    }
-
-    /// Registers a new or grown segment, and assigns the range to it.
-    pub fn store(&mut self, segment: Segment, range: Range<Offset>) {
-        self.cut(range.clone(), |_| true);
-        let earlier = self.segments.insert(segment.id, segment);
-        self.bytes = self.bytes + segment.size() - earlier.map_or(0, |earlier| earlier.size());
-        match self.extents.range_mut(..range.start).next_back() {
-            Some((_, last)) if last.end == range.start && last.segment == segment.id => {
-                last.end = range.end;
+    /// Registers a new or grown segment, and assigns it the offsets from `from` to its end.
+    pub fn store(&mut self, from: Offset, segment: Segment) {
+        if self.extents.last_key_value().is_some_and(|(_, last)| last.end > from) {
+            self.cut(from..segment.end, |_| true);
+        }
+        self.segments.insert(segment.id, segment);
+        match self.extents.range_mut(..from).next_back() {
+            Some((_, last)) if last.end == from && last.segment == segment.id => {
+                last.end = segment.end
             }
-            _ => {
-                _ = self.extents.insert(range.start, Extent { end: range.end, segment: segment.id })
-            }
+            _ => _ = self.extents.insert(from, Extent { end: segment.end, segment: segment.id }),
         }
     }
 
@@ -105,40 +99,29 @@ impl History {
         let mut lost = Vec::new();
         for (extent, segment) in hit {
             self.extents.remove(&extent.start);
-            self.maybe_unused.push(segment);
             for kept in [extent.start..range.start, range.end..extent.end] {
                 if !kept.is_empty() {
                     self.extents.insert(kept.start, Extent { end: kept.end, segment });
                 }
             }
+            self.release_if_unused(segment);
             lost.push(extent.start.max(range.start)..extent.end.min(range.end));
         }
         lost
     }
 
-    /// Drops the extents that end at or before `retained_from`. Returns the segments that have no
-    /// extent left, except for the `growing` ones, which are about to be given another.
-    pub fn release(&mut self, retained_from: Offset, growing: &[FileId]) -> Vec<Segment> {
-        while let Some(first) =
-            self.extents.first_entry().filter(|first| first.get().end <= retained_from)
-        {
-            self.maybe_unused.push(first.remove().segment);
+    /// Drops the extents that end at or before this offset.
+    pub fn drop_before(&mut self, offset: Offset) {
+        while let Some(first) = self.extents.first_entry().filter(|it| it.get().end <= offset) {
+            let segment = first.remove().segment;
+            self.release_if_unused(segment);
         }
-        let mut released = Vec::new();
-        for id in std::mem::take(&mut self.maybe_unused) {
-            let Some(&segment) = self.segments.get(&id) else { continue };
-            if growing.contains(&id) {
-                self.maybe_unused.push(id);
-            } else if self.extents(segment.range()).all(|(_, owner)| owner.id != id) {
-                self.segments.remove(&id);
-                self.bytes -= segment.size();
-                released.push(segment);
-            }
-        }
-        released
     }
 
-    pub fn recheck_every_segment(&mut self) {
-        self.maybe_unused = self.segments.keys().copied().collect();
+    fn release_if_unused(&mut self, id: FileId) {
+        if self.extents(self.segments[&id].range()).all(|(_, owner)| owner.id != id) {
+            self.segments.remove(&id);
+            self.released.0.push(id);
+        }
     }
 }

@@ -2,217 +2,228 @@
 //!
 //! # Invariant
 //!
-//! The `history` holds only committed batches, so it is never truncated. A batch is first
-//! `uncommitted`, then `unwritten` unless it bypassed the journal, and then in the `history`. The
-//! uncommitted batches run without a gap from `committed` to the end. An offset below `committed`
-//! is missing if neither a segment nor memory holds it.
+//! The `history` holds only committed batches, so it is never truncated. The uncommitted batches
+//! run without a gap from `committed` to the end, and are in memory as well as in the journal. An
+//! offset below `committed` is missing if no segment holds it.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use bytes::Bytes;
-use hawser_model::{CompactionMarks, LeaderEpoch, Offset, PartitionId, Timestamp};
-use hawser_protocol::batch::{Batch, BatchHeader};
-use serde::{Deserialize, Serialize};
+use hawser_model::{CompactionMarks, LeaderEpoch, Offset, PartitionId, ReplicaId, Timestamp};
+use hawser_protocol::batch::{Batch, BatchHeader, up_to_bytes};
 
-use super::Saved;
 use super::history::History;
-use super::uncommitted::{Body, Uncommitted};
-use crate::name::{FileId, Name};
-use crate::record::{HistoryVersion, LogEntry, ReplicaInstance};
-use crate::segment::{JournalLocation, Origin, Segment};
+use super::saved::Saved;
+use super::transient::Transient;
+use super::{Corruption, Site};
+use crate::name::{FileId, JournalPosition, Name};
+use crate::policy::SegmentLimits;
+use crate::record::LogEntry;
+use crate::segment::{Origin, Segment, Unsorted};
 
 /// Keeps the checkpoint small when much of a disk is corrupt.
 const MOST_CORRUPT_HEADERS: usize = 1000;
+/// A read goes through at most this many segments.
+const MOST_SOURCES: usize = 64;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Default)]
 pub struct Log {
-    pub instance: ReplicaInstance,
     pub partition: PartitionId,
     pub start: Offset,
     pub committed: Offset,
     pub adopted: Option<LeaderEpoch>,
     pub marks: CompactionMarks,
-    /// The disk's position when the compaction marks were last set, or a [`LogEntry::Forget`] was
-    /// applied.
-    pub marked_at: u64,
     pub saved: Saved,
     pub history: History,
+    pub uncommitted: VecDeque<Uncommitted>,
+    /// Whether batches have been truncated since the last append.
+    is_truncated: bool,
     /// The headers of committed batches that were found corrupt, by offset. The producer state can
     /// be rebuilt from headers alone, so it need not be lost with such a batch.
     corrupt: BTreeMap<Offset, BatchHeader>,
-    #[serde(skip)]
-    unwritten: VecDeque<Unwritten>,
-    #[serde(skip)]
-    unwritten_bytes: u64,
-    #[serde(skip)]
-    uncommitted: VecDeque<Uncommitted>,
-    /// The segment that receives this replica's batches while they bypass the journal.
-    #[serde(skip)]
-    pub placing: Option<FileId>,
 }
 
-/// A committed batch that has not been written to a segment yet.
-pub struct Unwritten {
-    pub batch: Batch,
-    /// Where its body is in the journal. `None` if that is not known, as after a restore from a
-    /// checkpoint.
-    pub location: Option<JournalLocation>,
+/// A batch that is durable, but may yet be truncated.
+pub struct Uncommitted {
+    pub header: BatchHeader,
+    pub position: JournalPosition,
+    pub frame_bytes: u64,
+    /// Its size in Kafka's format. `None` if recovery has found its body corrupt.
+    pub batch_bytes: Option<u64>,
+    pub follows_truncation: bool,
+    /// `None` only during recovery.
+    pub body: Transient<Option<Bytes>>,
 }
 
-/// Where to read from some offset on.
-pub enum Location {
+hawser_format::schema! {
+    struct Log {
+        0 partition: PartitionId, 1 start: Offset, 2 committed: Offset,
+        3 adopted: Option<LeaderEpoch>, 4 marks: CompactionMarks, 5 saved: Saved, 6 history: History,
+        7 uncommitted: VecDeque<Uncommitted>, 8 is_truncated: bool,
+        9 corrupt: BTreeMap<Offset, BatchHeader>,
+    }
+    struct Uncommitted {
+        0 header: BatchHeader, 1 position: JournalPosition, 2 frame_bytes: u64,
+        3 batch_bytes: Option<u64>, 4 follows_truncation: bool, 5 body: Transient<Option<Bytes>>,
+    }
+}
+
+/// When committed batches begin a new segment, and with which id.
+pub struct NewSegments {
+    pub limits: SegmentLimits,
+    /// The most journal files that a segment's unsorted batches may span.
+    pub most_files: u64,
+    pub next_file: FileId,
+}
+
+/// Where to read a part of the log.
+pub enum Source {
     /// The segment's extent reaches up to `end`.
     Segment { segment: Segment, end: Offset },
-    /// Consecutive batches.
+    /// Consecutive uncommitted batches.
     Memory(Vec<Batch>),
 }
 
 impl Log {
-    pub fn new(instance: ReplicaInstance, partition: PartitionId) -> Self {
-        Self {
-            instance,
-            partition,
-            start: Offset::ZERO,
-            committed: Offset::ZERO,
-            adopted: None,
-            marks: CompactionMarks::default(),
-            marked_at: instance.since,
-            saved: Saved::default(),
-            history: History::default(),
-            corrupt: BTreeMap::new(),
-            unwritten: VecDeque::new(),
-            unwritten_bytes: 0,
-            uncommitted: VecDeque::new(),
-            placing: None,
-        }
-    }
-
-    pub fn history_version(&self) -> HistoryVersion {
-        HistoryVersion { instance: self.instance, since: self.marked_at }
+    pub fn new(partition: PartitionId) -> Self {
+        Self { partition, ..Self::default() }
     }
 
     pub fn end(&self) -> Offset {
         self.uncommitted.back().map_or(self.committed, |last| last.header.end())
     }
 
-    /// The size in bytes of the committed batches.
-    pub fn bytes(&self) -> u64 {
-        self.history.bytes() + self.unwritten_bytes
-    }
-
-    /// The bytes that are in memory only because they have not been flushed to a file yet.
-    pub fn backlog_bytes(&self) -> u64 {
-        self.unwritten_bytes + if self.saved.is_large() { self.saved.unwritten_bytes } else { 0 }
-    }
-
-    pub fn unwritten(&self) -> &VecDeque<Unwritten> {
-        &self.unwritten
-    }
-
     /// The uncommitted batches, up to the first that is corrupt.
-    pub fn uncommitted(&self) -> impl Iterator<Item = Batch> {
-        self.uncommitted_from(0)
+    pub fn tail(&self) -> impl Iterator<Item = Batch> {
+        self.uncommitted.iter().map_while(Uncommitted::batch)
     }
 
-    fn uncommitted_from(&self, index: usize) -> impl Iterator<Item = Batch> {
-        let batches = self.uncommitted.range(index..);
-        batches.map_while(Uncommitted::batch)
-    }
-
-    pub fn uncommitted_entries(&self) -> impl Iterator<Item = &Uncommitted> {
-        self.uncommitted.iter()
-    }
-
-    pub fn push_uncommitted(&mut self, batch: Uncommitted) {
-        self.uncommitted.push_back(batch);
-    }
-
-    pub fn push_unwritten(&mut self, batch: Batch, location: Option<JournalLocation>) {
-        self.unwritten_bytes += batch.size() as u64;
-        self.unwritten.push_back(Unwritten { batch, location });
-    }
-
-    pub fn uncommitted_mut(&mut self) -> impl Iterator<Item = &mut Uncommitted> {
-        self.uncommitted.iter_mut()
-    }
-
-    pub fn files(&self) -> impl Iterator<Item = Name> {
-        let replica_id = self.instance.replica_id;
-        let segments = self.history.segments().values().flat_map(move |it| it.names(replica_id));
+    pub fn files(&self, replica_id: ReplicaId) -> impl Iterator<Item = Name> {
+        let segments = self.history.segments().values().map(move |it| it.name(replica_id));
         segments.chain(self.saved.file.map(|file| Name::State(replica_id, file.id)))
     }
 
-    pub fn apply(
+    /// Hands over the files that the log has stopped referring to.
+    pub(super) fn take_garbage(&mut self, replica_id: ReplicaId) -> impl Iterator<Item = Name> {
+        let segments =
+            self.history.released.0.drain(..).map(move |id| Name::Segment(replica_id, id));
+        segments.chain(self.saved.replaced.0.drain(..).map(move |id| Name::State(replica_id, id)))
+    }
+
+    /// Appends a batch, and commits the log up to `uncommitted` offsets before that batch's end.
+    pub(super) fn append(
+        &mut self,
+        mut batch: Uncommitted,
+        uncommitted: u64,
+        new: &mut NewSegments,
+    ) -> Result<(), String> {
+        if batch.header.base != self.end() {
+            return Err(format!("does not follow offset {}: {:?}", self.end(), batch.header));
+        }
+        let committed = Offset::new(batch.header.end().get().saturating_sub(uncommitted));
+        batch.follows_truncation = std::mem::take(&mut self.is_truncated);
+        self.uncommitted.push_back(batch);
+        self.commit(committed, new);
+        Ok(())
+    }
+
+    pub(super) fn apply(
         &mut self,
         entry: LogEntry,
-        payload: Option<Bytes>,
-        location: Option<JournalLocation>,
+        body: Option<Bytes>,
+        new: &mut NewSegments,
     ) -> Result<(), String> {
         let (committed, end) = (self.committed, self.end());
         match entry {
-            LogEntry::Batch(header) if header.base == end => {
-                let body = match payload {
-                    Some(_) => Body::Journaled(payload, location),
-                    None => Body::Journaled(Batch::marker_with(header).map(|it| it.body), None),
-                };
-                self.uncommitted.push_back(Uncommitted { header, body });
+            LogEntry::Commit(offset) if offset <= end => self.commit(offset, new),
+            LogEntry::Truncate(offset) | LogEntry::LostTail(offset) if offset >= committed => {
+                while self.uncommitted.pop_back_if(|last| last.header.end() > offset).is_some() {
+                    self.is_truncated = true;
+                }
             }
-            LogEntry::Placed(header, placement) if header.base == end => {
-                self.history.expect(Segment::empty(placement.segment, Origin::Bypass, header.base));
-                self.placing = Some(placement.segment);
-                let body = Body::Placed(placement, payload.filter(|body| !body.is_empty()));
-                self.uncommitted.push_back(Uncommitted { header, body });
-            }
-            LogEntry::Leave => self.placing = None,
-            LogEntry::Commit(offset) if offset <= end => self.commit(offset),
-            LogEntry::Truncate(offset) if offset >= committed => self.cut_tail(offset),
             LogEntry::Adopt(epoch) => self.adopted = Some(epoch),
             LogEntry::SaveFull(at) if at <= end => {
-                self.commit(at);
-                self.saved.replace(at, payload);
+                self.commit(at, new);
+                self.saved.replace(at, body);
             }
             LogEntry::SaveDelta(at) if at <= end => {
-                self.commit(at);
-                self.saved.add(at, payload);
+                self.commit(at, new);
+                self.saved.add(at, body);
             }
             LogEntry::Skip(to) if to >= end => {
-                self.commit(end);
+                self.commit(end, new);
                 self.committed = to;
             }
+            LogEntry::Trim(start) if start <= committed => self.start = self.start.max(start),
             LogEntry::Forget(before) if before <= committed => {
-                self.drop_unwritten_before(before);
                 self.history.cut(Offset::ZERO..before, |_| true);
             }
-            LogEntry::Trim(start) if start <= committed => self.start = self.start.max(start),
+            LogEntry::Mark(marks) => self.marks = marks,
+            LogEntry::Stored(from, segment) if segment.end <= committed => {
+                self.history.store(from, *segment)
+            }
             _ => {
                 return Err(format!(
                     "is out of place, committed to {committed} of {end}: {entry:?}"
                 ));
             }
         }
+        self.release_before(self.start);
         Ok(())
     }
 
-    fn commit(&mut self, offset: Offset) {
-        while let Some(next) = self.uncommitted.pop_front_if(|it| it.header.end() <= offset) {
-            let Uncommitted { header, body } = next;
+    fn commit(&mut self, offset: Offset, new: &mut NewSegments) {
+        while let Some(batch) = self.uncommitted.pop_front_if(|it| it.header.end() <= offset) {
+            let Uncommitted { header, position, .. } = batch;
             self.committed = header.end();
-            match body {
-                Body::Placed(placement, _) => {
-                    let mut segment = self.history.segments()[&placement.segment];
-                    segment.note(&header, placement.batch_bytes, placement.end);
-                    self.history.store(segment, header.base..header.end());
-                }
-                Body::Journaled(Some(body), location) => {
-                    self.push_unwritten(Batch { header, body }, location)
-                }
-                Body::Journaled(None, _) => self.note_corrupt(header),
-            }
+            let Some(batch_bytes) = batch.batch_bytes else {
+                self.note_corrupt(header);
+                continue;
+            };
+            let is_near = |it: Unsorted| position.file.0 - it.first.file.0 < new.most_files;
+            let continued = self.history.ending_at(header.base).copied().filter(|it| {
+                it.origin == Origin::Append
+                    && !batch.follows_truncation
+                    && it.unsorted.is_none_or(is_near)
+                    && new.limits.admit(it, &header, batch_bytes)
+            });
+            let mut segment = continued.unwrap_or_else(|| {
+                Segment::empty(new.next_file.take_even(), Origin::Append, header.base)
+            });
+            segment.note(&header, batch_bytes);
+            let (first, bytes) = segment.unsorted.map_or((position, 0), |it| (it.first, it.bytes));
+            segment.unsorted =
+                Some(Unsorted { first, last: position, bytes: bytes + batch.frame_bytes });
+            self.history.store(header.base, segment);
         }
     }
 
-    pub fn note_corrupt(&mut self, header: BatchHeader) {
+    /// Releases the segments that end before this offset. Recovery replays from the saved producer
+    /// state, so those beyond that are kept.
+    pub fn release_before(&mut self, offset: Offset) {
+        let offset = offset.min(self.saved.at);
+        self.history.drop_before(offset);
+        self.corrupt.retain(|_, header| header.end() > offset);
+    }
+
+    /// Returns the ranges that have become gaps.
+    pub(super) fn lose(&mut self, corruption: Corruption) -> Vec<Range<Offset>> {
+        let Corruption { site, offsets, header, .. } = corruption;
+        let affected = |segment: &Segment| match site {
+            Site::Segment(id) => (segment.id == id).then_some((id, offsets.start)),
+            Site::Journal(first, last) => (segment.unsorted?.overlaps(first, last))
+                .then_some((segment.id, offsets.start.max(segment.sorted.end))),
+        };
+        let hit =
+            Vec::from_iter(self.history.extents(offsets.clone()).filter_map(|it| affected(it.1)));
+        let cut = |(id, from)| self.history.cut(from..offsets.end, |segment| segment.id == id);
+        let lost = Vec::from_iter(hit.into_iter().flat_map(cut));
+        header.into_iter().filter(|_| !lost.is_empty()).for_each(|it| self.note_corrupt(it));
+        lost
+    }
+
+    fn note_corrupt(&mut self, header: BatchHeader) {
         if self.corrupt.len() < MOST_CORRUPT_HEADERS {
             self.corrupt.insert(header.base, header);
         }
@@ -223,73 +234,22 @@ impl Log {
         self.corrupt.range(range).map(|(_, &header)| header)
     }
 
-    /// The first offset at or after this one that is not missing, or else `committed`.
+    /// The first offset at or after this one that is not missing.
     pub fn next_held(&self, offset: Offset) -> Offset {
-        let stored = self.history.extents(offset..self.committed).next().map(|it| it.0.start);
-        let mut unwritten = self.unwritten.iter().map(|it| it.batch.header);
-        let unwritten = unwritten.find(|it| it.end() > offset).map(|it| it.base);
-        stored.into_iter().chain(unwritten).fold(self.committed, Offset::min).max(offset)
-    }
-
-    pub fn cut_tail(&mut self, end: Offset) {
-        while self.uncommitted.pop_back_if(|last| last.header.end() > end).is_some() {}
-    }
-
-    /// Records that a segment holds the range, and drops those batches from memory.
-    pub fn store(&mut self, segment: Segment, range: Range<Offset>) {
-        let first = self.unwritten.partition_point(|it| it.batch.header.base < range.start);
-        let after = self.unwritten.partition_point(|it| it.batch.header.end() <= range.end);
-        for Unwritten { batch, .. } in self.unwritten.drain(first..after.max(first)) {
-            self.unwritten_bytes -= batch.size() as u64;
-        }
-        if self.unwritten.is_empty() {
-            self.unwritten = VecDeque::new();
-        }
-        self.history.store(segment, range);
-    }
-
-    /// The first offset that must be kept. Recovery replays from the saved producer state, so this
-    /// may be before the log start offset.
-    pub fn retained_from(&self) -> Offset {
-        self.start.min(self.saved.at)
-    }
-
-    /// Drops everything before `retained_from`. Returns the files that are no longer needed, except
-    /// for the `growing` ones.
-    pub fn release(&mut self, retained_from: Offset, growing: &[FileId]) -> Vec<Name> {
-        let replica_id = self.instance.replica_id;
-        self.drop_unwritten_before(retained_from);
-        self.corrupt.retain(|_, header| header.end() > retained_from);
-        let placed = self.uncommitted.iter().filter_map(|it| Some(it.placement()?.segment));
-        let growing: Vec<_> = placed.chain(self.placing).chain(growing.iter().copied()).collect();
-        let segments = self.history.release(retained_from, &growing).into_iter();
-        let states = self.saved.replaced.drain(..).map(|file| Name::State(replica_id, file));
-        segments.flat_map(|segment| segment.names(replica_id)).chain(states).collect()
-    }
-
-    fn drop_unwritten_before(&mut self, end: Offset) {
-        while let Some(first) = self.unwritten.pop_front_if(|it| it.batch.header.end() <= end) {
-            self.unwritten_bytes -= first.batch.size() as u64;
-        }
+        let next = self.history.extents(offset..self.committed).next();
+        next.map_or(self.committed, |(extent, _)| extent.start).max(offset)
     }
 
     /// The gaps within the range: committed offsets from the log start on that the disk lacks.
     pub fn missing(&self, range: Range<Offset>) -> Vec<Range<Offset>> {
         let range = range.start.max(self.start)..range.end.min(self.committed);
-        let mut held: Vec<_> = self.history.extents(range.clone()).map(|it| it.0).collect();
-        let in_memory = self.unwritten.iter().map(|it| it.batch.header.base..it.batch.header.end());
-        held.extend(in_memory.take_while(|batch| batch.start < range.end));
-        held.sort_by_key(|part| part.start);
-        held.push(range.end..range.end);
-        let mut missing = Vec::new();
+        let held = self.history.extents(range.clone()).map(|(extent, _)| extent);
         let mut next = range.start;
-        for part in held {
-            if part.start > next {
-                missing.push(next..part.start);
-            }
-            next = next.max(part.end);
-        }
-        missing
+        let before = |part: Range<Offset>| std::mem::replace(&mut next, part.end)..part.start;
+        held.chain(std::iter::once(range.end..range.end))
+            .map(before)
+            .filter(|gap| !gap.is_empty())
+            .collect()
     }
 
     /// Splits the range into parts, each with an upper bound on its records' timestamps.
@@ -307,25 +267,29 @@ impl Log {
         parts
     }
 
-    /// Where to read `offset`, or `None` if it is missing. From memory it returns little more than
-    /// `max_bytes`.
-    pub fn locate(&self, offset: Offset, max_bytes: u64) -> Option<Location> {
-        if let Some((extent, &segment)) = self.history.extents(offset..offset + 1).next() {
-            return Some(Location::Segment { segment, end: extent.end });
-        }
-        let unwritten = self.unwritten.partition_point(|it| it.batch.header.end() <= offset);
-        let uncommitted = self.uncommitted.partition_point(|it| it.header.end() <= offset);
-        let mut batches = Vec::new();
-        let (mut next, mut bytes) = (offset, 0);
-        let in_memory = self.unwritten.range(unwritten..).map(|it| it.batch.clone());
-        for batch in in_memory.chain(self.uncommitted_from(uncommitted)) {
-            if batch.header.base > next || bytes > max_bytes {
+    /// Where to read the front of a range, in order and up to the first gap. From memory it takes
+    /// little more than `max_bytes`.
+    pub fn sources(&self, range: Range<Offset>, max_bytes: u64) -> Vec<Source> {
+        let (mut sources, mut next) = (Vec::new(), range.start);
+        for (extent, &segment) in self.history.extents(range.clone()).take(MOST_SOURCES) {
+            if extent.start > next {
                 break;
             }
-            next = batch.header.end();
-            bytes += batch.size() as u64;
-            batches.push(batch);
+            sources.push(Source::Segment { segment, end: extent.end });
+            next = extent.end;
         }
-        (!batches.is_empty()).then_some(Location::Memory(batches))
+        if (self.committed..self.end().min(range.end)).contains(&next) {
+            let tail = Vec::from_iter(self.tail().filter(|batch| batch.header.end() > next));
+            sources.push(Source::Memory(up_to_bytes(tail.iter(), max_bytes as usize)));
+        }
+        sources
+    }
+}
+
+impl Uncommitted {
+    /// A transaction marker can be made again from its header, so its body is never lost.
+    fn batch(&self) -> Option<Batch> {
+        let intact = self.body.0.clone().map(|body| Batch { header: self.header, body });
+        intact.or_else(|| Batch::marker_with(self.header))
     }
 }

@@ -2,37 +2,40 @@
 //!
 //! # Invariant
 //!
-//! Unless it is corrupt, the state is the pieces in its file followed by those still in memory.
+//! Unless it is corrupt, the state is the pieces in its file followed by the inline ones, which are
+//! in memory and in the checkpoint. It never refers to the journal, and so keeps none of it.
 
 use bytes::Bytes;
 use hawser_model::Offset;
-use serde::{Deserialize, Serialize};
 
+use super::transient::Transient;
 use crate::name::FileId;
 use crate::state_file::StateFile;
 
-/// Up to this many bytes stay in memory and in the checkpoint, and so cost no fsync of their own.
-const INLINE_BYTES: u64 = 2048;
+/// Up to this many bytes stay inline, and so cost no fsync of their own.
+const INLINE_BYTES: usize = 2048;
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default)]
 pub struct Saved {
     pub at: Offset,
     pub corrupt: bool,
     pub file: Option<StateFile>,
-    pub unwritten: Vec<Bytes>,
-    pub unwritten_bytes: u64,
-    /// Counts the times that all pieces were dropped.
-    #[serde(skip)]
-    pub generation: u64,
-    /// The files of earlier generations.
-    #[serde(skip)]
-    pub replaced: Vec<FileId>,
+    pub inline: Vec<Bytes>,
+    /// The file of an earlier state, until it has been marked as garbage.
+    pub replaced: Transient<Vec<FileId>>,
+}
+
+hawser_format::schema! {
+    struct Saved {
+        0 at: Offset, 1 corrupt: bool, 2 file: Option<StateFile>, 3 inline: Vec<Bytes>,
+        4 replaced: Transient<Vec<FileId>>,
+    }
 }
 
 impl Saved {
-    /// Whether the pieces in memory should go to the file.
+    /// Whether the inline pieces should go to the file.
     pub fn is_large(&self) -> bool {
-        self.unwritten_bytes > INLINE_BYTES
+        self.inline.iter().map(Bytes::len).sum::<usize>() > INLINE_BYTES
     }
 
     pub fn replace(&mut self, at: Offset, state: Option<Bytes>) {
@@ -44,32 +47,22 @@ impl Saved {
     pub fn add(&mut self, at: Offset, delta: Option<Bytes>) {
         self.at = at;
         match delta.filter(|_| !self.corrupt) {
-            Some(delta) => {
-                self.unwritten_bytes += delta.len() as u64;
-                self.unwritten.push(delta);
-            }
+            Some(delta) => self.inline.push(delta),
             None => self.lose(),
         }
     }
 
     pub fn lose(&mut self) {
         self.corrupt = true;
-        self.generation += 1;
-        self.replaced.extend(self.file.take().map(|file| file.id));
-        self.unwritten.clear();
-        self.unwritten_bytes = 0;
+        self.replaced.0.extend(self.file.take().map(|file| file.id));
+        self.inline.clear();
     }
 
-    /// Records that the first `pieces` in memory were added to the file, or that the file is gone.
-    pub fn note_written(&mut self, generation: u64, pieces: usize, file: Option<StateFile>) {
-        if generation != self.generation {
-            self.replaced.extend(file.map(|file| file.id));
-        } else if file.is_none() {
-            self.lose();
-        } else {
-            self.file = file;
-            let written = self.unwritten.drain(..pieces);
-            self.unwritten_bytes -= written.map(|piece| piece.len() as u64).sum::<u64>();
+    /// Records that the first inline `pieces` were added to this file, if it is still the state's.
+    pub fn note_written(&mut self, pieces: usize, file: StateFile) {
+        if let Some(own) = self.file.as_mut().filter(|own| own.id == file.id) {
+            *own = file;
+            self.inline.drain(..pieces);
         }
     }
 }

@@ -204,10 +204,6 @@ impl FileSystem for FaultyFileSystem {
         self.0.inner.sync_folder()
     }
 
-    fn sync_together(&self, files: &[Arc<dyn File>]) -> io::Result<()> {
-        self.0.inner.sync_together(files)
-    }
-
     fn stopwatch(&self) -> Duration {
         self.0.inner.stopwatch()
     }
@@ -295,5 +291,9 @@ impl File for FaultyFile {
 
     fn prefetch(&self, range: Range<u64>) {
         self.inner.prefetch(range);
+    }
+
+    fn is_cached(&self, position: u64) -> bool {
+        self.inner.is_cached(position)
     }
 }

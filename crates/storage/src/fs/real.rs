@@ -8,16 +8,11 @@ use std::ops::Range;
 use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::thread;
 use std::time::{Duration, Instant};
-
-use parking_lot::Mutex;
 
 use super::{Access, BLOCK_BYTES, Claim, File, FileSystem, Space};
 
 const OWNER_AND_GROUP_MAY_WRITE: u32 = 0o220;
-const SYNCS_AT_ONCE: usize = 16;
-const SLOW_SYNC: Duration = Duration::from_micros(500);
 
 pub struct RealFileSystem {
     folder: PathBuf,
@@ -91,28 +86,6 @@ impl FileSystem for RealFileSystem {
 
     fn sync_folder(&self) -> io::Result<()> {
         fs::File::open(&self.folder)?.sync_all().map_err(sync_failure)
-    }
-
-    /// Once an fsync has proved slow enough to justify them, short-lived threads share the rest.
-    fn sync_together(&self, files: &[Arc<dyn File>]) -> io::Result<()> {
-        let waiting = Mutex::new(files.iter());
-        let next = || waiting.lock().next();
-        while let Some(file) = next() {
-            let began_at = Instant::now();
-            file.sync()?;
-            if began_at.elapsed() >= SLOW_SYNC {
-                break;
-            }
-        }
-        let left = waiting.lock().len();
-        let fsync_some = || std::iter::from_fn(next).try_for_each(|file| file.sync());
-        thread::scope(|scope| {
-            let spawn = |_| thread::Builder::new().spawn_scoped(scope, fsync_some).ok();
-            let helpers = Vec::from_iter((1..left.min(SYNCS_AT_ONCE)).map_while(spawn));
-            let outcomes =
-                helpers.into_iter().map(|it| it.join().expect("an fsync does not panic"));
-            outcomes.fold(fsync_some(), Result::and)
-        })
     }
 
     fn stopwatch(&self) -> Duration {
@@ -199,6 +172,13 @@ impl File for RealFile {
     #[cfg(target_os = "linux")]
     fn prefetch(&self, range: Range<u64>) {
         advise(&self.0, range, rustix::fs::Advice::WillNeed);
+    }
+
+    #[cfg(target_os = "linux")]
+    fn is_cached(&self, position: u64) -> bool {
+        let (mut byte, flags) = ([0], rustix::io::ReadWriteFlags::NOWAIT);
+        rustix::io::preadv2(&self.0, &mut [io::IoSliceMut::new(&mut byte)], position, flags)
+            == Ok(1)
     }
 }
 

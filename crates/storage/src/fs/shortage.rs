@@ -92,10 +92,6 @@ impl FileSystem for RetryingFileSystem {
         self.retrier.run(|| self.inner.sync_folder())
     }
 
-    fn sync_together(&self, files: &[Arc<dyn File>]) -> io::Result<()> {
-        self.inner.sync_together(files)
-    }
-
     fn space(&self) -> io::Result<Space> {
         self.retrier.run(|| self.inner.space())
     }
@@ -136,6 +132,10 @@ impl File for RetryingFile {
 
     fn prefetch(&self, range: Range<u64>) {
         self.inner.prefetch(range);
+    }
+
+    fn is_cached(&self, position: u64) -> bool {
+        self.inner.is_cached(position)
     }
 }
 

@@ -1,213 +1,139 @@
-//! The format of a group commit, which is one write to the journal: a header, every entry, every
-//! payload, and padding to a block.
+//! The format of a group commit, which is one write to the journal and one fsync: a header, a frame
+//! for each record, and a frame that pads it to a whole block.
 //!
 //! # Invariant
 //!
-//! The header has a salted checksum and contains the checksum of the entries, and each entry
-//! contains that of its payload. So no mixture of sectors from different writes is mistaken for a
-//! group commit.
+//! The header has a checksum of all the rest. So no mixture of sectors from different writes is
+//! mistaken for a group commit, and one flipped bit anywhere in it can be corrected.
 
 use std::io;
-use std::sync::Arc;
+use std::ops::Range;
 
-use bytes::{Buf, BufMut, Bytes};
+use bytes::{Buf, BufMut, Bytes, BytesMut};
+use hawser_format::Unreadable;
 
-use super::{BLOCK, JournalFile, Place};
-use crate::checksum::{
-    SALTED_CHECKSUM_BYTES, Salt, checksum, correct_flipped_bit, decode_despite_flipped_bit,
-    long_checksum,
-};
+use super::BLOCK;
+use crate::checksum::{Salt, correct_flipped_bit, decode_despite_flipped_bit, long_checksum};
 use crate::folder::Folder;
-use crate::fs::{Access, AlignedBuffer, File};
-use crate::record::{Entry, Journaled, Record};
+use crate::frame::{self, BARE_HEADER_BYTES, MOST_HEADER_BYTES, Scanner};
+use crate::fs::{BLOCK_BYTES, File};
+use crate::name::{JournalPosition, Name};
+use crate::record::{Entry, Record};
 
-const MAGIC: &[u8; 3] = b"HWJ";
-pub const GROUP_COMMIT_HEADER_BYTES: usize = 48;
+/// A frame whose body is the group commit's size (8) and checksum (8).
+const HEADER_BYTES: usize = BARE_HEADER_BYTES + 16;
+/// The most that a group commit takes beyond [`most_bytes`] of its records: the header, an
+/// [`Entry::Writes`] and the header of the padding.
+pub const OVERHEAD_BYTES: u64 = (HEADER_BYTES + MOST_HEADER_BYTES + BARE_HEADER_BYTES) as u64;
 
-#[derive(Clone, Copy)]
-pub struct Header {
-    pub group_commit: u64,
-    /// Whether it was written through the page cache.
-    pub was_cached: bool,
-    entry_bytes: u64,
-    payload_bytes: u64,
-    entry_checksum: u32,
-    /// Covers the entries and the payloads together. It serves only to correct a flipped bit.
-    body_checksum: u64,
+/// Where each record's frame lies, and where the group commit ends.
+#[derive(Default)]
+pub struct Layout {
+    pub frames: Vec<Range<u64>>,
+    pub end: u64,
 }
 
-/// An entry, with its payload's size and checksum.
-type Framed<E> = (E, u64, u32);
-
-impl Header {
-    /// The size of the whole group commit, padding included.
-    pub fn group_commit_bytes(&self) -> u64 {
-        ((GROUP_COMMIT_HEADER_BYTES + self.body_bytes()) as u64).next_multiple_of(BLOCK)
-    }
-
-    fn body_bytes(&self) -> usize {
-        (self.entry_bytes + self.payload_bytes) as usize
-    }
-
-    pub fn decode(salt: Salt, position: u64, bytes: &[u8]) -> Option<Self> {
-        let verified = salt.verify(position, bytes.get(..GROUP_COMMIT_HEADER_BYTES)?)?;
-        let mut fields = verified.strip_prefix(MAGIC)?;
-        Some(Self {
-            was_cached: fields.get_u8() != 0,
-            group_commit: fields.get_u64_le(),
-            entry_bytes: fields.get_u64_le(),
-            payload_bytes: fields.get_u64_le(),
-            entry_checksum: fields.get_u32_le(),
-            body_checksum: fields.get_u64_le(),
-        })
-    }
-
-    /// The header that begins `bytes`, even if one of its bits is flipped.
-    pub fn decode_despite_flipped_bit(salt: Salt, position: u64, bytes: &[u8]) -> Option<Self> {
-        let decode = |header: &[u8]| Self::decode(salt, position, header);
-        let mut header = *bytes.first_chunk::<GROUP_COMMIT_HEADER_BYTES>()?;
-        decode(&header).or_else(|| decode_despite_flipped_bit(&mut header, decode))
-    }
-
-    /// Corrects a flipped bit after the header of the group commit that begins `bytes`. Returns
-    /// false if more is wrong.
-    pub fn correct(&self, bytes: &mut [u8]) -> bool {
-        let body =
-            bytes.get_mut(GROUP_COMMIT_HEADER_BYTES..GROUP_COMMIT_HEADER_BYTES + self.body_bytes());
-        body.is_some_and(|body| {
-            long_checksum(body) == self.body_checksum
-                || correct_flipped_bit(body, self.body_checksum)
-        })
-    }
-
-    fn encode(&self, salt: Salt, position: u64, out: &mut [u8]) {
-        let mut fields = &mut out[SALTED_CHECKSUM_BYTES..];
-        fields.put_slice(MAGIC);
-        fields.put_u8(self.was_cached.into());
-        fields.put_u64_le(self.group_commit);
-        fields.put_u64_le(self.entry_bytes);
-        fields.put_u64_le(self.payload_bytes);
-        fields.put_u32_le(self.entry_checksum);
-        fields.put_u64_le(self.body_checksum);
-        salt.put_checksum(position, &mut out[..GROUP_COMMIT_HEADER_BYTES]);
-    }
-
-    /// The records of the group commit at this position of a file. `None` if its entries are
-    /// corrupt.
-    pub fn records(&self, file: &[u8], position: u64) -> Option<Vec<Record>> {
-        let rest = file.get(position as usize + GROUP_COMMIT_HEADER_BYTES..)?;
-        let (mut entries, mut payloads) = rest.split_at_checked(self.entry_bytes as usize)?;
-        if checksum(entries) != self.entry_checksum {
-            return None;
-        }
-        let mut records = Vec::new();
-        while !entries.is_empty() {
-            let ((entry, size, sum), rest) =
-                postcard::take_from_bytes::<Framed<_>>(entries).ok()?;
-            let position = (file.len() - payloads.len()) as u64;
-            let payload = payloads.split_off(..size as usize)?;
-            let is_intact = payload.is_empty() || checksum(payload) == sum;
-            let payload = is_intact.then(|| Bytes::copy_from_slice(payload));
-            let journaled = Some(Journaled { position, checksum: sum });
-            records.push(Record { entry, payload, journaled });
-            entries = rest;
-        }
-        Some(records)
-    }
+/// A group commit that has been read back.
+pub struct Found {
+    pub position: u64,
+    pub bytes: Vec<u8>,
+    pub condition: Condition,
 }
 
-pub struct GroupCommitWriter {
-    file: Arc<dyn File>,
-    access: Access,
-    place: Place,
-    entries: Vec<u8>,
-    /// The position and checksum of each payload of the last group commit.
-    payloads: Vec<Journaled>,
-    buffer: AlignedBuffer,
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Condition {
+    Intact,
+    /// One bit of the file is flipped, and has been flipped back in [`Found::bytes`].
+    Corrected,
+    /// More is wrong: it is torn or corrupt.
+    Flawed,
+    /// The file ends before the group commit does.
+    CutShort,
 }
 
-impl GroupCommitWriter {
-    pub fn open(folder: &Folder, place: Place) -> io::Result<Self> {
-        let file = open(folder, place.file, Access::Direct)?;
-        let (entries, payloads, buffer) = Default::default();
-        Ok(Self { file, access: Access::Direct, place, entries, payloads, buffer })
-    }
-
-    pub fn place(&self) -> Place {
-        self.place
-    }
-
-    /// Where each payload of the last group commit went.
-    pub fn payloads(&self) -> &[Journaled] {
-        &self.payloads
-    }
-
-    /// Does one write and one fsync. Returns the number of bytes written.
-    pub fn write<'a>(
-        &mut self,
-        folder: &Folder,
-        records: impl Iterator<Item = &'a Record> + Clone,
-    ) -> io::Result<u64> {
-        let mut header = self.encode_entries(records.clone());
-        let group_commit = self.buffer.get(header.group_commit_bytes() as usize);
-        let mut rest = &mut group_commit[GROUP_COMMIT_HEADER_BYTES..];
-        rest.put_slice(&self.entries);
-        records.for_each(|record| rest.put_slice(record.payload()));
-        rest.fill(0);
-        header.body_checksum =
-            long_checksum(&group_commit[GROUP_COMMIT_HEADER_BYTES..][..header.body_bytes()]);
-        header.encode(folder.salt(self.place.file.id), self.place.position, group_commit);
-        assert!(self.place.position + header.group_commit_bytes() <= self.place.file.bytes);
-        self.file.write_at(self.place.position, group_commit)?;
-        self.file.sync()?;
-        self.place = self.place.after(header.group_commit_bytes());
-        Ok(header.group_commit_bytes())
-    }
-
-    pub fn continue_in(
-        &mut self,
-        folder: &Folder,
-        next: JournalFile,
-        access: Access,
-    ) -> io::Result<()> {
-        let file = open(folder, next, access)?;
-        self.write(folder, [Record::bare(Entry::Continue(next))].iter())?;
-        (self.file, self.access) = (file, access);
-        self.place = Place::at_start(next, self.place.group_commit);
-        Ok(())
-    }
-
-    /// Frees the buffers, which may have grown under load.
-    pub fn release_buffers(&mut self) {
-        (self.entries, self.payloads, self.buffer) = Default::default();
-    }
-
-    fn encode_entries<'a>(&mut self, records: impl Iterator<Item = &'a Record>) -> Header {
-        self.entries.clear();
-        self.payloads.clear();
-        let mut payload_bytes = 0;
-        for record in records {
-            let payload = record.payload();
-            let sum = if payload.is_empty() { 0 } else { checksum(payload) };
-            let framed: Framed<_> = (&record.entry, payload.len() as u64, sum);
-            postcard::to_io(&framed, &mut self.entries).expect("it is memory");
-            self.payloads.push(Journaled { position: payload_bytes, checksum: sum });
-            payload_bytes += payload.len() as u64;
-        }
-        let first = self.place.position + (GROUP_COMMIT_HEADER_BYTES + self.entries.len()) as u64;
-        self.payloads.iter_mut().for_each(|payload| payload.position += first);
-        Header {
-            group_commit: self.place.group_commit,
-            was_cached: self.access == Access::Buffered,
-            entry_bytes: self.entries.len() as u64,
-            payload_bytes,
-            entry_checksum: checksum(&self.entries),
-            body_checksum: 0,
-        }
-    }
+pub fn most_bytes(records: &[Record]) -> u64 {
+    records.iter().map(|record| (MOST_HEADER_BYTES + record.body().len()) as u64).sum()
 }
 
-fn open(folder: &Folder, file: JournalFile, access: Access) -> io::Result<Arc<dyn File>> {
-    let opened = folder.open(file.name(), access)?;
-    opened.ok_or_else(|| io::Error::other(format!("{} has been deleted", file.name())))
+pub fn write(
+    folder: &Folder,
+    file: &dyn File,
+    at: JournalPosition,
+    records: &[Record],
+    buffer: &mut BytesMut,
+) -> io::Result<Layout> {
+    let salt = folder.salt(Name::Journal(at.file));
+    buffer.clear();
+    buffer.put_bytes(0, HEADER_BYTES);
+    let mut encode = |entry: &Entry, body: &[u8]| frame::encode(salt, at.byte, entry, body, buffer);
+    let frames = Vec::from_iter(records.iter().map(|it| encode(&it.entry, it.body())));
+    let unpadded = frames.last().map_or(at.byte + HEADER_BYTES as u64, |last| last.end);
+    let padding = (unpadded + BARE_HEADER_BYTES as u64).wrapping_neg() % BLOCK;
+    let end = encode(&Entry::Bare, &[0; BLOCK_BYTES][..padding as usize]).end;
+    assert!(end % BLOCK == 0, "a group commit ends within a block");
+
+    let fields = [end - at.byte, long_checksum(&buffer[HEADER_BYTES..])].map(u64::to_le_bytes);
+    let mut header = BytesMut::with_capacity(HEADER_BYTES);
+    frame::encode(salt, at.byte, &Entry::GroupCommit, fields.as_flattened(), &mut header);
+    buffer[..HEADER_BYTES].copy_from_slice(&header);
+    file.write_at(at.byte, buffer)?;
+    file.sync()?;
+    Ok(Layout { frames, end })
+}
+
+/// Whether an intact header lies at this position.
+pub fn begins_at(scanner: &mut Scanner, position: u64) -> io::Result<bool> {
+    let header = scanner.bytes(position..position + HEADER_BYTES as u64)?;
+    Ok(decode_header(scanner.salt, position, &header).is_some())
+}
+
+/// `None` if no group commit begins at this position.
+pub fn read(scanner: &mut Scanner, position: u64) -> io::Result<Option<Found>> {
+    let (salt, rest) = (scanner.salt, position + HEADER_BYTES as u64);
+    let decode = |header: &[u8]| decode_header(salt, position, header);
+    let mut bytes = scanner.bytes(position..rest)?.to_vec();
+    let as_read = decode(&bytes);
+    let header = as_read.or_else(|| decode_despite_flipped_bit(&mut bytes, decode));
+    let Some((size, checksum)) = header else { return Ok(None) };
+    bytes.extend_from_slice(&scanner.bytes(rest..position.saturating_add(size).max(rest))?);
+    let condition = if bytes.len() as u64 != size {
+        Condition::CutShort
+    } else if long_checksum(&bytes[HEADER_BYTES..]) == checksum {
+        if as_read.is_some() { Condition::Intact } else { Condition::Corrected }
+    } else if correct_flipped_bit(&mut bytes[HEADER_BYTES..], checksum) {
+        Condition::Corrected
+    } else {
+        Condition::Flawed
+    };
+    Ok(Some(Found { position, bytes, condition }))
+}
+
+/// The size and the checksum.
+fn decode_header(salt: Salt, position: u64, bytes: &[u8]) -> Option<(u64, u64)> {
+    let frame = frame::decode(salt, position, bytes)?.ok()?;
+    let mut body = bytes.get(BARE_HEADER_BYTES..HEADER_BYTES)?;
+    let is_header = matches!(frame.entry, Entry::GroupCommit) && frame.has_body(body);
+    is_header.then(|| (body.get_u64_le(), body.get_u64_le()))
+}
+
+impl Found {
+    /// `None` if the header of one of the frames is corrupt.
+    pub fn records(&self, salt: Salt) -> Result<Option<(Vec<Record>, Layout)>, Unreadable> {
+        let end = self.position + self.bytes.len() as u64;
+        let within = |position| (position - self.position) as usize;
+        let (mut records, mut frames) = (Vec::new(), Vec::new());
+        let mut position = self.position + HEADER_BYTES as u64;
+        while position < end {
+            let frame = frame::decode(salt, position, &self.bytes[within(position)..]);
+            let Some(frame) = frame.transpose()? else { return Ok(None) };
+            let body = self.bytes.get(within(frame.body.start)..within(frame.body.end));
+            let is_intact =
+                |body: &&[u8]| self.condition != Condition::Flawed || frame.has_body(body);
+            let body = body.filter(is_intact).map(Bytes::copy_from_slice);
+            frames.push(position..frame.body.end);
+            position = frame.body.end;
+            records.push(Record { entry: frame.entry, body });
+        }
+        Ok(Some((records, Layout { frames, end })))
+    }
 }

@@ -1,175 +1,126 @@
-//! Replays the journal, and tells a torn write at its end from corruption.
+//! Reads the journal from a checkpoint on, and tells a torn write at its end from corruption.
 //!
 //! # Invariant
 //!
 //! A group commit begins only when the one before is fsynced. So one that is wrong in more than one
 //! bit is a torn tail only if no later one can be found; otherwise it was durable, and has been
-//! corrupted since. If the journal ends in a file that is gone, or whose header or size has
-//! changed, group commits have been lost too.
+//! corrupted since. If the journal ends in a file that is gone, blank or cut short, group commits
+//! have been lost too.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::sync::Arc;
 
-use bytes::Bytes;
-
-use super::group_commit::Header;
-use super::{BLOCK, JournalFile, Place};
+use super::BLOCK;
+use super::group_commit::{self, Condition, Found, Layout};
 use crate::folder::Folder;
-use crate::fs::{Access, AlignedBuffer, BLOCK_BYTES, File, is_full};
-use crate::name::{FileId, Name};
-use crate::record::{Entry, Record};
+use crate::frame::Scanner;
+use crate::fs::{Access, BLOCK_BYTES, unless_full};
+use crate::name::{JournalId, JournalPosition, Name};
+use crate::opening::OpenError;
+use crate::record::Record;
+
+const READ_AHEAD_BYTES: u64 = 4 << 20;
 
 pub struct Replay<'a> {
     folder: &'a Folder,
-    files: BTreeMap<FileId, Found>,
-    /// Where the next group commit is, and its number.
-    pub place: Place,
-    /// The files that it has passed through, the present one included.
-    pub chain: Vec<JournalFile>,
-    pub replayed_bytes: u64,
-    /// The contents of the current file.
-    contents: Bytes,
-    /// The last group commit, if it was written through the page cache.
-    in_doubt: Option<(Place, Bytes)>,
-}
-
-struct Found {
-    file: Arc<dyn File>,
-    identity: Option<JournalFile>,
-    first_group_commit: Option<u64>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Ending {
-    /// All that was durable has been read.
-    Whole,
-    Lossy,
+    file: JournalId,
+    scanner: Scanner,
+    /// Whether the present file has been seen to hold a group commit.
+    is_written: bool,
+    has_lost_writes: bool,
+    /// The group commits in which a bit was corrected, and the last one.
+    to_rewrite: Vec<(JournalId, Found)>,
 }
 
 impl<'a> Replay<'a> {
-    /// Fsyncs the journal first, so that nothing is replayed which a power loss could take back.
-    /// The `shelved` files are from before the checkpoint, and are not read.
-    pub fn open(folder: &'a Folder, place: Place, shelved: &BTreeSet<FileId>) -> io::Result<Self> {
-        let mut files = BTreeMap::new();
-        for name in folder.list()? {
-            if let Name::Journal(id) = name
-                && !shelved.contains(&id)
-                && let Some(file) = folder.open(name, Access::Direct)?
-            {
-                file.sync()?;
-                let identity = JournalFile::identify(folder, id, &*file)?;
-                let first = Header::decode(folder.salt(id), BLOCK, &read(&*file, BLOCK, BLOCK)?);
-                files.insert(
-                    id,
-                    Found { file, identity, first_group_commit: first.map(|it| it.group_commit) },
-                );
-            }
-        }
-        let (chain, contents) = Default::default();
-        let mut replay =
-            Self { folder, files, place, chain, replayed_bytes: 0, contents, in_doubt: None };
-        replay.enter(place)?;
-        Ok(replay)
+    pub fn open(folder: &'a Folder, file: JournalId) -> io::Result<Self> {
+        let mut scanner = scan(folder, file)?;
+        let is_written = group_commit::read(&mut scanner, 0)?.is_some();
+        scanner.read_ahead_bytes = READ_AHEAD_BYTES;
+        Ok(Self {
+            folder,
+            file,
+            scanner,
+            is_written,
+            has_lost_writes: false,
+            to_rewrite: Vec::new(),
+        })
     }
 
-    /// `None` at the journal's end, or where it cannot be followed any further.
-    pub fn next_group_commit(&mut self) -> io::Result<Option<Vec<Record>>> {
-        let is_intact = |records: &[Record]| records.iter().all(|it| it.payload.is_some());
-        let found = match self.group_commit_here() {
-            Some(group_commit) if is_intact(&group_commit.1) => Some(group_commit),
-            flawed => self
-                .corrected_group_commit_here()
-                .or_else(|| flawed.filter(|_| self.has_later_group_commit())),
+    /// The group commit at this position. `None` at the journal's end, or where the journal cannot
+    /// be followed any further.
+    pub fn read(
+        &mut self,
+        at: JournalPosition,
+    ) -> Result<Option<(Vec<Record>, Layout)>, OpenError> {
+        if at.file != self.file {
+            let to_rewrite = std::mem::take(&mut self.to_rewrite);
+            *self = Self { to_rewrite, ..Self::open(self.folder, at.file)? };
+        }
+        let Some(found) = group_commit::read(&mut self.scanner, at.byte)? else {
+            let is_cut_short = self.scanner.end < at.byte + BLOCK;
+            self.has_lost_writes = !self.is_written || is_cut_short || self.goes_on_after(at)?;
+            return Ok(None);
         };
-        let Some((header, records)) = found else { return Ok(None) };
-        let start = self.place.position as usize;
-        let end = self.contents.len().min(start + header.group_commit_bytes() as usize);
-        self.in_doubt = header.was_cached.then(|| (self.place, self.contents.slice(start..end)));
-        self.replayed_bytes += header.group_commit_bytes();
-        self.place = self.place.after(header.group_commit_bytes());
-        if let [Record { entry: Entry::Continue(next), .. }] = records[..] {
-            self.enter(Place::at_start(next, self.place.group_commit))?;
+        if found.condition == Condition::Flawed && !self.goes_on_after(at)? {
+            return Ok(None);
         }
-        Ok(Some(records))
-    }
-
-    /// If the last group commit's fsync failed, the page cache may show it although the device
-    /// lacks it, and no later fsync would write it. So the same bytes are written again.
-    pub fn settle(&self) -> io::Result<()> {
-        let whole = self
-            .in_doubt
-            .as_ref()
-            .filter(|(_, group_commit)| group_commit.len() % BLOCK_BYTES == 0);
-        let Some((place, group_commit)) = whole else { return Ok(()) };
-        let file = &self.files[&place.file.id].file;
-        match file.write_at(place.position, group_commit) {
-            Err(error) if is_full(&error) => Ok(()),
-            written => written.and_then(|()| file.sync()),
+        let records = match found.condition {
+            Condition::CutShort => None,
+            _ => found.records(self.scanner.salt)?,
+        };
+        (self.is_written, self.has_lost_writes) = (true, records.is_none());
+        if records.is_some() {
+            self.to_rewrite.pop_if(|(_, last)| last.condition != Condition::Corrected);
+            self.to_rewrite.push((at.file, found));
         }
+        Ok(records)
     }
 
-    pub fn ending(&self) -> Ending {
-        let identity = self.files.get(&self.place.file.id).and_then(|found| found.identity);
-        let is_whole = identity == Some(self.place.file) && !self.has_later_group_commit();
-        if is_whole { Ending::Whole } else { Ending::Lossy }
+    /// Whether durable group commits were lost after the last that was read.
+    pub fn has_lost_writes(&self) -> bool {
+        self.has_lost_writes
     }
 
-    /// The intact files outside the chain.
-    pub fn spare(&self) -> Vec<JournalFile> {
-        let intact = self.files.values().filter_map(|found| found.identity);
-        intact.filter(|file| !self.chain.contains(file)).collect()
-    }
-
-    fn group_commit_here(&self) -> Option<(Header, Vec<Record>)> {
-        let Place { position, group_commit, .. } = self.place;
-        let header = self.header_at(position).filter(|it| it.group_commit == group_commit)?;
-        Some((header, header.records(&self.contents, position)?))
-    }
-
-    /// Corrects a single flipped bit. Otherwise one in the framing would cost every later group
-    /// commit, one in an uncommitted batch the rest of its log, and one in the last group commit
-    /// would be mistaken for a torn write.
-    fn corrected_group_commit_here(&self) -> Option<(Header, Vec<Record>)> {
-        let Place { file, position, group_commit } = self.place;
-        let rest = self.contents.get(position as usize..)?;
-        let header = Header::decode_despite_flipped_bit(self.folder.salt(file.id), position, rest);
-        let header = header.filter(|it| it.group_commit == group_commit)?;
-        let mut bytes = rest.get(..header.group_commit_bytes() as usize)?.to_vec();
-        let mut records = header.correct(&mut bytes).then(|| header.records(&bytes, 0))??;
-        // The file is not repaired, so nothing may point into this group commit.
-        records.iter_mut().for_each(|record| record.journaled = None);
-        let disk = self.folder.label.disk;
-        tracing::warn!(%disk, file = %file.name(), position, "corrected a flipped bit in the journal");
-        Some((header, records))
-    }
-
-    fn enter(&mut self, place: Place) -> io::Result<()> {
-        self.contents = Bytes::new();
-        if let Some(found) = self.files.get(&place.file.id) {
-            self.contents = read(&*found.file, 0, place.file.bytes)?;
+    /// Repairs the bits that were corrected, and makes the last group commit durable. If its fsync
+    /// failed, the page cache may show it although the device lacks it, and no later fsync would
+    /// write it. So the same bytes are written again.
+    pub fn settle(self) -> io::Result<()> {
+        for (id, found) in self.to_rewrite {
+            let name = Name::Journal(id);
+            if found.condition == Condition::Corrected {
+                let (disk, position) = (self.folder.label.disk, found.position);
+                tracing::warn!(%disk, file = %name, position, "corrected a flipped bit in the journal");
+            }
+            unless_full(self.folder.write(name, found.position, &found.bytes).map(drop))?;
         }
-        self.chain.push(place.file);
-        self.place = place;
         Ok(())
     }
 
-    /// A later group commit would be further on in this file, or at the start of another.
-    fn has_later_group_commit(&self) -> bool {
-        let positions = (self.place.position..self.place.file.bytes).step_by(BLOCK_BYTES);
-        let here = positions.filter_map(|position| Some(self.header_at(position)?.group_commit));
-        let elsewhere = self.files.values().filter_map(|found| found.first_group_commit);
-        elsewhere.chain(here).any(|group_commit| group_commit > self.place.group_commit)
-    }
-
-    fn header_at(&self, position: u64) -> Option<Header> {
-        let salt = self.folder.salt(self.place.file.id);
-        Header::decode(salt, position, self.contents.get(position as usize..)?)
+    /// A later group commit would be further on in this file, or the second of a later file.
+    fn goes_on_after(&mut self, at: JournalPosition) -> io::Result<bool> {
+        for position in (at.byte + BLOCK..self.scanner.end).step_by(BLOCK_BYTES) {
+            if group_commit::begins_at(&mut self.scanner, position)? {
+                return Ok(true);
+            }
+        }
+        for name in self.folder.list()? {
+            if let Name::Journal(later) = name
+                && later > at.file
+                && group_commit::read(&mut scan(self.folder, later)?, BLOCK)?.is_some()
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 }
 
-pub(super) fn read(file: &dyn File, position: u64, bytes: u64) -> io::Result<Bytes> {
-    let mut buffer = AlignedBuffer::default();
-    let read = file.read_at(position, buffer.get(bytes as usize))?;
-    Ok(buffer.freeze(read))
+/// Fsyncs the file first, so that nothing is replayed which a power loss could take back.
+fn scan(folder: &Folder, id: JournalId) -> io::Result<Scanner> {
+    let mut scanner = Scanner::open(folder, Name::Journal(id), Access::Buffered, 0)?;
+    if let Some(file) = &scanner.file {
+        file.sync()?;
+        scanner.end = file.size()?;
+    }
+    Ok(scanner)
 }

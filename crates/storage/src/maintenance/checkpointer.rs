@@ -1,138 +1,128 @@
-//! Takes checkpoints, a little at a time, while writes go on.
+//! Takes checkpoints, and with each frees the journal files that nothing refers to any more.
+//!
+//! A checkpoint has three steps: it stores the indexes of sealed journal files, moves large producer
+//! states to files of their own, and writes the catalog. The first two only make the third smaller
+//! and recovery quicker, so on a full disk they are left out.
 //!
 //! # Invariant
 //!
-//! A checkpoint is the catalog at one moment. It is written only after every file that it refers to
-//! has been fsynced, and the journal before it is freed only after that.
+//! A journal file is freed only once both copies of a checkpoint stand beyond it and do not refer
+//! to it. So sorting needs no record in the journal: after a crash, what it did since the last
+//! checkpoint is simply done again.
 
 use std::io;
 
-use hawser_model::{Instant, Now};
+use bytes::Bytes;
+use hawser_model::ReplicaId;
 
-use super::Flusher;
-use crate::WorkQueue;
-use crate::catalog::{JournalUsage, Tails};
+use super::context::Context;
 use crate::checkpoint::CheckpointFiles;
-use crate::journal::JournalFile;
-use crate::name::Name;
-use crate::shared::Shared;
-use crate::volume::Volume;
-
-const FILES_PER_TURN: usize = 16;
+use crate::files::Files;
+use crate::folder::Label;
+use crate::name::{JournalId, Name};
+use crate::pacer::Cost;
+use crate::state_file::StateFile;
 
 pub struct Checkpointer {
-    checkpoint_files: CheckpointFiles,
-    /// Set if a checkpoint is due. It begins once this many flushes have finished.
-    awaited_flush: Option<u64>,
-    underway: Option<Underway>,
-    /// Set to request a checkpoint although nothing has been journaled.
+    label: Label,
+    files: CheckpointFiles,
     pub is_wanted: bool,
-    /// Recovery needs no journal before this.
-    pub oldest_needed: Volume,
-    /// The volume in which the last checkpoint began. Batches in memory that are older are copied
-    /// into the next checkpoint, so that they do not keep journal files from being freed.
-    last_begun_in: Volume,
-    last_ended_at: Instant,
-    journaled_bytes_at_last: u64,
+    step: Option<Step>,
+    /// The journal files that the catalog has dropped, until a checkpoint has been written.
+    freed: Vec<JournalId>,
 }
 
-struct Underway {
-    encoded: Vec<u8>,
-    oldest_needed: (Volume, JournalFile),
-    /// The journal files that only earlier checkpoints need.
-    released: Vec<JournalFile>,
-    to_fsync: Vec<Name>,
+enum Step {
+    Indexes,
+    /// The replicas that are left.
+    States(Vec<ReplicaId>),
+}
+
+pub enum Job {
+    Index { head: JournalId, stored: Option<JournalId> },
+    State { replica_id: ReplicaId, file: StateFile, pieces: Vec<Bytes> },
+    Catalog { files: CheckpointFiles, bytes: Vec<u8>, head: JournalId },
 }
 
 impl Checkpointer {
-    pub fn new(checkpoint_files: CheckpointFiles, oldest_needed: Volume, now: Instant) -> Self {
-        Self {
-            checkpoint_files,
-            awaited_flush: None,
-            underway: None,
-            is_wanted: false,
-            oldest_needed,
-            last_begun_in: oldest_needed,
-            last_ended_at: now,
-            journaled_bytes_at_last: 0,
-        }
+    pub fn new(label: Label, files: CheckpointFiles) -> Self {
+        Self { label, files, is_wanted: false, step: None, freed: Vec::new() }
     }
 
-    pub fn work(&mut self, shared: &Shared, now: Now, flusher: &mut Flusher) -> io::Result<bool> {
-        match &mut self.underway {
-            Some(underway) if underway.to_fsync.is_empty() => {
-                shared.folder.fs.sync_folder()?;
-                self.checkpoint_files.write(&*shared.folder.fs, &underway.encoded)?;
-                recycle(shared, &underway.released, underway.oldest_needed.1)?;
-                self.oldest_needed = underway.oldest_needed.0;
-                shared.wake(WorkQueue::Journal);
-                self.underway = None;
-                self.last_ended_at = now.instant;
-            }
-            Some(underway) => {
-                // A fill does one fsync in its turn. Where fsyncs are slow, many in each turn here
-                // would starve backfill.
-                let most = if shared.inbox.lock().fills.is_empty() { FILES_PER_TURN } else { 1 };
-                flusher.unsynced.fsync_some(shared, &mut underway.to_fsync, most)?;
-            }
-            None => {
-                if self.awaited_flush.is_none() && !self.is_due(shared, now.instant) {
-                    return Ok(false);
-                }
-                // Whatever is still in memory would have to go into the checkpoint itself.
-                let awaited = *self.awaited_flush.get_or_insert(flusher.finished + 1);
-                if flusher.finished < awaited {
-                    flusher.flush(shared)?;
-                }
-                if flusher.finished >= awaited {
-                    self.begin(shared, flusher);
-                }
+    pub fn has_work(&self, cx: &Context) -> bool {
+        self.is_wanted || self.step.is_some() || cx.commits.checkpointed < cx.catalog.head().file
+    }
+
+    pub fn next_job(&mut self, cx: &mut Context) -> Job {
+        let head = cx.catalog.head().file;
+        let Step::States(replicas) = self.step.get_or_insert(Step::Indexes) else {
+            return Job::Index { head, stored: None };
+        };
+        while let Some(replica_id) = replicas.pop() {
+            let new = StateFile { id: cx.catalog.new_file_id(), bytes: 0 };
+            let job = cx.catalog.update(replica_id, |log| {
+                let saved = Some(&mut log.saved).filter(|saved| saved.is_large())?;
+                let file = *saved.file.get_or_insert(new);
+                Some(Job::State { replica_id, file, pieces: saved.inline.clone() })
+            });
+            if let Some(job) = job.flatten() {
+                return job;
             }
         }
-        Ok(true)
+        (self.is_wanted, self.step) = (false, None);
+        for unused in cx.catalog.survey().unused {
+            cx.catalog.contents.sealed.remove(&unused);
+            self.freed.push(unused);
+        }
+        let bytes = self.files.encode(&self.label, &cx.catalog.contents);
+        Job::Catalog { files: self.files, bytes, head }
     }
 
-    fn is_due(&self, shared: &Shared, now: Instant) -> bool {
-        let pool = shared.pool.lock();
-        let journaled_bytes = pool.written_bytes - self.journaled_bytes_at_last;
-        let interval = shared.staggered(shared.options.checkpoint_interval);
-        self.is_wanted
-            || pool.awaits_checkpoint()
-            || journaled_bytes >= shared.options.checkpoint_bytes.max(1)
-            || journaled_bytes > 0 && now - self.last_ended_at >= interval
-    }
-
-    fn begin(&mut self, shared: &Shared, flusher: &Flusher) {
-        self.journaled_bytes_at_last = shared.pool.lock().written_bytes;
-        (self.is_wanted, self.awaited_flush) = (false, None);
-        let mut catalog = shared.catalog.lock();
-        let tails = Tails::of(&catalog, flusher.is_deferring.then_some(self.last_begun_in));
-        self.last_begun_in = catalog.shelf.current();
-        let (journal_usage, volume) = (JournalUsage::of(&catalog), tails.oldest_needed(&catalog));
-        let released = catalog.shelf.release(volume, |it| journal_usage.needs(it));
-        let encoded = self.checkpoint_files.encode(&shared.folder.label, &catalog, &tails);
-        let oldest_needed = (volume, catalog.journal().file);
-        let to_fsync = flusher.unsynced.names();
-        self.underway = Some(Underway { encoded, oldest_needed, released, to_fsync });
+    pub fn finish(&mut self, job: Job, is_done: bool, cx: &mut Context) {
+        match job {
+            Job::Index { stored: Some(id), .. } => {
+                // A reader may have rebuilt the index of a file that has been freed since.
+                let is_freed = !cx.catalog.contents.sealed.contains_key(&id);
+                cx.catalog.garbage.extend(is_freed.then_some(Name::Index(id)));
+            }
+            Job::Index { .. } => {
+                let large = cx.catalog.logs().iter().filter(|(_, log)| log.saved.is_large());
+                self.step = Some(Step::States(large.map(|(&replica_id, _)| replica_id).collect()));
+            }
+            Job::State { replica_id, file, pieces } if is_done => {
+                cx.catalog.update(replica_id, |log| log.saved.note_written(pieces.len(), file));
+            }
+            Job::State { .. } => self.step = Some(Step::States(Vec::new())),
+            Job::Catalog { files, head, .. } => {
+                (self.files, self.is_wanted) = (files, self.is_wanted || !is_done);
+                if is_done {
+                    cx.commits.checkpointed = head;
+                    cx.catalog.garbage.extend(self.freed.iter().copied().map(Name::Index));
+                    cx.commits.spares.extend(self.freed.drain(..).map(|id| (id, cx.now.instant)));
+                }
+            }
+        }
     }
 }
 
-/// Returns journal files to the pool, after checking each: it may have been on the shelf for long,
-/// and a crash may have interrupted its removal.
-fn recycle(
-    shared: &Shared,
-    released: &[JournalFile],
-    oldest_needed: JournalFile,
-) -> io::Result<()> {
-    let mut intact = Vec::new();
-    for &file in released {
-        match file.is_intact(&shared.folder)? {
-            true => intact.push(file),
-            false => shared.catalog.lock().garbage.push(file.name()),
+impl Job {
+    pub fn run(&mut self, Files { folder, indexes, .. }: &Files) -> io::Result<Cost> {
+        match self {
+            Self::Index { head, stored } => {
+                let Some((id, bytes)) = indexes.store_one(folder, *head)? else {
+                    return Ok(Cost::default());
+                };
+                *stored = Some(id);
+                Ok(Cost::of_write(bytes))
+            }
+            Self::State { replica_id, file, pieces } => {
+                let before = std::mem::replace(file, file.append(folder, *replica_id, pieces)?);
+                Ok(Cost::of_write(file.bytes - before.bytes))
+            }
+            Self::Catalog { files, bytes, .. } => {
+                files.write(&*folder.fs, bytes)?;
+                Ok(Cost { read_bytes: 0, written_bytes: 2 * bytes.len() as u64, operations: 6 })
+            }
         }
     }
-    let mut pool = shared.pool.lock();
-    pool.shorten_chain(oldest_needed);
-    intact.into_iter().for_each(|file| pool.add(file));
-    Ok(())
 }

@@ -1,4 +1,4 @@
-//! Compacts one replica at a time, a little on each turn.
+//! Compacts one replica at a time, a piece on each turn.
 //!
 //! A pass first builds a map of each key's latest offset in the dirty range, as far as memory
 //! allows. It then copies the log up to there into new segments, leaving out superseded and aborted
@@ -6,170 +6,214 @@
 //!
 //! # Invariant
 //!
-//! New segments are fsynced, and then replace the old ones through the journal, in offset order. So
-//! after a crash the log is compacted up to some offset and unchanged beyond it, and a record is
-//! removed no later than the tombstone or marker that cancels it. A pass takes effect only while
-//! the replica's compaction marks stay as they were when it began.
+//! Each new segment is fsynced, and then replaces the old ones through the journal, in offset order.
+//! So after a crash the log is compacted up to some offset and unchanged beyond it, and a record is
+//! removed no later than the tombstone or marker that cancels it. Nothing more of a pass is recorded
+//! once a change to the replica's compaction marks has been submitted.
 
-mod output;
 mod sieve;
 
+use std::collections::VecDeque;
 use std::io;
 
 use hawser_model::{Offset, ReplicaId};
 use hawser_protocol::batch::Batch;
 
-use self::output::Output;
 use self::sieve::Sieve;
+use super::context::Context;
+use crate::command::{Compacted, CompactionOrder, Completion};
+use crate::commits::{Answer, Request, Serial};
+use crate::files::Files;
 use crate::fs::Access;
-use crate::record::HistoryVersion;
-use crate::shared::{Purpose, Shared};
-use crate::walk::Walk;
-use crate::{Compacted, CompactionOrder, Completion};
+use crate::pacer::Cost;
+use crate::policy::SegmentLimits;
+use crate::record::Record;
+use crate::segment::{Origin, Segment};
+use crate::segment_file;
+use crate::walk::{Cursor, Flow, Walk};
 
-const BYTES_PER_TURN: u64 = 1 << 20;
-/// A batch of 2 KiB may decompress to 64 MiB, and flushes wait while compaction has its turn. So a
-/// turn also ends with the batch that takes its decompressed records past this size.
+/// A batch of 2 KiB may decompress to 64 MiB, and other work waits while compaction has its turn.
+/// So a turn also ends with the batch that takes its decompressed records past this size.
 const DECODED_BYTES_PER_TURN: usize = 16 << 20;
 /// A purge looks this far back for the last record, which transaction markers may follow.
 const LAST_RECORD_LOOKBACK_OFFSETS: u64 = 1000;
 
 #[derive(Default)]
 pub struct Compactor {
-    pass: Option<Pass>,
+    waiting: VecDeque<Order>,
+    /// The pass for the first order, between its turns.
+    pass: Option<Box<Pass>>,
+}
+
+struct Order {
+    replica_id: ReplicaId,
+    order: CompactionOrder,
+    after: Serial,
+    is_cancelled: bool,
 }
 
 struct Pass {
-    history_version: HistoryVersion,
+    replica_id: ReplicaId,
     sieve: Sieve,
+    limits: SegmentLimits,
+    /// What is left to read, for the map of keys or for copying.
     next: Offset,
     end: Offset,
-    /// `None` while the map of keys is being built.
-    output: Option<Output>,
+    cursor: Option<Cursor>,
+    /// The segment that is being written. `None` while the map of keys is being built.
+    output: Option<Segment>,
+    /// Batches that are to be kept, and have not been written yet.
+    kept: Vec<Batch>,
 }
 
-enum Progress {
-    Underway,
-    Done,
-    GivenUp,
+pub struct Job {
+    pass: Box<Pass>,
+    walk: Option<Walk>,
 }
 
 impl Compactor {
-    pub fn work(
-        &mut self,
-        shared: &Shared,
-        is_full: bool,
-        out: &mut Vec<Completion>,
-    ) -> io::Result<bool> {
-        let Some(mut pass) = self.pass.take() else { return Ok(self.begin(shared, out)) };
-        let replica_id = pass.history_version.instance.replica_id;
-        let progress = if is_full { Ok(Progress::GivenUp) } else { pass.advance(shared) };
-        match progress {
-            Ok(Progress::Underway) => self.pass = Some(pass),
-            Ok(Progress::Done) => {
-                let done =
-                    Compacted { before: pass.end, has_tombstones: pass.sieve.has_tombstones };
-                shared.write_internal(Vec::new(), Purpose::Compaction(replica_id, Some(done)));
-            }
-            Ok(Progress::GivenUp) | Err(_) => {
-                if let Some(output) = pass.output {
-                    output.discard(shared);
-                }
-                out.push(Completion::Compacted { replica_id, done: None });
-            }
-        }
-        progress.map(|_| true)
+    pub fn add(&mut self, replica_id: ReplicaId, order: CompactionOrder, after: Serial) {
+        self.waiting.push_back(Order { replica_id, order, after, is_cancelled: false });
     }
 
-    fn begin(&mut self, shared: &Shared, out: &mut Vec<Completion>) -> bool {
-        let position = shared.catalog.lock().position;
-        let next = shared.inbox.lock().compactions.pop_front_if(|it| it.position <= position);
-        let Some(queued) = next else { return false };
-        self.pass = Pass::begin(shared, queued.replica_id, queued.position, queued.what);
-        if self.pass.is_none() {
-            out.push(Completion::Compacted { replica_id: queued.replica_id, done: None });
+    pub fn cancel(&mut self, replica_id: ReplicaId) {
+        self.waiting.iter_mut().for_each(|it| it.is_cancelled |= it.replica_id == replica_id);
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.waiting.is_empty()
+    }
+
+    pub fn has_work(&self, cx: &Context) -> bool {
+        self.waiting.front().is_some_and(|first| cx.commits.has_applied(first.after))
+    }
+
+    /// `None` if the pass has been abandoned.
+    pub fn next_job(&mut self, cx: &mut Context) -> Option<Job> {
+        let first = self.waiting.front_mut()?;
+        let replica_id = first.replica_id;
+        let log = cx.catalog.logs().get(&replica_id).filter(|_| !first.is_cancelled && !cx.is_full);
+        let Some(log) = log else { return self.abandon(cx) };
+        let pass = self.pass.get_or_insert_with(|| {
+            let order = std::mem::take(&mut first.order);
+            let end = order.dirty.end.min(log.saved.at);
+            let lookback =
+                if order.purge_before > log.start { LAST_RECORD_LOOKBACK_OFFSETS } else { 0 };
+            let next = order.dirty.start.min(Offset::new(end.get().saturating_sub(lookback)));
+            let limits = cx.catalog.policy(replica_id).limits_when_compacting(&cx.catalog.options);
+            let (cursor, output, kept) = Default::default();
+            Box::new(Pass {
+                replica_id,
+                sieve: Sieve::new(order),
+                limits,
+                next,
+                end,
+                cursor,
+                output,
+                kept,
+            })
+        });
+        pass.next = pass.next.max(log.start);
+        let mut walk = None;
+        if pass.kept.is_empty() && pass.next < pass.end {
+            walk = Walk::plan(log, replica_id, pass.next..pass.end, cx.piece_bytes);
+            let Some(walk) = &mut walk else { return self.abandon(cx) };
+            (walk.access, walk.cursor) = (Access::Direct, pass.cursor);
         }
-        true
+        Some(Job { pass: self.pass.take()?, walk })
+    }
+
+    pub fn finish(&mut self, Job { pass, walk }: Job, is_done: bool, cx: &mut Context) {
+        walk.into_iter().for_each(|mut walk| walk.settle(cx.catalog));
+        let is_cancelled = self.waiting.front().is_none_or(|first| first.is_cancelled);
+        let pass = self.pass.insert(pass);
+        let log = cx.catalog.logs().get(&pass.replica_id).filter(|_| is_done && !is_cancelled);
+        let Some(start) = log.map(|log| log.start) else { return drop(self.abandon(cx)) };
+        let mut begin_at = |start| {
+            Some(Segment::empty(cx.catalog.new_stored_file_id(), Origin::Compaction, start))
+        };
+        match (pass.output, pass.kept.first()) {
+            (None, _) if pass.next >= pass.end => {
+                (pass.output, pass.next, pass.cursor) = (begin_at(start), start, None)
+            }
+            (Some(full), Some(next)) => {
+                let (start, end) = (full.start, next.header.base);
+                cx.commits.submit(Request::internal(
+                    vec![Record::stored(pass.replica_id, start, full.ending_at(end))],
+                    None,
+                ));
+                pass.output = begin_at(end);
+            }
+            (Some(last), None) if pass.next >= pass.end => {
+                let done =
+                    Compacted { before: pass.end, has_tombstones: pass.sieve.has_tombstones };
+                let record = Record::stored(pass.replica_id, last.start, last.ending_at(pass.end));
+                let records = Vec::from_iter((last.start < pass.end).then_some(record));
+                cx.commits.submit(Request::internal(
+                    records,
+                    Some(Answer::Compacted(pass.replica_id, done)),
+                ));
+                self.waiting.pop_front();
+                self.pass = None;
+            }
+            _ => {}
+        }
+    }
+
+    fn abandon(&mut self, cx: &mut Context) -> Option<Job> {
+        let replica_id = self.waiting.pop_front()?.replica_id;
+        let output = self.pass.take().and_then(|pass| pass.output);
+        cx.catalog.garbage.extend(output.map(|segment| segment.name(replica_id)));
+        cx.out.push(Completion::Compacted { replica_id, done: None });
+        None
+    }
+}
+
+impl Job {
+    pub fn run(&mut self, files: &Files) -> io::Result<Cost> {
+        let Self { pass, walk } = self;
+        let mut read_bytes = 0;
+        if let Some(walk) = walk {
+            pass.sieve.decoded_bytes = 0;
+            walk.run(files, &mut |batch| pass.take(&batch, files.options.compaction_keys))?;
+            (pass.next, pass.cursor, read_bytes) = (walk.range.start, walk.cursor, walk.bytes);
+        }
+        Ok(Cost { read_bytes, ..Cost::of_write(pass.write(files)?) })
     }
 }
 
 impl Pass {
-    fn begin(
-        shared: &Shared,
-        replica_id: ReplicaId,
-        position: u64,
-        order: CompactionOrder,
-    ) -> Option<Self> {
-        let catalog = shared.catalog.lock();
-        let log = catalog.logs().get(&replica_id).filter(|log| log.marked_at <= position)?;
-        let (history_version, end) = (log.history_version(), order.dirty.end.min(log.saved.at));
-        let lookback =
-            if order.purge_before > log.start { LAST_RECORD_LOOKBACK_OFFSETS } else { 0 };
-        let next = order.dirty.start.min(Offset::new(end.get().saturating_sub(lookback)));
-        Some(Self { history_version, next, end, sieve: Sieve::new(order), output: None })
-    }
-
-    fn advance(&mut self, shared: &Shared) -> io::Result<Progress> {
-        let replica_id = self.history_version.instance.replica_id;
-        let catalog = shared.catalog.lock();
-        let log = catalog
-            .logs()
-            .get(&replica_id)
-            .filter(|log| log.history_version() == self.history_version);
-        let Some(start) = log.map(|log| log.start) else { return Ok(Progress::GivenUp) };
-        drop(catalog);
-        self.next = self.next.max(start);
-        let is_behind = self.output.as_ref().is_some_and(|output| !output.waiting.is_empty());
-        let batches = if is_behind { Some(Vec::new()) } else { self.read(shared)? };
-        let Some(batches) = batches else { return Ok(Progress::GivenUp) };
-        self.sieve.decoded_bytes = 0;
-
-        let Some(output) = &mut self.output else {
-            self.note_keys(&batches, shared.options.compaction_keys);
-            if self.next >= self.end {
-                let limits = shared.policy(replica_id).limits_when_compacting(&shared.options);
-                (self.next, self.output) =
-                    (start, Some(Output::new(self.history_version, start, limits)));
-            }
-            return Ok(Progress::Underway);
-        };
-        for batch in &batches {
-            output.waiting.extend(self.sieve.sift(batch, batch.header.end() >= self.end));
-            if self.sieve.decoded_bytes >= DECODED_BYTES_PER_TURN {
-                self.next = batch.header.end();
-                break;
-            }
-        }
-        output.write_some(shared)?;
-        if self.next < self.end || !output.waiting.is_empty() {
-            return Ok(Progress::Underway);
-        }
-        output.close(shared, self.end)?;
-        Ok(Progress::Done)
-    }
-
-    /// The next few batches. `None` if some are missing.
-    fn read(&mut self, shared: &Shared) -> io::Result<Option<Vec<Batch>>> {
-        let mut walk =
-            Walk::new(shared, self.history_version.instance.replica_id, self.next..self.end);
-        (walk.access, walk.max_bytes) = (Access::Direct, BYTES_PER_TURN);
-        let (batches, walked) = walk.collect()?;
-        self.next = walk.range.start;
-        Ok(walked.ok().map(|()| batches))
-    }
-
-    /// Adds the batches' keys to the map. If that fills it, the pass ends with that batch.
-    fn note_keys(&mut self, batches: &[Batch], most_keys: usize) {
-        for batch in batches {
+    /// Notes a batch's keys, or sifts it. If the map of keys is full, the pass ends with the batch.
+    fn take(&mut self, batch: &Batch, most_keys: usize) -> Flow {
+        if self.output.is_some() {
+            self.kept.extend(self.sieve.sift(batch, batch.header.end() >= self.end));
+        } else {
             self.sieve.note_keys(batch);
             if self.sieve.keys() >= most_keys || batch.header.end() > self.end {
                 self.end = batch.header.end();
-                return;
-            }
-            if self.sieve.decoded_bytes >= DECODED_BYTES_PER_TURN {
-                self.next = batch.header.end();
-                return;
+                return Flow::Break(());
             }
         }
+        if self.sieve.decoded_bytes < DECODED_BYTES_PER_TURN {
+            Flow::Continue(())
+        } else {
+            Flow::Break(())
+        }
+    }
+
+    /// Writes as many of the kept batches as the segment may take, and returns their size.
+    fn write(&mut self, files: &Files) -> io::Result<u64> {
+        let Some(segment) = &mut self.output else { return Ok(0) };
+        let (mut grown, mut count) = (*segment, 0);
+        while let Some(batch) = self.kept.get(count)
+            && self.limits.admit(&grown, &batch.header, batch.size() as u64)
+        {
+            grown.note(&batch.header, batch.size() as u64);
+            count += 1;
+        }
+        grown.sorted =
+            segment_file::append(&files.folder, self.replica_id, segment, &self.kept[..count])?;
+        self.kept.drain(..count);
+        Ok(grown.sorted.bytes - std::mem::replace(segment, grown).sorted.bytes)
     }
 }

@@ -1,138 +1,158 @@
-//! Fills: stores backfilled chunks straight into segments.
+//! Fills: stores backfilled chunks straight into segments' files, a piece at a time.
 //!
 //! # Invariant
 //!
-//! The segment and its name are fsynced before the journal records it, and the catalog learns of it
-//! only from the journal. One fill is in progress at a time, so each sees the previous one's
-//! result. Each ends on a block boundary, so that it can use direct I/O.
+//! A fill begins only once all that was submitted before it has been applied, the record of the
+//! previous fill included. Its batches are durable before the journal records them, and the catalog
+//! learns of them only from the journal.
 
+use std::collections::VecDeque;
 use std::io;
 use std::ops::Range;
 
-use hawser_model::Offset;
-use hawser_protocol::batch::Batch;
+use hawser_model::{Offset, ReplicaId};
+use hawser_protocol::batch::{Batch, up_to_bytes};
 use hawser_protocol::peer::backfill::Chunk;
 
-use super::Maintenance;
-use crate::Completion;
-use crate::fs::{Access, is_full};
-use crate::record::{Entry, Record, ReplicaInstance};
+use super::context::Context;
+use crate::command::Completion;
+use crate::commits::{Answer, Request, Serial};
+use crate::files::Files;
+use crate::pacer::Cost;
+use crate::record::Record;
 use crate::segment::{Origin, Segment};
-use crate::shared::{Purpose, Queued, Shared};
+use crate::segment_file;
 
-/// A missing range, and the segment that it continues unless it begins one.
+#[derive(Default)]
+pub struct Fills {
+    waiting: VecDeque<Fill>,
+    /// The request that records the last fill.
+    last_recorded: Serial,
+}
+
+struct Fill {
+    replica_id: ReplicaId,
+    chunk: Chunk,
+    after: Serial,
+    is_cancelled: bool,
+    /// `None` until the fill has begun.
+    parts: Option<Vec<Part>>,
+}
+
+/// A gap within the chunk, and the segment that takes it.
 struct Part {
-    instance: ReplicaInstance,
     range: Range<Offset>,
-    segment: Option<Segment>,
+    segment: Segment,
+    unwritten: VecDeque<Batch>,
 }
 
-pub fn store_next(
-    shared: &Shared,
-    maintenance: &mut Maintenance,
-    out: &mut Vec<Completion>,
-) -> io::Result<bool> {
-    let position = shared.catalog.lock().position;
-    let mut inbox = shared.inbox.lock();
-    let is_free = inbox.growing.is_empty();
-    let is_ready =
-        |it: &mut Queued<_>| maintenance.free_space.is_full || is_free && it.position <= position;
-    let Some(mut fill) = inbox.fills.pop_front_if(is_ready) else { return Ok(false) };
-    drop(inbox);
-    if fill.what.batches.is_empty() {
-        fill.what.batches = corrupt_markers(shared, &fill);
+pub struct Job {
+    replica_id: ReplicaId,
+    part: usize,
+    segment: Segment,
+    batches: Vec<Batch>,
+}
+
+impl Fills {
+    pub fn add(&mut self, replica_id: ReplicaId, chunk: Chunk, after: Serial) {
+        self.waiting.push_back(Fill { replica_id, chunk, after, is_cancelled: false, parts: None });
     }
-    let Queued { replica_id, what: ref chunk, .. } = fill;
-    let refusal = Completion::Filled { replica_id, range: chunk.range.clone(), stored: false };
-    if maintenance.free_space.is_full {
-        out.push(refusal);
-        return Ok(true);
+
+    /// Keeps the replica's fills from storing anything, because it is about to lose its records.
+    pub fn cancel(&mut self, replica_id: ReplicaId) {
+        self.waiting.iter_mut().for_each(|fill| fill.is_cancelled |= fill.replica_id == replica_id);
     }
-    let parts = plan(shared, maintenance, &fill);
-    let mut begun = Vec::new();
-    let written = parts.iter().map(|part| write(shared, maintenance, part, chunk, &mut begun));
-    match written.collect::<io::Result<Vec<Segment>>>() {
-        Ok(segments) => {
-            shared.inbox.lock().growing = segments.iter().map(|segment| segment.id).collect();
-            let stored = parts.into_iter().zip(segments);
-            let entries =
-                stored.map(|(part, segment)| Entry::Stored(part.instance, segment, part.range));
-            shared.write_internal(
-                entries.map(Record::bare).collect(),
-                Purpose::Fill(replica_id, fill.what.range),
-            );
-            Ok(true)
+
+    pub fn is_empty(&self) -> bool {
+        self.waiting.is_empty()
+    }
+
+    pub fn has_work(&self, cx: &Context) -> bool {
+        let is_ready = |fill: &Fill| cx.commits.has_applied(fill.after.max(self.last_recorded));
+        self.waiting.front().is_some_and(|fill| cx.is_full || is_ready(fill))
+    }
+
+    /// `None` if the first fill has been finished without further I/O.
+    pub fn next_job(&mut self, cx: &mut Context) -> Option<Job> {
+        let fill = self.waiting.front_mut()?;
+        if !cx.is_full && !fill.is_cancelled {
+            let (replica_id, chunk) = (fill.replica_id, &fill.chunk);
+            let parts = fill.parts.get_or_insert_with(|| plan(replica_id, chunk, cx));
+            if let Some(part) = parts.iter().position(|part| !part.unwritten.is_empty()) {
+                let batches = up_to_bytes(parts[part].unwritten.iter(), cx.piece_bytes as usize);
+                return Some(Job { replica_id, part, segment: parts[part].segment, batches });
+            }
         }
-        Err(error) => {
-            shared.catalog.lock().garbage.extend(begun.iter().flat_map(|it| it.names(replica_id)));
-            out.extend(is_full(&error).then_some(refusal));
-            Err(error)
+        self.end_first(!cx.is_full, cx);
+        None
+    }
+
+    pub fn finish(&mut self, job: Job, is_done: bool, cx: &mut Context) {
+        let parts = self.waiting.front_mut().and_then(|fill| fill.parts.as_mut());
+        let parts = parts.expect("a job is of the first fill, which has begun");
+        parts[job.part].segment = job.segment;
+        parts[job.part].unwritten.drain(..job.batches.len());
+        if !is_done || parts.iter().all(|part| part.unwritten.is_empty()) {
+            self.end_first(is_done, cx);
+        }
+    }
+
+    fn end_first(&mut self, has_space: bool, cx: &mut Context) {
+        let Some(Fill { replica_id, chunk, is_cancelled, parts, .. }) = self.waiting.pop_front()
+        else {
+            return;
+        };
+        let mut records = Vec::new();
+        for Part { range, segment, .. } in parts.into_iter().flatten() {
+            if has_space && !is_cancelled {
+                records.push(Record::stored(replica_id, range.start, segment.ending_at(range.end)));
+                continue;
+            }
+            cx.catalog.growing.clear();
+            let log = cx.catalog.logs().get(&replica_id);
+            if log.is_none_or(|log| !log.history.segments().contains_key(&segment.id)) {
+                cx.catalog.garbage.push(segment.name(replica_id));
+            }
+        }
+        if has_space {
+            cx.commits
+                .submit(Request::internal(records, Some(Answer::Filled(replica_id, chunk.range))));
+            self.last_recorded = cx.commits.submitted();
+        } else {
+            cx.out.push(Completion::Filled { replica_id, range: chunk.range, stored: false });
         }
     }
 }
 
-/// A range whose loss an operator has accepted comes with no batches. Its transaction markers are
-/// recreated from their headers, since readers and coordinators rely on them.
-fn corrupt_markers(shared: &Shared, fill: &Queued<Chunk>) -> Vec<Batch> {
-    let catalog = shared.catalog.lock();
-    let log = catalog.logs().get(&fill.replica_id).into_iter();
-    let headers = log.flat_map(|log| log.corrupt_headers(fill.what.range.clone()));
-    headers.filter_map(Batch::marker_with).collect()
-}
-
-fn plan(shared: &Shared, maintenance: &Maintenance, fill: &Queued<Chunk>) -> Vec<Part> {
-    let Queued { replica_id, what: ref chunk, position } = *fill;
-    let limits = shared.policy(replica_id).limits(&shared.options);
-    let catalog = shared.catalog.lock();
-    let Some(log) = catalog.logs().get(&replica_id).filter(|log| log.instance.since <= position)
-    else {
-        return Vec::new();
-    };
+fn plan(replica_id: ReplicaId, chunk: &Chunk, cx: &mut Context) -> Vec<Part> {
+    let limits = cx.catalog.policy(replica_id).limits(&cx.catalog.options);
+    let gaps = cx.catalog.logs().get(&replica_id).map(|log| log.missing(chunk.range.clone()));
     let part = |range: Range<Offset>| {
-        let first = batches_within(chunk, &range).first();
-        // A segment from before the disk was opened may have index entries for a fill that was
-        // lost.
-        let segment = log.history.ending_at(range.start).copied().filter(|segment| {
-            segment.origin == Origin::Fill
-                && segment.id > maintenance.first_file
-                && first.is_none_or(|first| limits.count_admitted(Some(segment), [first]) > 0)
+        let new = Segment::empty(cx.catalog.new_stored_file_id(), Origin::Fill, range.start);
+        let log = &cx.catalog.logs()[&replica_id];
+        // A range whose loss an operator has accepted comes with no batches. Its transaction
+        // markers are made again from their headers, since readers and coordinators rely on them.
+        let markers = log.corrupt_headers(range.clone()).filter(|_| chunk.batches.is_empty());
+        let is_within = |it: &&Batch| it.header.end() > range.start && it.header.base < range.end;
+        let batches = chunk.batches.iter().filter(is_within).cloned();
+        let unwritten = VecDeque::from_iter(batches.chain(markers.filter_map(Batch::marker_with)));
+        let continued = log.history.ending_at(range.start).copied().filter(|segment| {
+            let is_admitted =
+                |first: &Batch| limits.admit(segment, &first.header, first.size() as u64);
+            segment.origin == Origin::Fill && unwritten.front().is_none_or(is_admitted)
         });
-        Part { instance: log.instance, range, segment }
+        cx.catalog.growing.extend(continued.map(|segment| segment.name(replica_id)));
+        Part { range, segment: continued.unwrap_or(new), unwritten }
     };
-    log.missing(chunk.range.clone()).into_iter().map(part).collect()
+    gaps.into_iter().flatten().map(part).collect()
 }
 
-fn batches_within<'a>(chunk: &'a Chunk, range: &Range<Offset>) -> &'a [Batch] {
-    let first = chunk.batches.partition_point(|batch| batch.header.end() <= range.start);
-    let after = chunk.batches.partition_point(|batch| batch.header.base < range.end);
-    &chunk.batches[first..after]
-}
-
-fn write(
-    shared: &Shared,
-    maintenance: &mut Maintenance,
-    part: &Part,
-    chunk: &Chunk,
-    begun: &mut Vec<Segment>,
-) -> io::Result<Segment> {
-    let (folder, replica_id) = (&shared.folder, part.instance.replica_id);
-    let existing =
-        part.segment.map(|segment| folder.open(segment.name(replica_id), Access::Direct));
-    let (segment, file) = match part.segment.zip(existing.transpose()?.flatten()) {
-        Some(continued) => continued,
-        None => {
-            let segment =
-                Segment::empty(folder.new_journaled_file_id(), Origin::Fill, part.range.start);
-            begun.push(segment);
-            (segment, folder.create(segment.name(replica_id), Access::Direct)?)
-        }
-    };
-    let batches = batches_within(chunk, &part.range);
-    let grown = maintenance.flusher.encoder.append(folder, replica_id, segment, &*file, batches)?;
-    file.sync()?;
-    file.release(segment.bytes..grown.bytes);
-    if segment.start == part.range.start {
-        folder.fs.sync_folder()?;
+impl Job {
+    pub fn run(&mut self, files: &Files) -> io::Result<Cost> {
+        let Self { replica_id, segment, batches, .. } = self;
+        let before = segment.sorted.bytes;
+        segment.sorted = segment_file::append(&files.folder, *replica_id, segment, batches)?;
+        batches.iter().for_each(|batch| segment.note(&batch.header, batch.size() as u64));
+        Ok(Cost::of_write(segment.sorted.bytes - before))
     }
-    Ok(Segment { end: part.range.end, ..grown })
 }

@@ -1,4 +1,4 @@
-//! Decides whether the disk is full, and frees what it can when it is.
+//! Decides whether the disk is full, and reports its usage.
 //!
 //! # Invariant
 //!
@@ -7,80 +7,81 @@
 //! reserve, has gone a whole tick without such a failure, and has journaled the trims and deletes
 //! that freed the space.
 
-use std::io;
 use std::mem::take;
 
-use hawser_model::ReplicaId;
+use hawser_model::{Offset, ReplicaId};
 
-use super::early_release;
+use super::context::Context;
+use crate::command::Completion;
+use crate::commits::Serial;
 use crate::fs::Space;
-use crate::shared::Shared;
-use crate::{Completion, WorkQueue};
+use crate::record::{Entry, LogEntry};
 
 #[derive(Default)]
 pub struct FreeSpace {
     pub is_full: bool,
-    /// While this is set, nothing that needs space is tried. The next tick clears it.
-    is_out_of_space: bool,
     was_refused: bool,
-    reported: Option<Space>,
-    reported_deferred_bytes: u64,
+    /// Segments have been released for trims or deletes among the requests up to this one.
+    released_for: Serial,
+    /// The space, and the size of the journal, that were last reported.
+    reported: Option<(Space, u64)>,
 }
 
 impl FreeSpace {
-    /// Whether work that needs space should wait, for the next tick or for garbage to be removed
-    /// first.
-    pub fn must_wait(&self, shared: &Shared) -> bool {
-        self.is_out_of_space || self.is_full && !shared.catalog.lock().garbage.is_empty()
-    }
-
-    pub fn note_out_of_space(&mut self, out: &mut Vec<Completion>) {
-        (self.is_out_of_space, self.was_refused) = (true, true);
+    pub fn note_refusal(&mut self, out: &mut Vec<Completion>) {
+        self.was_refused = true;
         self.set_full(true, out);
     }
 
-    pub fn review(
-        &mut self,
-        shared: &Shared,
-        space: Space,
-        out: &mut Vec<Completion>,
-    ) -> io::Result<()> {
-        let mut inbox = shared.inbox.lock();
-        let is_journal_out_of_space = take(&mut inbox.journal.is_out_of_space);
-        let is_journal_blocked = inbox.journal.is_blocked;
+    pub fn review(&mut self, space: Space, cx: &mut Context) {
+        if cx.commits.is_out_of_space() {
+            self.release_early(cx);
+        }
         // Until a trim is journaled, a crash leaves its replica with a gap, so it should not become
         // leader.
-        let is_recovering = self.is_full && !inbox.releases.is_empty();
-        drop(inbox);
-        let was_refused = take(&mut self.was_refused) || is_journal_out_of_space;
-        let needed_bytes = shared.options.reserve_bytes * if self.is_full { 2 } else { 1 };
-        self.set_full(was_refused || is_recovering || space.free_bytes < needed_bytes, out);
-        self.is_out_of_space = false;
-        shared.inbox.lock().is_full = self.is_full;
-        if is_journal_blocked {
-            if was_refused {
-                early_release::free_space(shared)?;
-            }
-            shared.wake(WorkQueue::Journal);
+        let is_recovering = !cx.commits.has_applied(self.released_for);
+        let needed_bytes = cx.catalog.options.reserve_bytes * if self.is_full { 2 } else { 1 };
+        cx.is_full =
+            take(&mut self.was_refused) || is_recovering || space.free_bytes < needed_bytes;
+        self.set_full(cx.is_full, cx.out);
+    }
+
+    /// If writes have used up the journal's reservation too, the trims and deletes that wait behind
+    /// them release their segments at once. After a crash those show as a gap, which is safe.
+    fn release_early(&mut self, cx: &mut Context) {
+        let releases =
+            Vec::from_iter(cx.commits.waiting().filter_map(|record| match record.entry {
+                Entry::Replica(replica_id, LogEntry::Trim(start)) => {
+                    Some((replica_id, Some(start)))
+                }
+                Entry::Replica(replica_id, LogEntry::Delete) => Some((replica_id, None)),
+                _ => None,
+            }));
+        for (replica_id, start) in releases {
+            self.released_for = cx.commits.submitted();
+            cx.catalog.update(replica_id, |log| match start {
+                Some(start) => log.release_before(start),
+                None => log.history.drop_before(Offset::MAX),
+            });
         }
-        Ok(())
     }
 
     pub fn report_usage(
         &mut self,
         replicas: Vec<(ReplicaId, u64)>,
         space: Space,
-        deferred_bytes: u64,
+        journal_bytes: u64,
         out: &mut Vec<Completion>,
     ) {
         const NOTABLE_SHARE: u64 = 1000;
         let Space { total_bytes, free_bytes } = space;
-        let change = self.reported.map_or(u64::MAX, |last| last.free_bytes.abs_diff(free_bytes));
-        let is_notable =
-            change > total_bytes / NOTABLE_SHARE || deferred_bytes != self.reported_deferred_bytes;
+        let is_notable = self.reported.is_none_or(|(last, last_journal_bytes)| {
+            last.free_bytes.abs_diff(free_bytes) > total_bytes / NOTABLE_SHARE
+                || last_journal_bytes != journal_bytes
+        });
         if !replicas.is_empty() || is_notable {
-            (self.reported, self.reported_deferred_bytes) = (Some(space), deferred_bytes);
-            out.push(Completion::Usage { replicas, total_bytes, free_bytes, deferred_bytes });
+            self.reported = Some((space, journal_bytes));
+            out.push(Completion::Usage { replicas, total_bytes, free_bytes, journal_bytes });
         }
     }
 

@@ -9,16 +9,13 @@
 //! limit, and every verdict is computed from scratch.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
 use std::time::Duration;
 
 use hawser_model::{Compaction, Offset, ReplicaId, Retention, Timestamp};
 
-use crate::Completion;
-use crate::catalog::Log;
-use crate::policy::Policy;
-use crate::segment::{Origin, Segment};
-use crate::shared::Shared;
+use crate::catalog::{Catalog, Log};
+use crate::command::Completion;
+use crate::segment::Origin;
 
 /// A replica with a verdict is checked again, because the broker drops a verdict that it cannot act
 /// on at once.
@@ -43,7 +40,7 @@ impl Retainer {
 
     pub fn review(
         &mut self,
-        shared: &Shared,
+        catalog: &Catalog,
         changed: impl Iterator<Item = ReplicaId>,
         now: Timestamp,
         out: &mut Vec<Completion>,
@@ -58,7 +55,7 @@ impl Retainer {
         for replica_id in due.chain(changed).chain(reminded).collect::<BTreeSet<_>>() {
             self.reminders.iter_mut().for_each(|replicas| _ = replicas.remove(&replica_id));
             let mut due_at = NEVER;
-            for verdict in judge(shared, replica_id, &shared.policy(replica_id), now) {
+            for verdict in judge(catalog, replica_id, now) {
                 match verdict {
                     Verdict::NotBefore(time) => due_at = due_at.min(time),
                     Verdict::Now(completion) => {
@@ -87,23 +84,26 @@ enum Verdict {
     NotBefore(Timestamp),
 }
 
-fn judge(shared: &Shared, replica_id: ReplicaId, policy: &Policy, now: Timestamp) -> Vec<Verdict> {
-    let catalog = shared.catalog.lock();
+fn judge(catalog: &Catalog, replica_id: ReplicaId, now: Timestamp) -> Vec<Verdict> {
     let Some(log) = catalog.logs().get(&replica_id) else { return Vec::new() };
-    let mut verdicts = vec![judge_expiry(log, &policy.retention, now)];
-    verdicts
-        .extend(policy.compaction.map(|it| judge_compaction(log, &it, policy.segment_age(), now)));
-    verdicts
+    let policy = catalog.policy(replica_id);
+    let compaction = policy
+        .compaction
+        .map(|it| judge_compaction(replica_id, log, &it, policy.segment_age(), now));
+    [judge_expiry(replica_id, log, &policy.retention, now)].into_iter().chain(compaction).collect()
 }
 
-fn judge_expiry(log: &Log, retention: &Retention, now: Timestamp) -> Verdict {
+fn judge_expiry(
+    replica_id: ReplicaId,
+    log: &Log,
+    retention: &Retention,
+    now: Timestamp,
+) -> Verdict {
     let surplus_end = retention.bytes.map_or(log.start, |limit| surplus_end(log, limit));
     let (mut before, mut kept_until) = (surplus_end, NEVER);
     let (mut held_end, mut follows_gap) = (before, false);
-    for (extent, &segment) in log.history.extents(before..log.committed) {
-        let dated = with_unflushed(log, held_end..extent.start, segment);
-        follows_gap |= dated.is_none();
-        let segment = dated.unwrap_or(segment);
+    for (extent, segment) in log.history.extents(before..log.committed) {
+        follows_gap |= extent.start > held_end;
         held_end = extent.end;
         // The records of a gap would be deleted with this segment, and may have later timestamps
         // than its own.
@@ -122,25 +122,7 @@ fn judge_expiry(log: &Log, retention: &Retention, now: Timestamp) -> Verdict {
     if before == log.start {
         return Verdict::NotBefore(kept_until);
     }
-    Verdict::Now(Completion::Expired {
-        replica_id: log.instance.replica_id,
-        before,
-        retention: *retention,
-    })
-}
-
-/// `segment`, dated as if it also held the batches of the range before it. Those may be waiting in
-/// memory for the very space that expiry would free. `None` if some of them are missing.
-fn with_unflushed(log: &Log, before: Range<Offset>, mut segment: Segment) -> Option<Segment> {
-    if before.is_empty() {
-        return Some(segment);
-    }
-    let batches = log.unwritten().iter().map(|it| &it.batch);
-    let batches = batches.take_while(|it| it.header.base < before.end);
-    for batch in batches.filter(|it| it.header.end() > before.start) {
-        segment.note(&batch.header, batch.size() as u64, segment.bytes);
-    }
-    log.missing(before).is_empty().then_some(segment)
+    Verdict::Now(Completion::Expired { replica_id, before, retention: *retention })
 }
 
 /// The end of the segments that exceed `retention.bytes`. As in Kafka, at least `limit` bytes must
@@ -162,6 +144,7 @@ fn surplus_end(log: &Log, limit: u64) -> Offset {
 /// Whether the log is worth compacting. The active segment is left alone until it is old enough to
 /// roll. Compaction also stops at a gap, since the age of its records is not known.
 fn judge_compaction(
+    replica_id: ReplicaId,
     log: &Log,
     compaction: &Compaction,
     segment_age: Duration,
@@ -172,8 +155,7 @@ fn judge_compaction(
     let (mut ripe_at, mut overdue_at) = (None, NEVER);
     let mut extents = log.history.extents(from..log.committed).peekable();
     while let Some((extent, segment)) = extents.next() {
-        let is_open = !matches!(segment.origin, Origin::Fill | Origin::Compaction)
-            && extents.peek().is_none();
+        let is_open = segment.origin == Origin::Append && extents.peek().is_none();
         let ends_at = if is_open { after(segment.first_appended_at, segment_age) } else { AT_ONCE };
         // Without `min.compaction.lag.ms` the time is ignored, so that a timestamp from a wrong
         // clock delays nothing.
@@ -192,8 +174,11 @@ fn judge_compaction(
     }
     let needed = u64::from(compaction.dirty_thousandths) * (clean_bytes + dirty_bytes);
     if before > from && (1000 * dirty_bytes >= needed || overdue_at <= now) {
-        let (replica_id, compaction) = (log.instance.replica_id, *compaction);
-        return Verdict::Now(Completion::Compactable { replica_id, before, compaction });
+        return Verdict::Now(Completion::Compactable {
+            replica_id,
+            before,
+            compaction: *compaction,
+        });
     }
     Verdict::NotBefore(ripe_at.unwrap_or(NEVER).min(overdue_at))
 }

@@ -1,358 +1,230 @@
-//! The scrub: reads the whole disk, slowly and with direct I/O, to find corruption before a reader
-//! does.
+//! The scrub: reads the whole disk, slowly and past the page cache, to find corruption before a
+//! reader does.
 //!
 //! # Invariant
 //!
-//! A pass covers the checkpoints and all that each replica held when the pass reached it, so it
-//! ends however fast the logs grow. Corrupt indexes and checkpoints are repaired here; other
-//! corruption is reported. A restart resumes the pass, and the rate grows with the amount of data.
-//!
-//! The scrub reads sequentially. So it does not follow a deferring disk's pointers, but reads the
-//! journal files that they lead to. Only if one of those is corrupt does it follow them, to learn
-//! which batches are affected.
+//! A pass covers the checkpoints and all the files that there were when it began, so it ends however
+//! fast the logs grow. Corrupt indexes and checkpoints are made again; other corruption is reported.
+//! A restart resumes the pass, and the rate grows with the amount of data.
 
 mod bookmark;
+mod check;
 
-use std::collections::BTreeSet;
 use std::io;
-use std::ops::Bound;
+use std::time::Duration;
 
-use hawser_model::{Instant, Now, ReplicaId, Timestamp};
+use hawser_model::{DiskId, Instant, ReplicaId, Timestamp};
 
-use self::bookmark::Bookmark;
-use super::checkpointer::Checkpointer;
-use crate::catalog::{JournalUsage, Log};
+pub use self::bookmark::Bookmark;
+use self::bookmark::Place;
+use self::check::JournalCheck;
+pub use self::check::SegmentCheck;
+use super::context::Context;
+use crate::catalog::Corruption;
 use crate::checkpoint::CheckpointFiles;
-use crate::fs::{Access, BLOCK_BYTES, is_full};
-use crate::journal::{Finding, JournalCheck};
-use crate::name::FileId;
-use crate::segment::{Corruption, Cursor, Scanner, Segment, Slots, Step};
-use crate::shared::Shared;
-use crate::turn::Turn;
-use crate::volume::Generation;
-use crate::{Completion, Options, ScrubProgress};
+use crate::command::{Completion, ScrubProgress};
+use crate::files::Files;
+use crate::fs::BLOCK_BYTES;
+use crate::name::{FileId, JournalId};
+use crate::options::Options;
+use crate::pacer::Cost;
+use crate::state_file::StateFile;
 
-const BYTES_PER_TURN: u64 = 1 << 20;
-/// The cost that is charged for opening a file, in bytes read.
+/// What opening a file counts as, in bytes read.
 const BYTES_PER_FILE: u64 = BLOCK_BYTES as u64;
-
 /// A crash sets the pass back by at most this many ticks.
 const TICKS_PER_BOOKMARK: u32 = 3;
 
-#[derive(Default)]
 pub struct Scrub {
     /// The bytes that may still be read in this tick.
     credit_bytes: u64,
-    /// The bytes that the disk held when the pass began or was resumed.
+    pause: Duration,
+    resting_until: Instant,
+    /// The journal's head and the next file id when the pass began or was resumed.
+    horizon: Option<(JournalId, FileId)>,
+    /// The bytes that the disk held then.
     total_bytes: u64,
     bookmark: Bookmark,
-    /// What the bookmark's file holds. `None` until that has been read.
-    stored: Option<Bookmark>,
+    /// The check that the bookmark stands in, between its turns.
+    unfinished: Option<Target>,
+    stored: Bookmark,
     ticks_since_stored: u32,
     completed_at: Option<Timestamp>,
     reported: ScrubProgress,
-    resting_until: Instant,
-    /// The last replica that this pass has come to, and its segments that are still to be checked.
-    replica_id: Option<ReplicaId>,
-    segments: Vec<Check>,
-    /// The journal files that were pointed into when the pass began, and are still to be checked.
-    shelved: Vec<(Generation, JournalCheck)>,
-    is_underway: bool,
-    /// A segment in which, or in whose index, a reader found corruption. It is checked at once,
-    /// ignoring the rate limit.
-    urgent: Option<Check>,
-    /// The segments that were checked urgently in this pass. None is checked so twice, since a
-    /// corrupt segment may leave holes in its index.
-    hurried: BTreeSet<FileId>,
 }
 
-/// A segment, and how far it has been checked.
-struct Check {
-    replica_id: ReplicaId,
-    segment: Segment,
-    cursor: Cursor,
-    follows_pointers: bool,
+enum Target {
+    Journal(JournalCheck),
+    Segment(SegmentCheck),
+    State(ReplicaId, StateFile),
+    Checkpoints,
+    /// Not a check: the bookmark is to be stored.
+    Bookmark(Bookmark),
+}
+
+pub struct Job {
+    target: Target,
+    /// How much to check, and afterwards how much was checked.
+    bytes: u64,
+    corruption: Vec<Corruption>,
+    /// For a target that is checked as a whole.
+    is_intact: bool,
 }
 
 impl Scrub {
-    pub fn new(resting_until: Instant) -> Self {
-        Self { resting_until, ..Self::default() }
+    pub fn new(bookmark: Bookmark, disk: DiskId, options: &Options, now: Instant) -> Self {
+        Self {
+            credit_bytes: 0,
+            // Between half and all of it, so that disks which were opened together drift apart.
+            pause: options.scrub_pause - options.scrub_pause / 512 * u32::from(disk.get() as u8),
+            resting_until: now + options.tick,
+            horizon: None,
+            total_bytes: 0,
+            bookmark,
+            unfinished: None,
+            stored: bookmark,
+            ticks_since_stored: 0,
+            completed_at: None,
+            reported: ScrubProgress::default(),
+        }
     }
 
-    /// Renews the read budget for the next tick, stores the bookmark and reports the progress.
-    pub fn tick(&mut self, shared: &Shared, out: &mut Vec<Completion>) -> io::Result<()> {
-        let has_slow_commits = shared.inbox.lock().journal.had_slow_commit;
-        let rate = bytes_per_second(&shared.options, self.total_bytes, has_slow_commits);
-        self.credit_bytes = (rate * shared.options.tick.as_secs_f64()).ceil() as u64;
-        if self.stored.is_some_and(|stored| stored != self.bookmark) {
-            self.ticks_since_stored += 1;
-            if self.ticks_since_stored >= TICKS_PER_BOOKMARK {
-                self.bookmark.store(&shared.folder)?;
-                (self.stored, self.ticks_since_stored) = (Some(self.bookmark), 0);
-            }
-        }
+    /// Renews the read budget and reports the progress. A pass ends within `scrub_period` even on a
+    /// device that has no time to spare. Otherwise it goes twice as fast, which also leaves time for
+    /// what the logs gain meanwhile.
+    pub fn tick(&mut self, has_time_to_spare: bool, cx: &mut Context) {
+        let options = &cx.catalog.options;
+        let needed = self.total_bytes as f64 / options.scrub_period.max(options.tick).as_secs_f64();
+        let rate = match options.scrub_bytes_per_second {
+            0 => 0.0,
+            usual if has_time_to_spare => (2.0 * needed).max(usual as f64),
+            _ => needed.max(1.0),
+        };
+        self.credit_bytes = (rate * options.tick.as_secs_f64()).ceil() as u64;
+        self.ticks_since_stored =
+            if self.stored == self.bookmark { 0 } else { self.ticks_since_stored + 1 };
         let progress = ScrubProgress {
             checked_bytes: self.bookmark.checked_bytes,
             total_bytes: self.total_bytes,
             completed_at: self.completed_at,
         };
         if std::mem::replace(&mut self.reported, progress) != progress {
-            out.push(Completion::Scrubbing(progress));
+            cx.out.push(Completion::Scrubbing(progress));
         }
-        Ok(())
     }
 
-    pub fn work(
-        &mut self,
-        shared: &Shared,
-        now: Now,
-        checkpointer: &mut Checkpointer,
-        out: &mut Vec<Completion>,
-    ) -> io::Result<bool> {
-        if let Some(mut check) = self.urgent.take().or_else(|| self.next_urgent(shared)) {
-            check.advance(shared, BYTES_PER_TURN)?;
-            self.urgent = Some(check).filter(|check| !check.is_done());
-            return Ok(true);
-        }
-        if self.credit_bytes == 0 || now.instant < self.resting_until {
-            return Ok(false);
-        }
-        if !std::mem::replace(&mut self.is_underway, true) {
-            self.begin_pass(shared)?;
-        }
-        let mut spent_bytes = BYTES_PER_FILE;
-        if let Some(check) = self.segments.last_mut() {
-            let checked_bytes = check.advance(shared, self.credit_bytes.min(BYTES_PER_TURN))?;
-            spent_bytes += checked_bytes;
-            if !check.follows_pointers {
-                self.bookmark.checked_bytes += checked_bytes;
-                self.bookmark.place = Some((check.replica_id, check.segment.id, check.cursor));
-            }
-            self.segments.pop_if(|check| check.is_done());
-        } else if let Some((generation, journal_check)) = self.shelved.pop() {
-            spent_bytes += self.check_shelved(shared, generation, journal_check)?;
-        } else if let Some(replica_id) = self.enter_next_replica(shared) {
-            spent_bytes += check_state(shared, replica_id, out)?;
+    pub fn has_work(&self, now: Instant) -> bool {
+        self.ticks_since_stored >= TICKS_PER_BOOKMARK
+            || self.credit_bytes > 0 && now >= self.resting_until
+    }
+
+    pub fn next_job(&mut self, cx: &mut Context) -> Job {
+        let target = if self.ticks_since_stored >= TICKS_PER_BOOKMARK {
+            (self.stored, self.ticks_since_stored) = (self.bookmark, 0);
+            Target::Bookmark(self.bookmark)
         } else {
-            checkpointer.is_wanted |= !CheckpointFiles::are_intact(&*shared.folder.fs)?;
-            self.resting_until = now.instant + shared.staggered(shared.options.scrub_pause);
-            (self.is_underway, self.completed_at) = (false, Some(now.wall));
-            (self.bookmark, self.ticks_since_stored) = (Bookmark::default(), 0);
-            self.hurried.clear();
-        }
-        self.credit_bytes = self.credit_bytes.saturating_sub(spent_bytes);
-        Ok(true)
-    }
-
-    /// The first pass after the disk is opened goes on from the bookmark. It leaves out the journal
-    /// files, which come first in a pass and so have been checked.
-    fn begin_pass(&mut self, shared: &Shared) -> io::Result<()> {
-        self.total_bytes = shared.catalog.lock().logs().values().map(Log::bytes).sum();
-        if self.stored.is_none() {
-            self.bookmark = Bookmark::load(&shared.folder)?;
-            self.stored = Some(self.bookmark);
-        }
-        let Some((replica_id, segment, cursor)) = self.bookmark.place else {
-            (self.shelved, self.bookmark) = (files_pointed_into(shared), Bookmark::default());
-            return Ok(());
+            self.unfinished.take().unwrap_or_else(|| self.next_target(cx))
         };
-        self.replica_id = Some(replica_id);
-        if let Some(log) = shared.catalog.lock().logs().get(&replica_id) {
-            let rest = log.history.segments().range(segment..).rev();
-            self.segments = rest.map(|(_, &segment)| Check::new(replica_id, segment)).collect();
-        }
-        let begun = self.segments.last_mut().filter(|check| check.segment.id == segment);
-        begun.map_or(Ok(()), |check| check.skip_to(shared, cursor))
+        let bytes = self.credit_bytes.min(cx.piece_bytes).max(1);
+        Job { target, bytes, corruption: Vec::new(), is_intact: true }
     }
 
-    /// Checks part of a journal file, and returns the number of bytes checked.
-    fn check_shelved(
-        &mut self,
-        shared: &Shared,
-        generation: Generation,
-        mut journal_check: JournalCheck,
-    ) -> io::Result<u64> {
-        let from = journal_check.position;
-        let finding =
-            journal_check.advance(&shared.folder, self.credit_bytes.min(BYTES_PER_TURN))?;
-        let checked_bytes = journal_check.position - from;
-        self.bookmark.checked_bytes += checked_bytes;
-        match finding {
-            Finding::IntactSoFar => self.shelved.push((generation, journal_check)),
-            Finding::Intact => {}
-            Finding::Corrupt => {
-                self.shelved.retain(|(its_generation, _)| *its_generation != generation);
-                self.segments = segments_pointing_into(shared, generation);
-            }
-        }
-        Ok(checked_bytes)
-    }
-
-    fn next_urgent(&mut self, shared: &Shared) -> Option<Check> {
-        loop {
-            let (replica_id, id) = shared.inbox.lock().suspect_segments.pop_first()?;
-            if let Some(segment) = find(shared, replica_id, id).filter(|_| self.hurried.insert(id))
-            {
-                return Some(Check::new(replica_id, segment));
-            }
-        }
-    }
-
-    fn enter_next_replica(&mut self, shared: &Shared) -> Option<ReplicaId> {
-        let catalog = shared.catalog.lock();
-        let after = self.replica_id.take().map_or(Bound::Unbounded, Bound::Excluded);
-        let mut logs = catalog.logs().range((after, Bound::Unbounded));
-        let (&replica_id, log) =
-            logs.find(|(_, log)| log.files().next().is_some() || log.saved.corrupt)?;
-        let segments = log.history.segments().values().rev();
-        self.segments = segments.map(|&segment| Check::new(replica_id, segment)).collect();
-        self.replica_id = Some(replica_id);
-        self.replica_id
-    }
-}
-
-/// A pass ends within `scrub_period` even if group commits are slow throughout. While they are not,
-/// it goes twice as fast, which also leaves time for what the logs gain meanwhile.
-fn bytes_per_second(options: &Options, total_bytes: u64, has_slow_commits: bool) -> f64 {
-    if options.scrub_bytes_per_second == 0 {
-        return 0.0;
-    }
-    let needed = total_bytes as f64 / options.scrub_period.max(options.tick).as_secs_f64();
-    (if has_slow_commits { needed } else { 2.0 * needed })
-        .max(options.scrub_bytes_per_second as f64)
-}
-
-fn files_pointed_into(shared: &Shared) -> Vec<(Generation, JournalCheck)> {
-    let catalog = shared.catalog.lock();
-    let journal_usage = JournalUsage::of(&catalog);
-    let files = catalog.shelf.files().iter().map(|(volume, &file)| (volume.generation(), file));
-    let needed = files.filter(|&(generation, _)| journal_usage.needs(generation));
-    needed.map(|(generation, file)| (generation, JournalCheck::of(file))).collect()
-}
-
-fn segments_pointing_into(shared: &Shared, generation: Generation) -> Vec<Check> {
-    let mut checks = Vec::new();
-    for (&replica_id, log) in shared.catalog.lock().logs() {
-        let segments = log.history.pointer_segments().filter(|it| it.0 == generation);
-        checks.extend(segments.map(|(_, &segment)| Check::following_pointers(replica_id, segment)));
-    }
-    checks
-}
-
-fn find(shared: &Shared, replica_id: ReplicaId, segment: FileId) -> Option<Segment> {
-    shared.catalog.lock().logs().get(&replica_id)?.history.segments().get(&segment).copied()
-}
-
-/// Checks a replica's saved producer state, and returns the number of bytes read.
-fn check_state(
-    shared: &Shared,
-    replica_id: ReplicaId,
-    out: &mut Vec<Completion>,
-) -> io::Result<u64> {
-    let file = shared.catalog.lock().logs().get(&replica_id).and_then(|log| log.saved.file);
-    let is_corrupt =
-        file.map_or(Ok(false), |it| it.read(&shared.folder, replica_id).map(|it| it.is_none()))?;
-    let mut catalog = shared.catalog.lock();
-    if is_corrupt && catalog.logs().get(&replica_id).is_some_and(|log| log.saved.file == file) {
-        catalog.update(replica_id, |log| log.saved.lose());
-    }
-    if catalog.logs().get(&replica_id).is_some_and(|log| log.saved.corrupt) {
-        out.push(Completion::SaveNeeded { replica_id });
-    }
-    Ok(file.map_or(0, |file| file.bytes))
-}
-
-pub fn check_whole_segment(
-    shared: &Shared,
-    replica_id: ReplicaId,
-    segment: Segment,
-) -> io::Result<()> {
-    let mut check = Check::following_pointers(replica_id, segment);
-    while !check.is_done() {
-        check.advance(shared, BYTES_PER_TURN)?;
-    }
-    Ok(())
-}
-
-impl Check {
-    fn new(replica_id: ReplicaId, segment: Segment) -> Self {
-        Self { replica_id, segment, cursor: Cursor::at_start(&segment), follows_pointers: false }
-    }
-
-    fn following_pointers(replica_id: ReplicaId, segment: Segment) -> Self {
-        Self { follows_pointers: true, ..Self::new(replica_id, segment) }
-    }
-
-    /// A crash may have made recovery write the segment's end again, so the cursor is taken only if
-    /// a frame still begins there, or the segment ends there.
-    fn skip_to(&mut self, shared: &Shared, cursor: Cursor) -> io::Result<()> {
-        let mut scanner =
-            Scanner::open(&shared.folder, self.replica_id, self.segment, Access::Direct)?;
-        scanner.cursor = cursor;
-        if !matches!(scanner.step()?, Step::Corruption(_)) {
-            self.cursor = cursor;
-        }
-        Ok(())
-    }
-
-    fn is_done(&self) -> bool {
-        self.cursor.position >= self.segment.bytes
-    }
-
-    /// Checks about this many more bytes, and returns how many it did check.
-    fn advance(&mut self, shared: &Shared, bytes: u64) -> io::Result<u64> {
-        let (folder, from) = (&shared.folder, self.cursor.position);
-        if find(shared, self.replica_id, self.segment.id).is_none() {
-            self.cursor.position = self.segment.bytes;
-            return Ok(0);
-        }
-        let mut scanner = Scanner::open(folder, self.replica_id, self.segment, Access::Direct)?;
-        scanner.cursor = self.cursor;
-        let mut slots = Slots::new(folder, self.segment.id, from);
-        // The bytes of log per byte of the file, which is more than 1 for a segment of pointers.
-        let density = (self.segment.size() / self.segment.bytes.max(1)).max(1);
-        let cost_per_byte = if self.follows_pointers { density } else { 1 };
-        let end = from + bytes.div_ceil(cost_per_byte);
-        let turn = Turn::begin(folder);
-        while self.cursor.position < self.segment.bytes.min(end) {
-            scanner.read_ahead_bytes = (end - self.cursor.position) * density;
-            self.check_frame(shared, &mut scanner, &mut slots)?;
-            self.cursor = scanner.cursor;
-            if self.follows_pointers && turn.is_over() {
-                break;
-            }
-        }
-        if !slots.are_stored(folder, self.replica_id)? {
-            slots
-                .write(folder, self.replica_id)
-                .or_else(|it| if is_full(&it) { Ok(()) } else { Err(it) })?;
-        }
-        Ok((self.cursor.position - from) * cost_per_byte)
-    }
-
-    fn check_frame(
-        &self,
-        shared: &Shared,
-        scanner: &mut Scanner,
-        slots: &mut Slots,
-    ) -> io::Result<()> {
-        let corruption = match scanner.step()? {
-            Step::Frame(frame) => {
-                let Cursor { position, greatest_time, .. } = self.cursor;
-                slots.add(
-                    Cursor::at_batch(position, &frame.header, greatest_time),
-                    frame.end_position(),
-                );
-                let is_read = frame.pointer.is_none() || self.follows_pointers;
-                (is_read && scanner.body(&frame)?.is_none())
-                    .then(|| Corruption::of_body(frame.header))
-            }
-            Step::Corruption(corruption) => Some(corruption),
-            Step::End => None,
-        };
-        corruption.into_iter().for_each(|corruption| {
-            shared.report_corruption(self.replica_id, self.segment.id, corruption)
+    /// The first thing to check at or after the bookmark.
+    fn next_target(&mut self, cx: &mut Context) -> Target {
+        let (head, next_file) = *self.horizon.get_or_insert_with(|| {
+            self.total_bytes = cx.catalog.logs().values().map(|log| log.history.bytes()).sum();
+            (cx.catalog.head().file, cx.catalog.new_file_id())
         });
-        Ok(())
+        let (from_replica, mut from_segment) = match self.bookmark.place {
+            Place::Journal(at) => {
+                let sealed = cx.catalog.contents.sealed.range(at.file..).map(|(&file, _)| file);
+                let mut files = sealed.chain([cx.catalog.head().file]);
+                match files.find(|file| (at.file..=head).contains(file)) {
+                    Some(file) => return Target::Journal(JournalCheck::new(at.max(file.at(0)))),
+                    None => (ReplicaId::new(0), None),
+                }
+            }
+            Place::State(replica_id) => (replica_id, None),
+            Place::Segment(replica_id, segment, position) => {
+                (replica_id, Some((segment, position)))
+            }
+        };
+        for (&replica_id, log) in cx.catalog.logs().range(from_replica..) {
+            let from = from_segment.take().filter(|_| replica_id == from_replica);
+            if from.is_none() && log.saved.corrupt {
+                cx.out.push(Completion::SaveNeeded { replica_id });
+            } else if let Some(file) = log.saved.file.filter(|_| from.is_none()) {
+                return Target::State(replica_id, file);
+            }
+            let (from, position) = from.unwrap_or_default();
+            let mut segments = log.history.segments().range(from..).map(|(_, &segment)| segment);
+            if let Some(segment) = segments.find(|it| it.id < next_file && it.sorted.bytes > 0) {
+                let position = if segment.id == from { position } else { 0 };
+                return Target::Segment(SegmentCheck::new(replica_id, segment, position));
+            }
+        }
+        Target::Checkpoints
+    }
+
+    /// Returns true if a checkpoint is needed, because one of its copies is corrupt.
+    pub fn finish(&mut self, job: Job, cx: &mut Context) -> bool {
+        let Job { target, bytes, corruption, is_intact } = job;
+        corruption.into_iter().for_each(|corruption| cx.catalog.lose(corruption));
+        self.credit_bytes = self.credit_bytes.saturating_sub(BYTES_PER_FILE + bytes);
+        self.bookmark.checked_bytes += bytes;
+        self.bookmark.place = match &target {
+            Target::Journal(check) if check.is_done() => Place::Journal(check.at.file.next().at(0)),
+            Target::Journal(check) => Place::Journal(check.at),
+            Target::Segment(check) if check.is_done() => {
+                Place::Segment(check.replica_id, FileId(check.segment.id.0 + 1), 0)
+            }
+            Target::Segment(check) => {
+                Place::Segment(check.replica_id, check.segment.id, check.rest.bytes.start)
+            }
+            &Target::State(replica_id, file) => {
+                let log = cx.catalog.logs().get(&replica_id);
+                if !is_intact && log.is_some_and(|log| log.saved.file == Some(file)) {
+                    cx.catalog.update(replica_id, |log| log.saved.lose());
+                    cx.out.push(Completion::SaveNeeded { replica_id });
+                }
+                Place::Segment(replica_id, FileId(0), 0)
+            }
+            Target::Checkpoints => {
+                (self.resting_until, self.completed_at) =
+                    (cx.now.instant + self.pause, Some(cx.now.wall));
+                (self.horizon, self.bookmark) = (None, Bookmark::default());
+                return !is_intact;
+            }
+            Target::Bookmark(_) => return false,
+        };
+        self.unfinished = Some(target).filter(|target| match target {
+            Target::Journal(check) => !check.is_done(),
+            Target::Segment(check) => !check.is_done(),
+            _ => false,
+        });
+        false
+    }
+}
+
+impl Job {
+    pub fn run(&mut self, files: &Files) -> io::Result<Cost> {
+        let (folder, most_bytes) = (&files.folder, std::mem::take(&mut self.bytes));
+        match &mut self.target {
+            Target::Journal(check) => {
+                self.bytes = check.advance(files, most_bytes, &mut self.corruption)?
+            }
+            Target::Segment(check) => {
+                self.bytes = check.advance(files, most_bytes, &mut self.corruption)?
+            }
+            Target::State(replica_id, file) => {
+                (self.bytes, self.is_intact) =
+                    (file.bytes, file.read(folder, *replica_id)?.is_some());
+            }
+            Target::Checkpoints => self.is_intact = CheckpointFiles::are_intact(&*folder.fs)?,
+            Target::Bookmark(bookmark) => {
+                return bookmark.store(folder).map(|()| Cost::of_write(0));
+            }
+        }
+        Ok(Cost::of_read(self.bytes))
     }
 }

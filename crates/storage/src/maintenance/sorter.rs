@@ -1,198 +1,247 @@
-//! Sorting: copies deferred batches out of the journal into ordinary segments, which replace their
-//! pointers.
+//! Sorts the journal: copies its batches, oldest first, to their segments' own files. That makes
+//! history quick to read, and frees the journal's files of all that has been deleted in them.
+//!
+//! A pass takes a few sealed files. It reads them through once, which costs nothing if they are
+//! still in the page cache, and then copies one replica after another.
 //!
 //! # Invariant
 //!
-//! The new segment is fsynced, and then replaces the old one through the journal, but only if the
-//! old one still holds the whole range and no other internal write is pending that could change
-//! that. So sorting never brings back records that compaction removed or that were discarded as
-//! stale.
+//! Nothing waits for sorting, and nothing is lost if it never runs, so it gets only the bandwidth
+//! that is spare. The one exception is a journal of which much is no longer needed, since only
+//! sorting frees that space.
 
+use std::collections::VecDeque;
 use std::io;
 use std::ops::Range;
-use std::sync::Arc;
+use std::time::Duration;
 
-use hawser_model::{Offset, ReplicaId};
+use hawser_model::{Instant, Offset, ReplicaId};
 
-use crate::catalog::{GenerationUsage, Log};
-use crate::fs::{Access, File};
-use crate::name::FileId;
-use crate::policy::SegmentLimits;
-use crate::record::{Entry, HistoryVersion, Record};
-use crate::segment::{Encoder, Origin, Segment};
-use crate::shared::{Purpose, Shared};
-use crate::walk::Walk;
+use super::context::Context;
+use crate::catalog::{Catalog, Survey};
+use crate::command::Completion;
+use crate::files::Files;
+use crate::frame::Scanner;
+use crate::fs::Access;
+use crate::name::{FileId, JournalId, Name};
+use crate::pacer::{Cost, Urgency};
+use crate::segment::{Segment, Sorted};
+use crate::segment_file;
+use crate::walk::{Purpose, Walk};
 
-const BYTES_PER_TURN: u64 = 1 << 20;
-/// A segment this small between two segments of pointers is copied too, so that the number of
-/// segments stays low.
-const ABSORBED_BYTES: u64 = 16 << 20;
+/// The more a pass takes, the fewer fsyncs it needs, and the more page cache and free space.
+pub const FILES_PER_PASS: usize = 4;
+/// Sorting is needed once this share of what the disk stores is waste: one in so many bytes.
+const WASTE_TOLERATED: u64 = 8;
+/// With less than one in so many bytes left to copy, the files are not read through first.
+const SPARSE: u64 = 16;
 
 pub struct Sorter {
-    /// Segments of pointers. The next is last.
-    queue: Vec<(ReplicaId, FileId)>,
-    job: Option<Job>,
-    /// Segments with lower ids are not continued, since their indexes may have entries for writes
-    /// that a crash lost.
-    first_file: FileId,
-    pub sorted_bytes: u64,
+    /// The files that were the head recently, each with the time when it stopped being that.
+    sealed_at: VecDeque<(JournalId, Instant)>,
+    head: JournalId,
+    oldest: Option<JournalId>,
+    is_wasteful: bool,
+    is_sparse: bool,
+    /// The bytes that a pass may write before it frees any.
+    affordable_bytes: u64,
+    pass: Option<Pass>,
 }
 
-/// The sorting of one extent.
-struct Job {
-    history_version: HistoryVersion,
-    source: FileId,
-    range: Range<Offset>,
-    /// As it was before this job.
-    target: Segment,
-    grown: Segment,
-    file: Option<Arc<dyn File>>,
-    next: Offset,
+struct Pass {
+    /// It sorts the files before this one.
+    before: JournalId,
+    to_read: VecDeque<(JournalId, Range<u64>)>,
+    to_copy: Vec<(ReplicaId, FileId)>,
+}
+
+pub enum Job {
+    Read(JournalId, Range<u64>),
+    Copy(Segment, Walk, Sorted),
 }
 
 impl Sorter {
-    pub fn new(first_file: FileId) -> Self {
-        Self { queue: Vec::new(), job: None, first_file, sorted_bytes: 0 }
-    }
-
-    /// Says what to sort once the present job is done.
-    pub fn aim_at(&mut self, generation_usage: Option<&GenerationUsage>) {
-        self.queue =
-            generation_usage.iter().flat_map(|it| it.segments.iter().rev().copied()).collect();
-    }
-
-    pub fn work(&mut self, shared: &Shared, encoder: &mut Encoder) -> io::Result<bool> {
-        if shared.inbox.lock().unapplied_internal_writes > 0 {
-            return Ok(false);
+    pub fn new(catalog: &Catalog, now: Instant) -> Self {
+        let (sealed_at, head) = (VecDeque::from([(JournalId(0), now)]), catalog.head().file);
+        Self {
+            sealed_at,
+            head,
+            oldest: None,
+            is_wasteful: false,
+            is_sparse: false,
+            affordable_bytes: 0,
+            pass: None,
         }
-        let Some(mut job) = self.job.take().or_else(|| self.plan(shared)) else { return Ok(false) };
-        let before = job.grown.bytes;
-        let goes_on = job.advance(shared, encoder);
-        self.sorted_bytes += job.grown.bytes - before;
-        match goes_on {
-            Ok(true) if job.is_copied() => job.hand_over(shared),
-            Ok(true) => self.job = Some(job),
-            Ok(false) | Err(_) => job.discard(shared),
-        }
-        goes_on.map(|_| true)
     }
 
-    fn plan(&mut self, shared: &Shared) -> Option<Job> {
-        loop {
-            let &(replica_id, id) = self.queue.last()?;
-            let limits = shared.policy(replica_id).limits(&shared.options);
-            let catalog = shared.catalog.lock();
-            let log = catalog.logs().get(&replica_id);
-            if let Some(job) = log.and_then(|log| self.job_in(shared, log, id, limits)) {
-                return Some(job);
+    /// Returns true if a file has been sealed since the last call.
+    pub fn note_head(&mut self, head: JournalId, now: Instant) -> bool {
+        let sealed = Some(std::mem::replace(&mut self.head, head)).filter(|&it| it != head);
+        self.sealed_at.extend(sealed.map(|sealed| (sealed, now)));
+        sealed.is_some()
+    }
+
+    pub fn review(&mut self, survey: &Survey, free_bytes: u64, cx: &Context) {
+        let options = &cx.catalog.options;
+        while self
+            .sealed_at
+            .pop_front_if(|(_, at)| cx.now.instant - *at > 2 * options.sort_delay)
+            .is_some()
+        {}
+        let waste_bytes = survey.kept_bytes.saturating_sub(survey.unsorted_bytes);
+        let tolerated_bytes = match cx.is_full {
+            true => survey.kept_bytes / WASTE_TOLERATED,
+            false => survey.stored_bytes / WASTE_TOLERATED + options.journal_file_bytes,
+        };
+        self.oldest = survey.oldest_unsorted;
+        self.is_wasteful = waste_bytes > tolerated_bytes;
+        self.is_sparse = survey.unsorted_bytes < survey.kept_bytes / SPARSE;
+        self.affordable_bytes = free_bytes.saturating_sub(options.reserve_bytes) / 2;
+    }
+
+    /// Asks for the saves without which recovery would have to read far back in the journal, one
+    /// run at a time. A save also records the high watermark, so that an idle replica's last batch
+    /// counts as committed and can be sorted.
+    pub fn ask_for_saves(&self, cx: &mut Context) {
+        let Catalog { contents, unsaved, options, .. } = &mut *cx.catalog;
+        let previous = contents.sealed.keys().next_back().copied().unwrap_or_default();
+        let before = previous.max(self.first_younger_than(options.sort_delay, cx.now.instant));
+        unsaved.retain(|replica_id, _| {
+            contents.logs.get(replica_id).is_some_and(|log| log.end() > log.saved.at)
+        });
+        let due = unsaved.iter().filter(|&(_, &since)| since < before);
+        cx.out.extend(due.map(|(&replica_id, _)| Completion::SaveDue { replica_id }));
+    }
+
+    /// `None` if there is nothing to sort.
+    pub fn urgency(&self, cx: &Context) -> Option<Urgency> {
+        let (delay, now) = (cx.catalog.options.sort_delay, cx.now.instant);
+        let is_older_than =
+            |age| self.oldest.is_some_and(|it| it < self.first_younger_than(age, now));
+        let is_due = match cx.is_full {
+            true => self.is_wasteful && is_older_than(Duration::ZERO),
+            false => is_older_than(delay),
+        };
+        let urgency = match self.is_wasteful || cx.is_full {
+            true => Urgency::Needed,
+            false => Urgency::Optional { is_behind: is_older_than(2 * delay) },
+        };
+        (is_due || self.pass.is_some()).then_some(urgency)
+    }
+
+    /// `None` when a pass has ended.
+    pub fn next_job(&mut self, cx: &mut Context) -> Option<Job> {
+        let mut pass = self.pass.take().or_else(|| self.begin(cx.catalog))?;
+        let job = pass.next_read(cx.piece_bytes).or_else(|| pass.next_copy(cx));
+        match job {
+            Some(_) => self.pass = Some(pass),
+            None => self.oldest = None,
+        }
+        job
+    }
+
+    pub fn finish(&mut self, job: Job, is_done: bool, cx: &mut Context) {
+        let Job::Copy(segment, mut walk, sorted) = job else { return };
+        if !is_done {
+            // The next pass knows that space is short, and takes fewer files.
+            (self.pass, self.affordable_bytes) = (None, 0);
+            return;
+        }
+        let rest = JournalId(walk.cursor.map_or(0, |cursor| cursor.low));
+        cx.catalog.update(walk.replica_id, |log| {
+            log.history
+                .segment_mut(segment.id)
+                .into_iter()
+                .for_each(|it| it.note_sorted(sorted, rest))
+        });
+        walk.settle(cx.catalog);
+    }
+
+    fn first_younger_than(&self, age: Duration, now: Instant) -> JournalId {
+        self.sealed_at.iter().find(|(_, at)| now - *at < age).map_or(self.head, |&(file, _)| file)
+    }
+
+    fn begin(&self, catalog: &Catalog) -> Option<Pass> {
+        let (mut to_read, mut total_bytes) = (VecDeque::new(), 0);
+        let files = catalog.contents.sealed.range(self.oldest?..);
+        for (&file, &bytes) in files.clone().take(FILES_PER_PASS) {
+            total_bytes += bytes;
+            if to_read.is_empty() || total_bytes <= self.affordable_bytes {
+                to_read.push_back((file, 0..bytes));
             }
-            self.queue.pop();
         }
-    }
-
-    fn job_in(&self, shared: &Shared, log: &Log, id: FileId, limits: SegmentLimits) -> Option<Job> {
-        let (range, source) = next_extent(log, id)?;
-        let continued = log.history.ending_at(range.start).copied().filter(|segment| {
-            segment.origin == Origin::Sorted
-                && segment.id > self.first_file
-                && segment.start >= log.start.max(log.marks.clean)
-                && limits.allow_joining(segment, &source)
-        });
-        let target = continued.unwrap_or_else(|| {
-            Segment::empty(shared.folder.new_journaled_file_id(), Origin::Sorted, range.start)
-        });
-        let (history_version, source, next) = (log.history_version(), source.id, range.start);
-        Some(Job { history_version, source, range, target, grown: target, file: None, next })
+        let left = files.map(|(&file, _)| file).nth(to_read.len());
+        let before = left.unwrap_or(catalog.head().file);
+        let mut to_copy = Vec::new();
+        for (&replica_id, log) in catalog.logs().iter().rev() {
+            let segments = log.history.segments().values().rev();
+            let due = segments.filter(|it| it.unsorted.is_some_and(|it| it.first.file < before));
+            to_copy.extend(due.map(|segment| (replica_id, segment.id)));
+        }
+        to_read.retain(|_| !self.is_sparse);
+        Some(Pass { before, to_read, to_copy })
     }
 }
 
-/// The first extent that is left of a segment, or else a small one that lies between it and a
-/// sorted segment.
-fn next_extent(log: &Log, id: FileId) -> Option<(Range<Offset>, Segment)> {
-    let history = &log.history;
-    let whole = history.segments().get(&id)?.range();
-    let own = history.extents(whole).find(|(_, owner)| owner.id == id)?;
-    let is_absorbed = |(extent, segment): &(Range<Offset>, &Segment)| {
-        segment.origin == Origin::Journal
-            && segment.bytes < ABSORBED_BYTES
-            && extent.end == own.0.start
-            && history.ending_at(extent.start).is_some_and(|it| it.origin == Origin::Sorted)
-    };
-    let earlier = history.extents(Offset::ZERO..own.0.start).next_back().filter(is_absorbed);
-    let (range, segment) = earlier.unwrap_or(own);
-    Some((range, *segment))
+impl Pass {
+    fn next_read(&mut self, piece_bytes: u64) -> Option<Job> {
+        let (file, rest) = self.to_read.front_mut()?;
+        let piece = rest.start..rest.end.min(rest.start + piece_bytes);
+        let job = Job::Read(*file, piece.clone());
+        rest.start = piece.end;
+        self.to_read.pop_front_if(|(_, rest)| rest.is_empty());
+        Some(job)
+    }
+
+    fn next_copy(&mut self, cx: &mut Context) -> Option<Job> {
+        loop {
+            let &(replica_id, id) = self.to_copy.last()?;
+            let log = cx.catalog.logs().get(&replica_id);
+            let segment = log.and_then(|log| log.history.segments().get(&id).copied());
+            let is_due = |it: &Segment| it.unsorted.is_some_and(|it| it.first.file < self.before);
+            let Some((log, segment)) = log.zip(segment.filter(is_due)) else {
+                self.to_copy.pop();
+                continue;
+            };
+            // What is corrupt, or has been replaced by compaction, is left behind.
+            let rest: Range<Offset> = segment.sorted.end..segment.end;
+            let own = log.history.extents(rest.clone()).find(|(_, owner)| owner.id == id);
+            let own = own.map(|(extent, _)| extent.start.max(rest.start)..extent.end);
+            if let Some(mut walk) =
+                own.and_then(|own| Walk::plan(log, replica_id, own, cx.piece_bytes))
+            {
+                walk.purpose = Purpose::Sorting(self.before);
+                return Some(Job::Copy(segment, walk, segment.sorted));
+            }
+            let sorted = Sorted { end: segment.end, ..segment.sorted };
+            cx.catalog.update(replica_id, |log| {
+                log.history
+                    .segment_mut(id)
+                    .into_iter()
+                    .for_each(|it| it.note_sorted(sorted, self.before))
+            });
+        }
+    }
 }
 
 impl Job {
-    fn replica_id(&self) -> ReplicaId {
-        self.history_version.instance.replica_id
-    }
-
-    fn is_copied(&self) -> bool {
-        self.next >= self.range.end
-    }
-
-    /// Copies a few batches, and fsyncs after the last. Returns false if the job must be discarded.
-    fn advance(&mut self, shared: &Shared, encoder: &mut Encoder) -> io::Result<bool> {
-        if !self.is_current(shared) {
-            return Ok(false);
-        }
-        let Some(file) = self.open(shared)? else { return Ok(false) };
-        let mut walk = Walk::new(shared, self.replica_id(), self.next..self.range.end);
-        (walk.includes_trimmed, walk.max_bytes) = (true, BYTES_PER_TURN);
-        let (batches, walked) = walk.collect()?;
-        let grown =
-            encoder.append(&shared.folder, self.replica_id(), self.grown, &*file, &batches)?;
-        file.release(self.grown.bytes..grown.bytes);
-        (self.grown, self.next) = (grown, walk.range.start);
-        if self.is_copied() {
-            file.sync()?;
-        }
-        if self.is_copied() && self.is_fresh() {
-            shared.folder.fs.sync_folder()?;
-        }
-        Ok(walked.is_ok())
-    }
-
-    fn is_fresh(&self) -> bool {
-        self.target.bytes == 0
-    }
-
-    fn is_current(&self, shared: &Shared) -> bool {
-        let catalog = shared.catalog.lock();
-        catalog.logs().get(&self.replica_id()).is_some_and(|log| {
-            let owner = log.history.extents(self.range.clone()).next();
-            log.history_version() == self.history_version
-                && owner.is_some_and(|(extent, it)| it.id == self.source && extent == self.range)
-                && (self.is_fresh()
-                    || log.history.ending_at(self.range.start) == Some(&self.target))
-        })
-    }
-
-    /// `None` if the segment to be continued is gone.
-    fn open(&mut self, shared: &Shared) -> io::Result<Option<Arc<dyn File>>> {
-        let (folder, name) = (&shared.folder, self.target.name(self.replica_id()));
-        if self.file.is_none() && self.is_fresh() {
-            self.file = Some(folder.create(name, Access::Buffered)?);
-        } else if self.file.is_none() {
-            self.file = folder.open(name, Access::Buffered)?;
-        }
-        if self.file.is_none() {
-            shared.report_corruption(self.replica_id(), self.target.id, self.target.range().into());
-        }
-        Ok(self.file.clone())
-    }
-
-    fn hand_over(self, shared: &Shared) {
-        let segment = Segment { end: self.range.end, ..self.grown };
-        shared.inbox.lock().growing = vec![segment.id];
-        let entry = Entry::Rewritten(self.history_version, segment, self.range);
-        shared.write_internal(vec![Record::bare(entry)], Purpose::Sorting);
-    }
-
-    fn discard(self, shared: &Shared) {
-        if self.is_fresh() {
-            shared.catalog.lock().garbage.extend(self.target.names(self.replica_id()));
+    pub fn run(&mut self, files: &Files) -> io::Result<Cost> {
+        match self {
+            Self::Read(id, bytes) => {
+                let mut scanner =
+                    Scanner::open(&files.folder, Name::Journal(*id), Access::Buffered, bytes.end)?;
+                if scanner.file.as_ref().is_some_and(|file| file.is_cached(bytes.end - 1)) {
+                    return Ok(Cost::default());
+                }
+                Ok(Cost::of_read(scanner.bytes(bytes.clone())?.len() as u64))
+            }
+            Self::Copy(segment, walk, sorted) => {
+                let batches = walk.collect(files)?;
+                let grown =
+                    segment_file::append(&files.folder, walk.replica_id, segment, &batches)?;
+                *sorted = Sorted { end: walk.range.start, ..grown };
+                Ok(Cost::of_write(walk.bytes))
+            }
         }
     }
 }

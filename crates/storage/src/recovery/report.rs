@@ -3,60 +3,98 @@
 use std::io;
 
 use hawser_model::ReplicaId;
+use hawser_protocol::batch::BatchHeader;
 
-use crate::remnants::Remnants;
-use crate::shared::Shared;
-use crate::{Recovered, RecoveredReplica, RecoveredState};
+use super::verify::walk_past_gaps;
+use crate::catalog::{Catalog, Log};
+use crate::files::Files;
+use crate::frame::Scanner;
+use crate::fs::Access;
+use crate::name::{JournalId, Name};
+use crate::reads::with_corrupt_headers;
+use crate::recovered::{Recovered, RecoveredReplica, RecoveredState};
+use crate::walk::Purpose;
 
-pub fn report(shared: &Shared) -> io::Result<Recovered> {
-    let replicas: Vec<ReplicaId> = shared.catalog.lock().logs().keys().copied().collect();
-    let remnants = Remnants::recover(shared)?;
+/// The journal has been replayed from the file `replayed_from`.
+pub fn report(
+    files: &Files,
+    catalog: &mut Catalog,
+    replayed_from: JournalId,
+) -> io::Result<Recovered> {
+    read_unsaved_files(files, catalog, replayed_from)?;
     // Reading comes first, since it may find corruption that the report must include.
-    let states = replicas.iter().map(|&replica_id| read_state(shared, &remnants, replica_id));
+    let replicas = Vec::from_iter(catalog.logs().keys().copied());
+    let states = replicas.into_iter().map(|replica_id| read_state(files, catalog, replica_id));
     let states = states.collect::<io::Result<Vec<_>>>()?;
-    let catalog = shared.catalog.lock();
+    let contents = &catalog.contents;
     let replicas =
-        catalog.logs().iter().zip(states).map(|((&replica_id, log), state)| RecoveredReplica {
+        contents.logs.iter().zip(states).map(|((&replica_id, log), state)| RecoveredReplica {
             replica_id,
             partition: log.partition,
             start: log.start,
             committed: log.committed,
             adopted: log.adopted,
             marks: log.marks,
-            bytes: log.bytes(),
+            bytes: log.history.bytes(),
             missing: log.missing(log.start..log.committed),
             state,
-            uncommitted: log.uncommitted().collect(),
-            lost_tail: catalog.lost_tails.contains(&replica_id),
+            uncommitted: log.tail().collect(),
+            lost_tail: contents.lost_tails.contains(&replica_id),
         });
     Ok(Recovered {
-        disk: shared.folder.label.disk,
-        position: catalog.position,
-        closed_by: catalog.closed_by,
-        witness: catalog.witness,
-        lossy: catalog.lossy,
+        disk: files.folder.label.disk,
+        position: contents.position,
+        closed_by: contents.closed_by,
+        witness: contents.witness,
+        lossy: contents.lossy,
         replicas: replicas.collect(),
     })
 }
 
+/// The batches since each replica's last save are in the files that were replayed, or scattered
+/// over the one before. Reading that through is much quicker than picking them out one by one.
+fn read_unsaved_files(
+    files: &Files,
+    catalog: &Catalog,
+    replayed_from: JournalId,
+) -> io::Result<()> {
+    let Some((&id, &bytes)) = catalog.contents.sealed.range(..replayed_from).next_back() else {
+        return Ok(());
+    };
+    let reaches_back = |log: &Log| {
+        let mut unsaved = log.history.extents(log.saved.at..log.committed);
+        unsaved.any(|(_, segment)| segment.unsorted.is_some_and(|it| it.first.file <= id))
+    };
+    if catalog.logs().values().any(reaches_back) {
+        let mut scanner = Scanner::open(&files.folder, Name::Journal(id), Access::Buffered, bytes)?;
+        let step = 4 * files.options.piece_bytes();
+        (0..bytes)
+            .step_by(step as usize)
+            .try_for_each(|from| scanner.bytes(from..from + step).map(drop))?;
+    }
+    Ok(())
+}
+
 fn read_state(
-    shared: &Shared,
-    remnants: &Remnants,
+    files: &Files,
+    catalog: &mut Catalog,
     replica_id: ReplicaId,
 ) -> io::Result<Option<RecoveredState>> {
-    let catalog = shared.catalog.lock();
     let log = &catalog.logs()[&replica_id];
-    if log.saved.corrupt {
-        return Ok(None);
-    }
-    let (file, in_memory) = (log.saved.file, log.saved.unwritten.clone());
-    let (instance, since_save) = (log.instance, log.saved.at..log.committed);
-    drop(catalog);
+    let stored = match log.saved.file {
+        _ if log.saved.corrupt => None,
+        Some(file) => file.read(&files.folder, replica_id)?,
+        None => Some(Vec::new()),
+    };
+    let Some(mut saved) = stored else { return Ok(None) };
+    saved.extend(log.saved.inline.iter().cloned());
 
-    let stored = file.map_or(Ok(Some(Vec::new())), |file| file.read(&shared.folder, replica_id))?;
-    let replay = remnants.headers(shared, instance, since_save)?;
-    Ok(stored.zip(replay).map(|(mut saved, replay)| {
-        saved.extend(in_memory);
-        RecoveredState { saved, replay }
-    }))
+    let (unsaved, mut headers) = (log.saved.at..log.committed, Vec::new());
+    walk_past_gaps(files, catalog, replica_id, unsaved.clone(), Purpose::Reading, &mut |it| {
+        headers.push(it.header)
+    })?;
+    let replay = with_corrupt_headers(headers, &catalog.logs()[&replica_id], unsaved.clone());
+    let follow = |next, header: &BatchHeader| (header.base == next).then(|| header.end());
+    let is_whole = replay.iter().try_fold(unsaved.start, follow) >= Some(unsaved.end);
+    Ok(is_whole.then_some(RecoveredState { saved, replay }))
 }

@@ -57,14 +57,9 @@ pub fn until_idle(mut work: impl FnMut(WorkQueue) -> bool) {
     assert!(turns.any(|worked| !worked), "the disk never comes to rest");
 }
 
-/// Every append goes through the journal.
-pub fn journaling() -> Options {
-    Options { skip_journal_bytes: u64::MAX, defer_bytes: 0, ..Options::tiny() }
-}
-
-/// Any write is enough to make the disk defer.
-pub fn deferring() -> Options {
-    Options { defer_bytes_per_second: 0, ..Options::tiny() }
+/// Batches stay in the journal, unless the disk is full.
+pub fn unsorted() -> Options {
+    Options { sort_delay: Duration::from_secs(3600), ..Options::tiny() }
 }
 
 pub struct Rig {
@@ -80,8 +75,8 @@ pub struct Rig {
 impl Rig {
     /// Holds one empty replica. It neither scrubs nor takes a checkpoint unless it must.
     pub fn new() -> Self {
-        let checkpoint_interval = Duration::from_secs(3600);
-        Self::with(Options { scrub_bytes_per_second: 0, checkpoint_interval, ..journaling() })
+        let journal_file_age = Duration::from_secs(3600);
+        Self::with(Options { scrub_bytes_per_second: 0, journal_file_age, ..Options::tiny() })
     }
 
     pub fn with(options: Options) -> Self {
@@ -169,7 +164,7 @@ impl Rig {
     /// Leaves nothing that only the journal holds.
     pub fn checkpoint(&mut self) {
         self.pass(self.options.tick);
-        self.now.instant = self.now.instant + self.options.checkpoint_interval;
+        self.now.instant = self.now.instant + self.options.journal_file_age;
         self.run();
     }
 

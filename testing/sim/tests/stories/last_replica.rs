@@ -78,13 +78,6 @@ impl Story {
         if case.discovery != Discovery::Scrub {
             setup.storage.scrub_bytes_per_second = 0;
         }
-        if case
-            .flips
-            .iter()
-            .any(|flip| matches!(flip, Flip::FrameHeader(_) | Flip::BeyondRecognition(_)))
-        {
-            setup.storage.defer_bytes = 0;
-        }
         let mut sim = Sim::with_seed(setup, seed);
         let scans =
             sim.create_partition(if case.role == Role::Leader { [C, A, B] } else { [A, B, C] });

@@ -17,7 +17,7 @@ use std::hash::{BuildHasher, RandomState};
 use hawser_model::{Map, Offset, ProducerId};
 use hawser_protocol::batch::{Batch, Kind, Record};
 
-use crate::CompactionOrder;
+use crate::command::CompactionOrder;
 
 /// A hash that stands for a key. It is seeded at random, so that no client can make two keys
 /// collide.

@@ -6,48 +6,58 @@
 
 use std::io;
 
-use bytes::Bytes;
+use bytes::BytesMut;
+use hawser_format::FeatureLevel;
 use hawser_model::ReplicaId;
-use serde::{Deserialize, Serialize};
 
 use crate::folder::Folder;
-use crate::fs::{Access, if_found, is_full};
-use crate::name::FileId;
-use crate::piece;
-use crate::segment::Cursor;
+use crate::frame::{self, Scanner};
+use crate::fs::{Access, BLOCK_BYTES, unless_full};
+use crate::name::{FileId, JournalPosition, Name};
+use crate::record::Entry;
 
-const NAME: &str = "scrub";
-/// For its checksum's salt. No other file ever has this number.
-const FILE: FileId = FileId(u64::MAX - 1);
-
-#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub struct Bookmark {
     pub checked_bytes: u64,
-    /// The segment that is being checked, and how far.
-    pub place: Option<(ReplicaId, FileId, Cursor)>,
+    pub place: Place,
+}
+
+/// A pass goes through the journal, and then through each replica's producer state and segments.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Place {
+    Journal(JournalPosition),
+    State(ReplicaId),
+    /// A position in a segment's file.
+    Segment(ReplicaId, FileId, u64),
+}
+
+hawser_format::schema! {
+    struct Bookmark { 0 checked_bytes: u64, 1 place: Place }
+    enum Place {
+        0 Journal(position: JournalPosition), 1 State(replica_id: ReplicaId),
+        2 Segment(replica_id: ReplicaId, segment: FileId, position: u64),
+    }
+}
+
+impl Default for Place {
+    fn default() -> Self {
+        Self::Journal(JournalPosition::default())
+    }
 }
 
 impl Bookmark {
     pub fn load(folder: &Folder) -> io::Result<Self> {
-        let file = Bytes::from(if_found(folder.fs.read(NAME))?.unwrap_or_default());
-        let piece = piece::decode(folder.salt(FILE), &file, 0);
-        Ok(piece.and_then(|(piece, _)| postcard::from_bytes(&piece).ok()).unwrap_or_default())
+        let mut scanner =
+            Scanner::open(folder, Name::ScrubBookmark, Access::Buffered, BLOCK_BYTES as u64)?;
+        let stored = scanner.bare_at(0)?.and_then(|(body, _)| hawser_format::decode(&body).ok());
+        Ok(stored.unwrap_or_default())
     }
 
     /// On a disk with no free space the old bookmark stays.
     pub fn store(&self, folder: &Folder) -> io::Result<()> {
-        self.write(folder).or_else(|error| if is_full(&error) { Ok(()) } else { Err(error) })
-    }
-
-    fn write(&self, folder: &Folder) -> io::Result<()> {
-        let (fs, mut bytes) = (&folder.fs, Vec::new());
-        let encoded = postcard::to_io(self, Vec::new()).expect("it is memory");
-        piece::encode(folder.salt(FILE), 0, &encoded, &mut bytes);
-        let existing = if_found(fs.open(NAME, Access::Buffered))?;
-        let is_new = existing.is_none();
-        let file = existing.map_or_else(|| fs.create(NAME, Access::Buffered), Ok)?;
-        file.write_at(0, &bytes)?;
-        file.sync()?;
-        if is_new { fs.sync_folder() } else { Ok(()) }
+        let (body, mut bytes) =
+            (hawser_format::encode(self, FeatureLevel::OLDEST), BytesMut::new());
+        frame::encode(folder.salt(Name::ScrubBookmark), 0, &Entry::Bare, &body, &mut bytes);
+        unless_full(folder.write(Name::ScrubBookmark, 0, &bytes).map(drop))
     }
 }

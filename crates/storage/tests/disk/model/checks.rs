@@ -117,7 +117,7 @@ impl World {
             Completion::Full(_) => assert!(self.trouble == Trouble::Full),
             Completion::Failed { reason } => assert!(self.fs.has_died(), "{reason}"),
             Completion::Expired { .. } | Completion::Usage { .. } | Completion::CatchingUp => {}
-            Completion::Searching | Completion::Scrubbing(_) => {}
+            Completion::Searching | Completion::Scrubbing(_) | Completion::SaveDue { .. } => {}
             Completion::ReadHeaders { .. } => panic!("unasked for"),
             Completion::Compactable { .. } | Completion::Compacted { .. } => panic!("unasked for"),
         }
@@ -167,9 +167,11 @@ impl World {
                     max_bytes: 9000,
                     priority,
                 });
-                work_queues.work(hawser_storage::WorkQueue::Reads, self.now);
+                while work_queues.work(hawser_storage::WorkQueue::Reads, self.now) {}
                 let mut heard = work_queues.take_heard();
-                let Some(Completion::Read { result, .. }) = heard.pop() else {
+                let answer = heard.iter().position(|it| matches!(it, Completion::Read { .. }));
+                let Some(Completion::Read { result, .. }) = answer.map(|at| heard.remove(at))
+                else {
                     panic!("no answer")
                 };
                 heard.into_iter().for_each(|completion| self.check(completion));
@@ -202,7 +204,7 @@ impl World {
         self.write(work_queues, changes, Reference::default());
         self.settle(work_queues);
         let mut files = self.fs.files();
-        let fixtures = [".journal", ".checkpoint", "remnants", "scrub"];
+        let fixtures = [".journal", ".index", ".checkpoint", "scrub"];
         files.retain(|(name, _)| !fixtures.iter().any(|kind| name.ends_with(kind)));
         assert_eq!(files, []);
     }

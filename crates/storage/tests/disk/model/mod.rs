@@ -27,7 +27,7 @@ use self::changes::between;
 use self::interleaved::{Interleaved, Interlude};
 use self::reference::{Log, Reference};
 use self::work_queues::WorkQueues;
-use crate::rig::{deferring, owner, until_idle, witness};
+use crate::rig::{owner, until_idle, witness};
 
 const OPENINGS: usize = 6;
 
@@ -55,10 +55,10 @@ fn corruption_is_never_served_and_never_hidden() {
 }
 
 #[test]
-fn all_of_that_holds_while_the_disk_defers_whenever_it_may() {
+fn all_of_that_holds_whether_the_disk_sorts_at_once_or_never() {
     for trouble in [Trouble::CrashesOnly, Trouble::Full, Trouble::Corrupt] {
         for sort_delay in [Duration::ZERO, Duration::from_secs(3600)] {
-            run_seeds_with(trouble, &Options { sort_delay, ..deferring() }, Duration::ZERO);
+            run_seeds_with(trouble, &Options { sort_delay, ..Options::tiny() }, Duration::ZERO);
         }
     }
 }
@@ -161,7 +161,7 @@ impl World {
                 fs,
                 &owner(),
                 DiskId::new(self.random.random()),
-                Options { skip_page_cache: self.random.random(), ..self.options.clone() },
+                self.options.clone(),
                 self.now,
             ) {
                 Ok((disk, recovered)) => {

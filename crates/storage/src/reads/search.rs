@@ -8,18 +8,17 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
-use std::ops::{ControlFlow, Range};
+use std::ops::Range;
 
 use hawser_model::{Offset, ReplicaId, Timestamp};
 use hawser_protocol::batch::Batch;
 
+use crate::catalog::{Catalog, Log};
+use crate::command::{Completion, ReadError, ReadId, TimeMatch, TimeQuery};
+use crate::files::Files;
 use crate::segment::BEFORE_ALL_TIME;
-use crate::shared::Shared;
-use crate::walk::Walk;
-use crate::{Completion, ReadError, ReadId, TimeMatch, TimeQuery};
+use crate::walk::{Cursor, Flow, Walk};
 
-/// A piece goes through at most this fraction of a full segment: 8 MiB by default.
-const PIECES_PER_SEGMENT: u64 = 128;
 /// Clients that disconnect leave their searches behind. Searches beyond this limit fail with
 /// [`ReadError::Missing`].
 const MOST_SEARCHES_PER_REPLICA: usize = 1024;
@@ -49,6 +48,16 @@ struct Scan {
     rest: Range<Offset>,
     bound: Timestamp,
     goal: Goal,
+    cursor: Option<Cursor>,
+}
+
+/// One piece of one of a search's scans.
+pub struct Piece {
+    search: Search,
+    scan: Scan,
+    walk: Walk,
+    /// The record that a [`Goal::FirstAtOrAfter`] looks for, if this piece has it.
+    first: Option<TimeMatch>,
 }
 
 #[derive(Clone, Copy)]
@@ -75,24 +84,57 @@ impl Searches {
         queue.push_back(search);
     }
 
-    /// Does one piece of the search whose turn it is.
-    pub fn work(&mut self, shared: &Shared, out: &mut Vec<Completion>) -> io::Result<()> {
-        let Some(replica_id) = self.turns.pop_front() else { return Ok(()) };
-        let mut queue =
-            self.waiting.remove(&replica_id).expect("a replica with a turn has searches");
-        let mut search = queue.pop_front().expect("no queue is kept empty");
-        match search.advance(shared)? {
-            ControlFlow::Break(found) => out.push(search.answer(found)),
-            ControlFlow::Continue(()) => {
-                out.push(Completion::Searching);
-                queue.push_back(search);
-            }
-        }
+    /// The next piece of the search whose turn it is. If none is left, the search is answered.
+    pub fn next_piece(&mut self, catalog: &Catalog, out: &mut Vec<Completion>) -> Option<Piece> {
+        let replica_id = self.turns.pop_front()?;
+        let mut queue = self.waiting.remove(&replica_id)?;
+        let mut search = queue.pop_front()?;
         if !queue.is_empty() {
             self.waiting.insert(replica_id, queue);
             self.turns.push_back(replica_id);
         }
-        Ok(())
+        let planned = match catalog.logs().get(&replica_id) {
+            Some(log) => search.plan(log, 8 * catalog.options.piece_bytes()),
+            None => Err(Err(ReadError::Gone)),
+        };
+        match planned {
+            Ok((scan, walk)) => return Some(Piece { search, scan, walk, first: None }),
+            Err(found) => out.push(search.answer(found)),
+        }
+        None
+    }
+
+    pub fn finish(&mut self, piece: Piece, catalog: &mut Catalog, out: &mut Vec<Completion>) {
+        let Piece { mut search, mut scan, mut walk, first } = piece;
+        walk.settle(catalog);
+        (scan.rest.start, scan.cursor) = (walk.range.start, walk.cursor);
+        let mut scans = search.scans.take().unwrap_or_default();
+        match (first, search.query) {
+            (None, _) => scans.push(scan),
+            (Some(found), TimeQuery::Greatest) => {
+                search.consider(found);
+                scans.pop(); // No other record of this part can be later.
+            }
+            (found, TimeQuery::AtOrAfter(_)) => return out.push(search.answer(Ok(found))),
+        }
+        search.scans = Some(scans);
+        out.push(Completion::Searching);
+        self.add(search, out);
+    }
+}
+
+impl Piece {
+    pub fn run(&mut self, files: &Files) -> io::Result<()> {
+        let Self { search, scan, walk, first } = self;
+        walk.run(files, &mut |batch| {
+            for_each_record(&batch, &scan.rest, |record| match scan.goal {
+                Goal::FirstAtOrAfter(time) => {
+                    *first = first.or((record.timestamp >= time).then_some(record));
+                }
+                Goal::Greatest => search.consider(record),
+            });
+            if first.is_some() { Flow::Break(()) } else { Flow::Continue(()) }
+        })
     }
 }
 
@@ -105,51 +147,43 @@ impl Search {
         Completion::FoundTime { id: self.id, result }
     }
 
-    fn advance(&mut self, shared: &Shared) -> io::Result<ControlFlow<Found>> {
-        let Some(mut scans) = self.scans_left(shared) else {
-            return Ok(ControlFlow::Break(Err(ReadError::Gone)));
-        };
-        if let Some(mut scan) = scans.pop() {
-            match (self.scan_piece(shared, &mut scan)?, self.query) {
-                // If records are gone, the next piece sees whether the whole replica is.
-                (Err(ReadError::Gone) | Ok(None), _) => scans.push(scan),
-                (Ok(Some(found)), TimeQuery::Greatest) => {
-                    self.consider(found);
-                    scans.pop(); // No other record of this part can be later.
-                }
-                (over, _) => return Ok(ControlFlow::Break(over)),
-            }
-        }
-        self.drop_needless(&mut scans);
-        let is_over = self.scans.insert(scans).is_empty();
-        Ok(if is_over { ControlFlow::Break(Ok(self.greatest)) } else { ControlFlow::Continue(()) })
-    }
-
-    /// `None` if the replica has been deleted. The log start offset may move between pieces, and if
-    /// it passes the greatest record so far, the search begins again.
-    fn scans_left(&mut self, shared: &Shared) -> Option<Vec<Scan>> {
-        let catalog = shared.catalog.lock();
-        let log = catalog.logs().get(&self.replica_id)?;
+    /// The next scan and the walk for a piece of it, or else the search's answer. The log start
+    /// offset may move between pieces, and if it passes the greatest record so far, the search
+    /// begins again.
+    fn plan(&mut self, log: &Log, max_bytes: u64) -> Result<(Scan, Walk), Found> {
         self.range.start = self.range.start.max(log.start);
         if self.greatest.take_if(|found| found.offset < log.start).is_some() {
             self.scans = None;
         }
-        let mut scans = self.scans.take().unwrap_or_else(|| match self.query {
+        let mut scans = self.scans.take().unwrap_or_else(|| self.all_scans(log));
+        self.drop_needless(&mut scans);
+        let scan = scans.pop().ok_or(Ok(self.greatest))?;
+        self.scans = Some(scans);
+        let walk = Walk::plan(log, self.replica_id, scan.rest.clone(), max_bytes);
+        let mut walk = walk.ok_or(Err(ReadError::Missing))?;
+        walk.cursor = scan.cursor;
+        walk.earliest = match scan.goal {
+            Goal::FirstAtOrAfter(time) => time,
+            Goal::Greatest => self.least_of_interest(),
+        };
+        Ok((scan, walk))
+    }
+
+    fn all_scans(&self, log: &Log) -> Vec<Scan> {
+        let scan = |rest, bound, goal| Scan { rest, bound, goal, cursor: None };
+        match self.query {
             TimeQuery::AtOrAfter(time) => {
-                let (rest, bound) = (self.range.clone(), Timestamp::new(i64::MAX));
-                vec![Scan { rest, bound, goal: Goal::FirstAtOrAfter(time) }]
+                vec![scan(self.range.clone(), Timestamp::new(i64::MAX), Goal::FirstAtOrAfter(time))]
             }
             // The newest part goes first, so that where time only rises one part is read. A record
             // is usually as late as its part's bound, so that is looked for before all are read.
             TimeQuery::Greatest => (log.time_bounds(self.range.clone()).into_iter())
                 .flat_map(|(part, bound)| {
-                    let goals = [Goal::Greatest, Goal::FirstAtOrAfter(bound)];
-                    goals.map(|goal| Scan { rest: part.clone(), bound, goal })
+                    [Goal::Greatest, Goal::FirstAtOrAfter(bound)]
+                        .map(|goal| scan(part.clone(), bound, goal))
                 })
                 .collect(),
-        });
-        self.drop_needless(&mut scans);
-        Some(scans)
+        }
     }
 
     fn drop_needless(&self, scans: &mut Vec<Scan>) {
@@ -162,28 +196,6 @@ impl Search {
 
     fn least_of_interest(&self) -> Timestamp {
         self.greatest.map_or(BEFORE_ALL_TIME, |found| found.timestamp)
-    }
-
-    /// Returns the record that a [`Goal::FirstAtOrAfter`] looks for, if this piece has it.
-    fn scan_piece(&mut self, shared: &Shared, scan: &mut Scan) -> io::Result<Found> {
-        let mut walk = Walk::new(shared, self.replica_id, scan.rest.clone());
-        walk.pause_after(shared.options.segment_bytes / PIECES_PER_SEGMENT);
-        walk.earliest = match scan.goal {
-            Goal::FirstAtOrAfter(time) => time,
-            Goal::Greatest => self.least_of_interest(),
-        };
-        let mut first = None;
-        let walked = walk.run(|batch| {
-            for_each_record(&batch, &scan.rest, |record| match scan.goal {
-                Goal::FirstAtOrAfter(time) => {
-                    first = first.or((record.timestamp >= time).then_some(record));
-                }
-                Goal::Greatest => self.consider(record),
-            });
-            if first.is_some() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
-        })?;
-        scan.rest.start = walk.range.start;
-        Ok(walked.map(|()| first))
     }
 
     fn consider(&mut self, record: TimeMatch) {

@@ -1,0 +1,264 @@
+//! The one write path: decides when the journal takes a group commit, reserves space, or goes on in
+//! a new file.
+//!
+//! # Invariant
+//!
+//! Requests become durable in the order in which they came, and reach the catalog and are answered
+//! only then. A request is admitted to a group commit only if space is reserved for it, and the
+//! reservation is kept well ahead. So when a disk fills up the broker hears of it while writes can
+//! still be taken, the trims and deletes that free space among them.
+
+mod request;
+
+use std::collections::VecDeque;
+use std::io;
+use std::mem::take;
+use std::time::Duration;
+
+use bytes::BytesMut;
+use hawser_model::Instant;
+
+pub use self::request::{Answer, Request, Serial};
+use crate::catalog::Catalog;
+use crate::command::Completion;
+use crate::files::Files;
+use crate::journal::group_commit::{self, Layout};
+use crate::journal::{BLOCK, OpenFile};
+use crate::name::{JournalId, JournalPosition};
+use crate::pacer::Pacer;
+use crate::record::{Entry, Record};
+
+/// Keeps a group commit short and its buffer small. A single request may be larger.
+const USUAL_GROUP_COMMIT_BYTES: u64 = 4 << 20;
+/// Writes wait rather than let recovery have more sealed files to replay than this.
+const MOST_FILES_SINCE_CHECKPOINT: usize = 3;
+/// After each group commit there is a block for naming the next file, and one that stays empty.
+const TRAILING_BYTES: u64 = 2 * BLOCK;
+
+pub struct Commits {
+    open: OpenFile,
+    opened_at: Instant,
+    next_file: JournalId,
+    /// Files that nothing refers to any more, each with the time since when, to be written again.
+    pub spares: VecDeque<(JournalId, Instant)>,
+    /// The journal file at which the last checkpoint stands.
+    pub checkpointed: JournalId,
+    waiting: VecDeque<Request>,
+    submitted: Serial,
+    applied: Serial,
+    space: Space,
+    /// Whether the open file holds anything that makes it worth sealing.
+    has_changes: bool,
+    /// Set by a group commit that has changes. Each tick counts it down.
+    ticks_to_end_marker: Option<u8>,
+    buffer: BytesMut,
+}
+
+/// What has been learnt about free space since the last tick.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Space {
+    Enough,
+    /// Reserving ahead has failed.
+    Short,
+    /// Not even the first waiting request fits.
+    None,
+}
+
+pub struct Job {
+    open: OpenFile,
+    head: JournalPosition,
+    layout: Layout,
+    buffer: BytesMut,
+    kind: Kind,
+}
+
+enum Kind {
+    Commit(Request),
+    /// Reserves the file's first so many bytes.
+    Reserve(u64),
+    Seal {
+        next: JournalId,
+        spare: Option<JournalId>,
+        headroom_bytes: u64,
+    },
+}
+
+impl Commits {
+    pub fn new(
+        open: OpenFile,
+        checkpointed: JournalId,
+        next_file: JournalId,
+        catalog: &Catalog,
+        now: Instant,
+    ) -> Self {
+        Self {
+            open,
+            opened_at: now,
+            next_file,
+            spares: VecDeque::new(),
+            checkpointed,
+            waiting: VecDeque::new(),
+            submitted: Serial::default(),
+            applied: Serial::default(),
+            space: Space::Enough,
+            has_changes: catalog.head().byte > BLOCK,
+            ticks_to_end_marker: None,
+            buffer: BytesMut::new(),
+        }
+    }
+
+    pub fn submit(&mut self, mut request: Request) {
+        self.submitted.0 += 1;
+        request.serial = self.submitted;
+        self.waiting.push_back(request);
+    }
+
+    /// Stands for all the requests so far.
+    pub fn submitted(&self) -> Serial {
+        self.submitted
+    }
+
+    pub fn has_applied(&self, serial: Serial) -> bool {
+        serial <= self.applied
+    }
+
+    pub fn waiting(&self) -> impl Iterator<Item = &Record> {
+        self.waiting.iter().flat_map(|request| &request.records)
+    }
+
+    /// Whether a request is waiting for free space.
+    pub fn is_out_of_space(&self) -> bool {
+        self.space == Space::None
+    }
+
+    pub fn files_since_checkpoint(&self, catalog: &Catalog) -> usize {
+        catalog.contents.sealed.range(self.checkpointed..).count()
+    }
+
+    pub fn waits_for_checkpoint(&self, catalog: &Catalog) -> bool {
+        catalog.head().byte >= catalog.options.journal_file_bytes && !self.may_seal(catalog)
+    }
+
+    /// Lets what failed for lack of space be tried again. Corruption in the last group commit looks
+    /// like a torn write, so a journal that has been idle for a tick is ended with an empty one.
+    pub fn tick(&mut self) {
+        self.space = Space::Enough;
+        if self.ticks_to_end_marker == Some(0) && self.has_applied(self.submitted) {
+            self.submit(Request::default());
+            self.buffer = BytesMut::new();
+        }
+        self.ticks_to_end_marker = self.ticks_to_end_marker.and_then(|ticks| ticks.checked_sub(1));
+    }
+
+    pub fn next_job(&mut self, catalog: &Catalog, pacer: &Pacer, now: Instant) -> Option<Job> {
+        let kind = self.choose(catalog, pacer, now)?;
+        let (open, head, buffer) = (self.open.clone(), catalog.head(), take(&mut self.buffer));
+        Some(Job { open, head, layout: Layout::default(), buffer, kind })
+    }
+
+    fn choose(&mut self, catalog: &Catalog, pacer: &Pacer, now: Instant) -> Option<Kind> {
+        let (options, head) = (&catalog.options, catalog.head());
+        if self.space == Space::None || self.waits_for_checkpoint(catalog) {
+            return None;
+        }
+        let previous_bytes = catalog.contents.sealed.values().next_back().copied().unwrap_or(0);
+        let headroom_bytes = options.headroom_bytes(previous_bytes + head.byte);
+        let first_bytes = self.waiting.front().map_or(0, |first| first.most_bytes);
+        let needed = head.byte + group_commit_bytes(first_bytes) + TRAILING_BYTES;
+        if self.space == Space::Enough {
+            let is_old = self.has_changes && now - self.opened_at >= options.journal_file_age;
+            if (head.byte >= options.journal_file_bytes || is_old) && self.may_seal(catalog) {
+                let spare = self.spares.pop_front().map(|(spare, _)| spare);
+                return Some(Kind::Seal { next: self.next_file, spare, headroom_bytes });
+            } else if self.open.reserved_bytes < needed + headroom_bytes / 2 {
+                return Some(Kind::Reserve(needed + headroom_bytes));
+            }
+        }
+        if self.waiting.is_empty() || now < pacer.next_commit_at() {
+            return None;
+        } else if self.open.reserved_bytes < needed {
+            return Some(Kind::Reserve(needed));
+        }
+        let free_bytes = self.open.reserved_bytes - head.byte - TRAILING_BYTES;
+        let mut group = self.waiting.pop_front()?;
+        while group.most_bytes < USUAL_GROUP_COMMIT_BYTES
+            && let Some(next) = (self.waiting).pop_front_if(|next| {
+                group_commit_bytes(group.most_bytes + next.most_bytes) <= free_bytes
+            })
+        {
+            group.absorb(next);
+        }
+        Some(Kind::Commit(group))
+    }
+
+    fn may_seal(&self, catalog: &Catalog) -> bool {
+        self.files_since_checkpoint(catalog) < MOST_FILES_SINCE_CHECKPOINT
+    }
+
+    pub fn finish(
+        &mut self,
+        job: Job,
+        catalog: &mut Catalog,
+        pacer: &mut Pacer,
+        (began_at, took): (Instant, Duration),
+        out: &mut Vec<Completion>,
+    ) {
+        (self.open, self.buffer) = (job.open, job.buffer);
+        match job.kind {
+            Kind::Reserve(_) => {}
+            Kind::Seal { next, .. } => {
+                catalog.contents.head.byte = job.layout.end;
+                catalog.continue_in(next);
+                (self.next_file, self.opened_at, self.has_changes) = (next.next(), began_at, false);
+            }
+            Kind::Commit(group) => {
+                pacer.note_commit(began_at, took, job.layout.end - job.head.byte);
+                if !group.records.is_empty() {
+                    (self.has_changes, self.ticks_to_end_marker) = (true, Some(1));
+                }
+                self.applied = group.serial;
+                group.apply(catalog, &job.layout, out);
+            }
+        }
+    }
+
+    /// Takes back a job that found no free space.
+    pub fn put_off(&mut self, job: Job) {
+        self.space = match job.kind {
+            Kind::Commit(group) => {
+                self.waiting.push_front(group);
+                Space::None
+            }
+            _ if self.space == Space::Enough => Space::Short,
+            _ => Space::None,
+        };
+    }
+}
+
+fn group_commit_bytes(record_bytes: u64) -> u64 {
+    (group_commit::OVERHEAD_BYTES + record_bytes).next_multiple_of(BLOCK)
+}
+
+impl Job {
+    pub fn run(&mut self, files: &Files) -> io::Result<()> {
+        let Self { open, head, layout, buffer, kind } = self;
+        let mut write = |records: &[Record]| {
+            group_commit::write(&files.folder, &*open.file, *head, records, buffer)
+        };
+        match kind {
+            Kind::Reserve(bytes) => open.reserve(*bytes)?,
+            Kind::Commit(group) => {
+                group.arrange();
+                *layout = write(&group.records)?;
+                files.indexes.add(head.file, &group.records, &layout.frames);
+            }
+            Kind::Seal { next, spare, headroom_bytes } => {
+                let new = OpenFile::create(&files.folder, *next, *spare, *headroom_bytes)?;
+                *layout = write(&[Record::bare(Entry::Continue(*next))])?;
+                files.indexes.add(*next, &[], &[]);
+                OpenFile::seal(&*std::mem::replace(open, new).file, layout.end)?;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,87 @@
+//! A request for the journal: one write of the broker's, a record of background work, or several
+//! of those merged into a group commit.
+
+use std::ops::Range;
+
+use hawser_model::metadata::Witness;
+use hawser_model::{Offset, ReplicaId};
+
+use crate::catalog::Catalog;
+use crate::command::{Change, Compacted, Completion, Ticket};
+use crate::journal::group_commit::{self, Layout};
+use crate::record::{Entry, Record, Writes};
+
+/// Numbers requests from 1.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Serial(pub u64);
+
+/// The default has no effect, but proves that the group commit before it was not torn.
+#[derive(Default)]
+pub struct Request {
+    pub serial: Serial,
+    pub records: Vec<Record>,
+    pub most_bytes: u64,
+    /// The broker's writes among the records, and the ticket of the last.
+    writes: Option<(Writes, Ticket)>,
+    answers: Vec<Answer>,
+}
+
+/// What the broker is told once background work is durable.
+pub enum Answer {
+    Filled(ReplicaId, Range<Offset>),
+    Compacted(ReplicaId, Compacted),
+}
+
+impl Request {
+    pub fn of_write(ticket: Ticket, witness: Witness, changes: Vec<Change>) -> Self {
+        let (records, writes) = Record::of_write(witness, changes);
+        Self { writes: Some((writes, ticket)), ..Self::internal(records, None) }
+    }
+
+    pub fn internal(records: Vec<Record>, answer: Option<Answer>) -> Self {
+        let (most_bytes, answers) = (group_commit::most_bytes(&records), Vec::from_iter(answer));
+        Self { records, most_bytes, answers, ..Self::default() }
+    }
+
+    pub fn absorb(&mut self, later: Self) {
+        self.serial = later.serial;
+        self.records.extend(later.records);
+        self.most_bytes += later.most_bytes;
+        self.answers.extend(later.answers);
+        if let Some((writes, ticket)) = later.writes {
+            let count = writes.count + self.writes.map_or(0, |(earlier, _)| earlier.count);
+            self.writes = Some((Writes { count, ..writes }, ticket));
+        }
+    }
+
+    /// Puts each replica's records side by side, so that its batches can be read in one piece. A
+    /// group commit is durable as a whole or not at all, so the order among replicas is free.
+    pub fn arrange(&mut self) {
+        // An earlier attempt, which found no space, may have left its summary.
+        self.records.retain(|record| record.entry.replica_id().is_some());
+        self.records.sort_by_cached_key(|record| record.entry.replica_id());
+        self.records.extend(self.writes.map(|(writes, _)| Record::bare(Entry::Writes(writes))));
+    }
+
+    /// Applies and answers the request, which has become durable.
+    pub fn apply(self, catalog: &mut Catalog, layout: &Layout, out: &mut Vec<Completion>) {
+        catalog.apply(self.records, layout).unwrap_or_else(|illegal| panic!("{illegal}"));
+        let position = catalog.contents.position;
+        out.extend(self.writes.map(|(_, ticket)| Completion::Durable { ticket, position }));
+        for answer in self.answers {
+            match answer {
+                Answer::Filled(replica_id, range) => {
+                    out.push(Completion::Filled { replica_id, range: range.clone(), stored: true });
+                    // A part that the fill skipped because it was present may have been found
+                    // corrupt since.
+                    let missing = catalog.logs().get(&replica_id).map(|log| log.missing(range));
+                    let missing = missing.into_iter().flatten();
+                    out.extend(missing.map(|range| Completion::Corrupt { replica_id, range }));
+                }
+                Answer::Compacted(replica_id, done) => {
+                    out.push(Completion::Compacted { replica_id, done: Some(done) })
+                }
+            }
+        }
+    }
+}

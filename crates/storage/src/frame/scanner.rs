@@ -1,0 +1,184 @@
+//! Reads the frames of one file, through a window that moves along it.
+//!
+//! # Invariant
+//!
+//! Nothing is returned that has not passed its checksum. A file that is gone or too short reads as
+//! corrupt, and is not an error.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use hawser_model::Offset;
+use hawser_protocol::batch::BatchHeader;
+
+use super::{Frame, MARKER, MOST_HEADER_BYTES, decode};
+use crate::checksum::{SALTED_CHECKSUM_BYTES, Salt, decode_despite_flipped_bit};
+use crate::folder::Folder;
+use crate::fs::{Access, AlignedBuffer, BLOCK_BYTES, File};
+use crate::name::Name;
+use crate::record::Entry;
+
+const BLOCK: u64 = BLOCK_BYTES as u64;
+/// A search for a frame reads this much at first, and twice as much each time up to the most.
+const SEARCH_BYTES: Range<u64> = 16 << 10..1 << 20;
+
+pub struct Scanner {
+    pub file: Option<Arc<dyn File>>,
+    pub salt: Salt,
+    access: Access,
+    /// Nothing beyond this position is read.
+    pub end: u64,
+    /// The least that is read at once.
+    pub read_ahead_bytes: u64,
+    /// What was last read. `window` is shorter if the file ends before that does.
+    covered: Range<u64>,
+    window: Bytes,
+}
+
+/// Consecutive frames, which hold all the batches that a replica has in a range of offsets.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Stretch {
+    pub bytes: Range<u64>,
+    pub offsets: Range<Offset>,
+}
+
+pub enum Step {
+    /// Its body has not been checked yet.
+    Batch(BatchHeader, Frame),
+    /// The batches with these offsets are corrupt. If only one bit is, the header is still known.
+    Corrupt(Range<Offset>, Option<BatchHeader>),
+    End,
+}
+
+impl Scanner {
+    pub fn open(folder: &Folder, name: Name, access: Access, end: u64) -> io::Result<Self> {
+        let (file, salt) = (folder.open(name, access)?, folder.salt(name));
+        let (covered, window) = Default::default();
+        Ok(Self { file, salt, access, end, read_ahead_bytes: 0, covered, window })
+    }
+
+    /// The bytes in the range, unchecked, as far as the file reaches.
+    pub fn bytes(&mut self, range: Range<u64>) -> io::Result<Bytes> {
+        let within = self.load(range)?;
+        Ok(self.window.slice(within))
+    }
+
+    /// The frame at this position, if its header is intact.
+    pub fn frame_at(&mut self, position: u64) -> io::Result<Option<Frame>> {
+        let header = self.load(position..position + MOST_HEADER_BYTES as u64)?;
+        Ok(decode(self.salt, position, &self.window[header]).and_then(Result::ok))
+    }
+
+    /// The frame at this position, if one flipped bit is all that is wrong with its header.
+    pub fn frame_despite_flipped_bit(&mut self, position: u64) -> io::Result<Option<Frame>> {
+        let mut header = self.bytes(position..position + MOST_HEADER_BYTES as u64)?.to_vec();
+        Ok(decode_despite_flipped_bit(&mut header, |it| decode(self.salt, position, it)?.ok()))
+    }
+
+    /// `None` if the body is corrupt.
+    pub fn body(&mut self, frame: &Frame) -> io::Result<Option<Bytes>> {
+        Ok(Some(self.bytes(frame.body.clone())?).filter(|body| frame.has_body(body)))
+    }
+
+    /// The body of the frame at this position, even if one bit of the frame is flipped.
+    pub fn body_despite_flipped_bit(&mut self, position: u64) -> io::Result<Option<Bytes>> {
+        let frame = match self.frame_at(position)? {
+            None => self.frame_despite_flipped_bit(position)?,
+            intact => intact,
+        };
+        frame.map_or(Ok(None), |frame| self.body(&frame))
+    }
+
+    /// The body of the [`Entry::Bare`] at this position, and where it ends, if it is intact.
+    pub fn bare_at(&mut self, position: u64) -> io::Result<Option<(Bytes, u64)>> {
+        let frame = self.frame_at(position)?.filter(|it| matches!(it.entry, Entry::Bare));
+        let Some(frame) = frame else { return Ok(None) };
+        Ok(self.body(&frame)?.map(|body| (body, frame.body.end)))
+    }
+
+    /// The first frame with an intact header that begins in the range.
+    pub fn search(&mut self, range: Range<u64>) -> io::Result<Option<Frame>> {
+        let (mut from, mut step) = (range.start, SEARCH_BYTES.start);
+        while from < range.end {
+            let until = range.end.min(from + step);
+            let bytes = self.bytes(from..until + MOST_HEADER_BYTES as u64)?;
+            let Some(markers) = bytes.get(SALTED_CHECKSUM_BYTES..) else { break };
+            let candidates = memchr::memchr_iter(MARKER, markers);
+            let found = candidates
+                .take_while(|&skip| from + (skip as u64) < until)
+                .find_map(|skip| decode(self.salt, from + skip as u64, &bytes[skip..])?.ok());
+            if found.is_some() {
+                return Ok(found);
+            }
+            (from, step) = (until, SEARCH_BYTES.end.min(2 * step));
+        }
+        Ok(None)
+    }
+
+    /// Takes the next batch off the front of a stretch, or as little as covers the corruption there.
+    pub fn step(&mut self, rest: &mut Stretch) -> io::Result<Step> {
+        let position = rest.bytes.start;
+        if rest.bytes.is_empty() {
+            return Ok(Step::End);
+        }
+        if let Some((header, frame)) = rest.own(self.frame_at(position)?) {
+            (rest.bytes.start, rest.offsets.start) = (frame.body.end, header.end());
+            return Ok(Step::Batch(header, frame));
+        }
+        if let Some((header, frame)) = rest.own(self.frame_despite_flipped_bit(position)?) {
+            (rest.bytes.start, rest.offsets.start) = (frame.body.end, header.end());
+            return Ok(Step::Corrupt(header.base..header.end(), Some(header)));
+        }
+        let (from, next) =
+            (rest.offsets.start, rest.own(self.search(position + 1..rest.bytes.end)?));
+        let next = next.map(|(header, frame)| (frame.position, header.base.max(from)));
+        (rest.bytes.start, rest.offsets.start) = next.unwrap_or((rest.bytes.end, rest.offsets.end));
+        Ok(Step::Corrupt(from..rest.offsets.start, None))
+    }
+
+    /// Moves the window if need be, and returns where in it the range lies.
+    fn load(&mut self, range: Range<u64>) -> io::Result<Range<usize>> {
+        let range = range.start.min(self.end)..range.end.min(self.end);
+        if range.start < self.covered.start || range.end > self.covered.end {
+            self.read(
+                range.start..range.end.max(self.end.min(range.start + self.read_ahead_bytes)),
+            )?;
+        }
+        let within =
+            |position: u64| self.window.len().min((position - self.covered.start) as usize);
+        Ok(within(range.start)..within(range.end))
+    }
+
+    fn read(&mut self, range: Range<u64>) -> io::Result<()> {
+        self.covered = match self.access {
+            Access::Buffered => range,
+            Access::Direct => range.start / BLOCK * BLOCK..range.end.next_multiple_of(BLOCK),
+        };
+        let (start, size) = (self.covered.start, (self.covered.end - self.covered.start) as usize);
+        self.window = match (&self.file, self.access) {
+            (None, _) => Bytes::new(),
+            (Some(file), Access::Buffered) => {
+                let mut buffer = vec![0; size];
+                let read = file.read_at(start, &mut buffer)?;
+                Bytes::from(buffer).slice(..read)
+            }
+            (Some(file), Access::Direct) => {
+                let mut buffer = AlignedBuffer::default();
+                let read = file.read_at(start, buffer.get(size))?;
+                buffer.freeze(read)
+            }
+        };
+        Ok(())
+    }
+}
+
+impl Stretch {
+    /// The frame with its batch's header, if that batch can be one of this stretch.
+    fn own(&self, frame: Option<Frame>) -> Option<(BatchHeader, Frame)> {
+        let header = frame.as_ref()?.entry.batch_header()?;
+        let is_own = header.end() > self.offsets.start && header.base < self.offsets.end;
+        Some(header).filter(|_| is_own).zip(frame)
+    }
+}

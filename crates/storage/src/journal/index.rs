@@ -1,0 +1,142 @@
+//! The index of one journal file: where each replica's batches are in it.
+//!
+//! A group commit puts each replica's batches side by side, so the index lists *runs* of them. Its
+//! file begins with a directory of the replicas, and then has one frame of runs for each.
+//!
+//! # Invariant
+//!
+//! An index lists every batch of its journal file, whether committed, truncated or deleted since.
+//! It follows from that file alone, so it can always be rebuilt.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::Range;
+
+use bytes::{Buf, BufMut, Bytes, BytesMut};
+use hawser_format::FeatureLevel;
+use hawser_model::{Offset, ReplicaId, Timestamp};
+use hawser_protocol::batch::BatchHeader;
+
+use crate::checksum::Salt;
+use crate::frame::{self, BARE_HEADER_BYTES, Scanner, Stretch};
+use crate::record::Entry;
+
+/// A replica's id (8) and the position of its frame (8). The size is fixed so that the directory can
+/// be bisected without being decoded.
+const DIRECTORY_ENTRY_BYTES: usize = 16;
+
+/// Batches of one replica, with consecutive offsets, in consecutive frames.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Run {
+    pub stretch: Stretch,
+    pub greatest_time: Timestamp,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Index {
+    /// Each replica's runs, by position.
+    pub runs: BTreeMap<ReplicaId, Vec<Run>>,
+}
+
+/// A run, relative to the one before it, which keeps the numbers short.
+pub struct StoredRun {
+    skipped_bytes: u64,
+    bytes: u64,
+    skipped_offsets: i64,
+    offsets: u64,
+    later_by: i64,
+}
+
+hawser_format::schema! {
+    fixed StoredRun { skipped_bytes: u64, bytes: u64, skipped_offsets: i64, offsets: u64, later_by: i64 }
+}
+
+impl Index {
+    /// Adds a batch, which lies after all the others. A run ends once it has `most_run_bytes`.
+    pub fn add(
+        &mut self,
+        replica_id: ReplicaId,
+        header: &BatchHeader,
+        frame: Range<u64>,
+        most_run_bytes: u64,
+    ) {
+        let (runs, time) =
+            (self.runs.entry(replica_id).or_default(), header.contents.max_timestamp);
+        match runs.last_mut() {
+            Some(Run { stretch: Stretch { bytes, offsets }, greatest_time })
+                if (bytes.end, offsets.end) == (frame.start, header.base)
+                    && frame.end - bytes.start <= most_run_bytes =>
+            {
+                (bytes.end, offsets.end) = (frame.end, header.end());
+                *greatest_time = time.max(*greatest_time);
+            }
+            _ => {
+                let stretch = Stretch { bytes: frame, offsets: header.base..header.end() };
+                runs.push(Run { stretch, greatest_time: time });
+            }
+        }
+    }
+
+    pub fn encode(&self, salt: Salt) -> BytesMut {
+        let first = (BARE_HEADER_BYTES + self.runs.len() * DIRECTORY_ENTRY_BYTES) as u64;
+        let (mut directory, mut frames) = (Vec::new(), BytesMut::new());
+        for (replica_id, runs) in &self.runs {
+            let body = encode_runs(runs);
+            directory.put_u64_le(replica_id.get());
+            directory
+                .put_u64_le(frame::encode(salt, first, &Entry::Bare, &body, &mut frames).start);
+        }
+        let mut file = BytesMut::with_capacity(first as usize + frames.len());
+        frame::encode(salt, 0, &Entry::Bare, &directory, &mut file);
+        file.put(frames);
+        file
+    }
+
+    /// Reads the runs of one replica, or of all. `None` if the index is corrupt.
+    pub fn read(scanner: &mut Scanner, only: Option<ReplicaId>) -> io::Result<Option<Self>> {
+        let Some((directory, _)) = scanner.bare_at(0)? else { return Ok(None) };
+        let (mut entries, _) = directory.as_chunks::<DIRECTORY_ENTRY_BYTES>();
+        let decode = |mut entry: &[u8]| (ReplicaId::new(entry.get_u64_le()), entry.get_u64_le());
+        if let Some(replica_id) = only {
+            let found = entries.binary_search_by_key(&replica_id, |entry| decode(entry).0);
+            entries = found.map_or(&[], |at| &entries[at..=at]);
+        }
+        let mut runs = BTreeMap::new();
+        for (replica_id, position) in entries.iter().map(|entry| decode(entry)) {
+            let found = scanner.bare_at(position)?.and_then(|(body, _)| decode_runs(&body));
+            let Some(found) = found else { return Ok(None) };
+            runs.insert(replica_id, found);
+        }
+        Ok(Some(Self { runs }))
+    }
+}
+
+fn encode_runs(runs: &[Run]) -> Bytes {
+    let (mut byte, mut offset, mut time) = (0, 0, 0);
+    let stored = runs.iter().map(|Run { stretch: Stretch { bytes, offsets }, greatest_time }| {
+        let stored = StoredRun {
+            skipped_bytes: bytes.start - byte,
+            bytes: bytes.end - bytes.start,
+            skipped_offsets: offsets.start.get().wrapping_sub(offset).cast_signed(),
+            offsets: offsets.end - offsets.start,
+            later_by: greatest_time.get().wrapping_sub(time),
+        };
+        (byte, offset, time) = (bytes.end, offsets.end.get(), greatest_time.get());
+        stored
+    });
+    hawser_format::encode(&Vec::from_iter(stored), FeatureLevel::OLDEST)
+}
+
+fn decode_runs(body: &[u8]) -> Option<Vec<Run>> {
+    let (mut byte, mut offset, mut time) = (0_u64, 0_u64, 0_i64);
+    let runs = hawser_format::decode::<Vec<StoredRun>>(body).ok()?.into_iter().map(|stored| {
+        let start = byte.checked_add(stored.skipped_bytes)?;
+        let base = offset.wrapping_add_signed(stored.skipped_offsets);
+        (byte, offset) = (start.checked_add(stored.bytes)?, base.checked_add(stored.offsets)?);
+        time = time.wrapping_add(stored.later_by);
+        let offsets = Offset::new(base)..Offset::new(offset);
+        let stretch = Stretch { bytes: start..byte, offsets };
+        Some(Run { stretch, greatest_time: Timestamp::new(time) })
+    });
+    runs.collect()
+}

@@ -1,0 +1,149 @@
+//! Finds the index of any journal file: in memory, in its own file, or by rebuilding it.
+//!
+//! # Invariant
+//!
+//! A batch is in an index before the catalog refers to it. An index stays in memory until its file
+//! has been written. No lock is held during I/O.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use hawser_model::ReplicaId;
+use parking_lot::Mutex;
+
+use super::index::{Index, Run};
+use crate::folder::Folder;
+use crate::frame::{Frame, Scanner};
+use crate::fs::{Access, BLOCK_BYTES};
+use crate::name::{JournalId, Name};
+use crate::options::Options;
+use crate::record::{Entry, Record};
+
+pub struct Indexes {
+    /// The index of the file that is being written, and those that have not been stored yet.
+    in_memory: Mutex<BTreeMap<JournalId, Arc<Index>>>,
+    /// Indexes that are being rebuilt, each with the position that it has come to.
+    unfinished: Mutex<BTreeMap<JournalId, (Index, u64)>>,
+    piece_bytes: u64,
+    most_run_bytes: u64,
+}
+
+impl Indexes {
+    pub fn new(options: &Options) -> Self {
+        let (in_memory, unfinished) = Default::default();
+        let (piece_bytes, most_run_bytes) = (options.piece_bytes(), options.seek_bytes());
+        Self { in_memory, unfinished, piece_bytes, most_run_bytes }
+    }
+
+    /// Indexes the batches of a group commit.
+    pub fn add(&self, file: JournalId, records: &[Record], frames: &[Range<u64>]) {
+        let mut in_memory = self.in_memory.lock();
+        let index = Arc::make_mut(in_memory.entry(file).or_default());
+        for (record, frame) in records.iter().zip(frames) {
+            if let Entry::Appended(replica_id, header, _) = &record.entry {
+                index.add(*replica_id, header, frame.clone(), self.most_run_bytes);
+            }
+        }
+    }
+
+    /// One replica's runs. If the index is corrupt, this rebuilds a piece of it and returns `None`.
+    pub fn runs(
+        &self,
+        folder: &Folder,
+        file: JournalId,
+        replica_id: ReplicaId,
+    ) -> io::Result<Option<Vec<Run>>> {
+        if let Some(index) = self.in_memory.lock().get(&file) {
+            return Ok(Some(index.runs.get(&replica_id).cloned().unwrap_or_default()));
+        }
+        let index = self.load(folder, file, Some(replica_id))?;
+        Ok(index.map(|mut index| index.runs.remove(&replica_id).unwrap_or_default()))
+    }
+
+    /// Like [`Self::runs`], for all replicas.
+    pub fn whole(&self, folder: &Folder, file: JournalId) -> io::Result<Option<Index>> {
+        let in_memory = self.in_memory.lock().get(&file).cloned();
+        in_memory.map_or_else(|| self.load(folder, file, None), |it| Ok(Some((*it).clone())))
+    }
+
+    /// Indexes a journal file afresh, up to the position `end`.
+    pub fn rebuild(&self, folder: &Folder, file: JournalId, end: u64) -> io::Result<()> {
+        folder.remove(Name::Index(file))?;
+        while !self.rebuild_piece(folder, file, end)? {}
+        Ok(())
+    }
+
+    /// Writes out one of the indexes in memory that are for files before `head`, and returns its
+    /// file's number and its size.
+    pub fn store_one(
+        &self,
+        folder: &Folder,
+        head: JournalId,
+    ) -> io::Result<Option<(JournalId, u64)>> {
+        let oldest = self.in_memory.lock().range(..head).next().map(|(&id, it)| (id, it.clone()));
+        let Some((id, index)) = oldest else { return Ok(None) };
+        let bytes = index.encode(folder.salt(Name::Index(id)));
+        folder.write(Name::Index(id), 0, &bytes)?;
+        self.in_memory.lock().remove(&id);
+        Ok(Some((id, bytes.len() as u64)))
+    }
+
+    /// Whether memory holds another index than that of the file which is being written.
+    pub fn has_any_to_store(&self) -> bool {
+        self.in_memory.lock().len() > 1
+    }
+
+    fn load(
+        &self,
+        folder: &Folder,
+        file: JournalId,
+        only: Option<ReplicaId>,
+    ) -> io::Result<Option<Index>> {
+        let mut scanner = Scanner::open(folder, Name::Index(file), Access::Buffered, u64::MAX)?;
+        scanner.read_ahead_bytes =
+            if only.is_some() { 2 * BLOCK_BYTES as u64 } else { self.piece_bytes };
+        if let Some(index) = Index::read(&mut scanner, only)? {
+            return Ok(Some(index));
+        }
+        match folder.size(Name::Journal(file))? {
+            0 => Ok(Some(Index::default())),
+            size => self.rebuild_piece(folder, file, size).map(|_| None),
+        }
+    }
+
+    /// Returns true once the index is whole. A batch is left out if its header is beyond repair, or
+    /// the file ends within it.
+    fn rebuild_piece(&self, folder: &Folder, file: JournalId, end: u64) -> io::Result<bool> {
+        let (mut index, mut position) = self.unfinished.lock().remove(&file).unwrap_or_default();
+        let mut scanner = Scanner::open(folder, Name::Journal(file), Access::Buffered, end)?;
+        scanner.read_ahead_bytes = 4 * self.piece_bytes;
+        let until = end.min(position + scanner.read_ahead_bytes);
+        while position < until {
+            let mut frame = scanner.frame_at(position)?;
+            if frame.is_none() {
+                frame = scanner.frame_despite_flipped_bit(position)?;
+            }
+            if frame.is_none() {
+                frame = scanner.search(position..until)?;
+            }
+            position = match &frame {
+                Some(Frame { entry: Entry::Continue(_), .. }) => end,
+                Some(frame) => frame.body.end,
+                None => until,
+            };
+            if let Some(frame) = frame.filter(|_| position <= end)
+                && let Entry::Appended(replica_id, header, _) = frame.entry
+            {
+                index.add(replica_id, &header, frame.position..position, self.most_run_bytes);
+            }
+        }
+        if position < end {
+            self.unfinished.lock().insert(file, (index, position));
+        } else {
+            self.in_memory.lock().insert(file, Arc::new(index));
+        }
+        Ok(position >= end)
+    }
+}

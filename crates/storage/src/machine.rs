@@ -1,0 +1,195 @@
+//! A disk's state machine, the only owner of its catalog. It takes commands, hands out jobs of I/O,
+//! and takes them back when they are done. It does no I/O itself.
+//!
+//! # Invariant
+//!
+//! Each work queue has at most one job out at a time. A job carries all that it needs, so it never
+//! looks at the catalog, and whatever it finds is judged against the catalog when it comes back.
+
+use std::io;
+use std::time::Duration;
+
+use hawser_model::{Instant, Now};
+
+use crate::catalog::Catalog;
+use crate::command::{Change, Command, Completion};
+use crate::commits::{self, Commits, Request};
+use crate::files::Files;
+use crate::maintenance::{self, Context, Maintenance};
+use crate::pacer::{Pacer, Urgency};
+use crate::policy::Policy;
+use crate::reads::{self, Read, Reads, Search, Wanted};
+use crate::work_queue::WorkQueue;
+
+pub struct Machine {
+    pub catalog: Catalog,
+    commits: Commits,
+    reads: Reads,
+    maintenance: Maintenance,
+    pacer: Pacer,
+}
+
+pub enum Job {
+    Journal(commits::Job),
+    Maintenance(maintenance::Job),
+    Read(Box<reads::Job>),
+}
+
+/// How a job went.
+pub struct Outcome {
+    pub began: Now,
+    pub took: Duration,
+    /// False if it ran out of free space.
+    pub is_done: bool,
+}
+
+impl Machine {
+    pub fn new(catalog: Catalog, commits: Commits, maintenance: Maintenance, now: Instant) -> Self {
+        Self { catalog, commits, reads: Reads::default(), maintenance, pacer: Pacer::new(now) }
+    }
+
+    pub fn accept(&mut self, command: Command, out: &mut Vec<Completion>) {
+        let after = self.commits.submitted();
+        match command {
+            Command::Write { ticket, witness, changes } => {
+                changes.iter().for_each(|change| self.preview(change));
+                self.commits.submit(Request::of_write(ticket, witness, changes));
+            }
+            Command::Read { id, replica_id, range, max_bytes, priority } => {
+                self.reads.add(Read {
+                    id,
+                    replica_id,
+                    range,
+                    wanted: Wanted::Batches { max_bytes, priority },
+                });
+            }
+            Command::ReadHeaders { id, replica_id, range } => {
+                self.reads.add(Read { id, replica_id, range, wanted: Wanted::Headers });
+            }
+            Command::FindTime { id, replica_id, range, query } => {
+                self.reads.add_search(Search::new(id, replica_id, range, query), out);
+            }
+            Command::Fill { replica_id, chunk } => {
+                self.maintenance.fills.add(replica_id, chunk, after)
+            }
+            Command::Compact { replica_id, order } => {
+                self.maintenance.compactor.add(replica_id, order, after)
+            }
+            Command::SetTime(time) => self.maintenance.cluster_time = time,
+            Command::Retain { replica_id, retention, compaction } => {
+                self.catalog.policies.insert(replica_id, Policy { retention, compaction });
+                self.maintenance.retainer.note_new_policy(replica_id);
+            }
+        }
+    }
+
+    /// Background work is recorded behind the writes that are waiting. So work that one of those
+    /// would make wrong is cancelled as soon as the write is submitted.
+    fn preview(&mut self, change: &Change) {
+        match *change {
+            Change::Create { replica_id, .. }
+            | Change::Delete { replica_id }
+            | Change::Forget { replica_id, .. } => {
+                self.maintenance.fills.cancel(replica_id);
+                self.maintenance.compactor.cancel(replica_id);
+            }
+            Change::Mark { replica_id, .. } => self.maintenance.compactor.cancel(replica_id),
+            _ => {}
+        }
+        if let Change::Delete { replica_id } = change {
+            self.catalog.policies.remove(replica_id);
+        }
+    }
+
+    pub fn next_job(
+        &mut self,
+        queue: WorkQueue,
+        now: Now,
+        out: &mut Vec<Completion>,
+    ) -> Option<Job> {
+        match queue {
+            WorkQueue::Journal => {
+                // This queue also answers fills, so it alone can report corruption in their order.
+                let corrupt = self.catalog.unreported.drain(..);
+                out.extend(
+                    corrupt.map(|(replica_id, range)| Completion::Corrupt { replica_id, range }),
+                );
+                self.commits.next_job(&self.catalog, &self.pacer, now.instant).map(Job::Journal)
+            }
+            WorkQueue::Maintenance => {
+                let job = self
+                    .maintain(now, out, |maintenance, pacer, cx| maintenance.next_job(pacer, cx));
+                job.map(Job::Maintenance)
+            }
+            WorkQueue::Reads => {
+                self.reads.next_job(&self.catalog, out).map(|job| Job::Read(Box::new(job)))
+            }
+        }
+    }
+
+    pub fn finish(&mut self, job: Job, outcome: Outcome, out: &mut Vec<Completion>) {
+        let Outcome { began, took, is_done } = outcome;
+        if !is_done {
+            self.maintenance.free_space.note_refusal(out);
+        }
+        match job {
+            Job::Journal(job) if is_done => self.commits.finish(
+                job,
+                &mut self.catalog,
+                &mut self.pacer,
+                (began.instant, took),
+                out,
+            ),
+            Job::Journal(job) => self.commits.put_off(job),
+            Job::Maintenance(job) => self.maintain(began, out, |maintenance, pacer, cx| {
+                maintenance.finish(job, is_done, pacer, cx)
+            }),
+            Job::Read(job) => {
+                if let Some(cost) = self.reads.finish(*job, &mut self.catalog, out) {
+                    self.pacer.charge(cost, Urgency::Optional { is_behind: false }, began.instant);
+                }
+            }
+        }
+    }
+
+    /// Another queue that may have been given work by what this one has just done.
+    pub fn roused_by(&self, queue: WorkQueue) -> Option<WorkQueue> {
+        match queue {
+            WorkQueue::Journal => (self.maintenance.follows_journal(&self.catalog, &self.commits))
+                .then_some(WorkQueue::Maintenance),
+            WorkQueue::Maintenance => Some(WorkQueue::Journal),
+            WorkQueue::Reads => (!self.catalog.unreported.is_empty()).then_some(WorkQueue::Journal),
+        }
+    }
+
+    /// The journal takes no group commit before this time.
+    pub fn next_commit_at(&self) -> Instant {
+        self.pacer.next_commit_at()
+    }
+
+    pub fn next_maintenance_at(&self) -> Instant {
+        self.maintenance.wake_at()
+    }
+
+    fn maintain<T>(
+        &mut self,
+        now: Now,
+        out: &mut Vec<Completion>,
+        act: impl FnOnce(&mut Maintenance, &mut Pacer, &mut Context) -> T,
+    ) -> T {
+        let Self { catalog, commits, maintenance, pacer, .. } = self;
+        let (is_full, piece_bytes) =
+            (maintenance.free_space.is_full, pacer.piece_bytes(catalog.options.piece_bytes()));
+        act(maintenance, pacer, &mut Context { catalog, commits, now, is_full, piece_bytes, out })
+    }
+}
+
+impl Job {
+    pub fn run(&mut self, files: &Files) -> io::Result<()> {
+        match self {
+            Self::Journal(job) => job.run(files),
+            Self::Maintenance(job) => job.run(files),
+            Self::Read(job) => job.run(files),
+        }
+    }
+}

@@ -1,0 +1,17 @@
+//! What every background task is shown of the disk when it plans a job or finishes one.
+
+use hawser_model::Now;
+
+use crate::catalog::Catalog;
+use crate::command::Completion;
+use crate::commits::Commits;
+
+pub struct Context<'a> {
+    pub catalog: &'a mut Catalog,
+    pub commits: &'a mut Commits,
+    pub now: Now,
+    pub is_full: bool,
+    /// How much a job should read or write at once.
+    pub piece_bytes: u64,
+    pub out: &'a mut Vec<Completion>,
+}

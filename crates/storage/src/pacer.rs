@@ -1,0 +1,236 @@
+//! Keeps a disk within what its device can do, without being told what that is.
+//!
+//! A rented device has a budget of operations and of bytes. It is quick until one of them is used
+//! up, and then it stalls, so a stalled group commit is the only sign of either limit. The pacer
+//! answers stalls in two ways, and takes both back while there are none:
+//!
+//! - What the device was given while it stalled becomes its *ceiling*. Background work gets what
+//!   group commits leave below that, so it yields at once when they need more.
+//! - If stalls go on, group commits are spaced further apart. Fewer and larger ones need fewer
+//!   operations for the same bytes.
+//!
+//! # Invariant
+//!
+//! Nothing is held back on a device that has never stalled. A write never waits longer than
+//! [`LONGEST_GAP`] for the pacer, and work that is [needed](Urgency::Needed) always gets
+//! [`LEAST_NEEDED_BYTES_PER_S`].
+
+use std::time::Duration;
+
+use hawser_model::Instant;
+
+/// How often the pace is adjusted.
+const INTERVAL: Duration = Duration::from_millis(100);
+/// A group commit has stalled if it takes longer than four times the quickest, plus this, plus the
+/// time for its bytes at [`QUICK_BYTES_PER_S`].
+const STALL_MARGIN: Duration = Duration::from_millis(3);
+const QUICK_BYTES_PER_S: f64 = 500e6;
+
+const LONGEST_GAP: Duration = Duration::from_millis(40);
+/// Group commits of this size are not spaced further, since their bytes outweigh their operations.
+const AMPLE_COMMIT_BYTES: f64 = 512e3;
+
+/// The share of the ceiling that is used. The rest absorbs the bursts of live traffic.
+const USABLE_SHARE: f64 = 0.85;
+const LEAST_NEEDED_BYTES_PER_S: f64 = 16e6;
+/// What an operation of background work counts as, in bytes.
+const OPERATION_BYTES: u64 = 64 << 10;
+/// A piece of background work holds what its rate allows in this time.
+const PIECE_TIME: Duration = Duration::from_millis(10);
+/// The longest that one job holds up the next.
+const MOST_DEBT: Duration = Duration::from_secs(2);
+
+/// What a background job has asked of the device.
+#[derive(Clone, Copy, Default)]
+pub struct Cost {
+    pub read_bytes: u64,
+    pub written_bytes: u64,
+    /// Writes, fsyncs and discards.
+    pub operations: u64,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Urgency {
+    /// Someone is waiting for it, or the disk would fill up without it.
+    Needed,
+    /// It can be put off for ever. Only while it is falling behind does the pacer probe for more
+    /// bandwidth, since each probe ends in a stall.
+    Optional { is_behind: bool },
+}
+
+pub struct Pacer {
+    quickest: Option<Duration>,
+    interval: Interval,
+    /// One bit for each recent interval, the latest lowest, which is set if it had a stall.
+    stalls: u8,
+    last_stall: Option<Instant>,
+
+    /// The least time from the start of one group commit to that of the next.
+    gap: Duration,
+    /// The intervals since the gap was last widened.
+    gap_age: u32,
+    last_commit_at: Instant,
+    next_commit_at: Instant,
+
+    ceiling_bytes_per_s: f64,
+    commit_bytes_per_s: f64,
+    /// The intervals since the ceiling was last set in which background work has wanted more.
+    hungry_intervals: u32,
+    /// The time by which the spare bandwidth allows all the background work so far.
+    paid_until: Instant,
+    /// The same for the needed work alone, at its least rate.
+    needed_paid_until: Instant,
+}
+
+#[derive(Default)]
+struct Interval {
+    start: Instant,
+    commits: u32,
+    commit_bytes: u64,
+    quickest: Option<Duration>,
+    has_stalled: bool,
+    /// What background work has written and read, with its operations counted as written bytes.
+    written_bytes: u64,
+    read_bytes: u64,
+    is_hungry: bool,
+}
+
+impl Cost {
+    /// A write and its fsync.
+    pub fn of_write(written_bytes: u64) -> Self {
+        Self { written_bytes, operations: 3, ..Self::default() }
+    }
+
+    pub fn of_read(read_bytes: u64) -> Self {
+        Self { read_bytes, ..Self::default() }
+    }
+}
+
+impl Pacer {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            quickest: None,
+            interval: Interval { start: now, ..Interval::default() },
+            stalls: 0,
+            last_stall: None,
+            gap: Duration::ZERO,
+            gap_age: 0,
+            last_commit_at: now,
+            next_commit_at: now,
+            ceiling_bytes_per_s: f64::INFINITY,
+            commit_bytes_per_s: 0.0,
+            hungry_intervals: 0,
+            paid_until: now,
+            needed_paid_until: now,
+        }
+    }
+
+    pub fn next_commit_at(&self) -> Instant {
+        self.next_commit_at
+    }
+
+    pub fn note_commit(&mut self, began_at: Instant, took: Duration, bytes: u64) {
+        let quickest = *self.quickest.insert(self.quickest.map_or(took, |it| it.min(took)));
+        let for_bytes = Duration::from_secs_f64(bytes as f64 / QUICK_BYTES_PER_S);
+        let interval = &mut self.interval;
+        interval.quickest = Some(interval.quickest.map_or(took, |it| it.min(took)));
+        interval.has_stalled |= took > 4 * quickest + STALL_MARGIN + for_bytes;
+        interval.commits += 1;
+        interval.commit_bytes += bytes;
+        self.adjust(began_at + took);
+
+        let gathered_in = began_at - std::mem::replace(&mut self.last_commit_at, began_at);
+        let ample_after = gathered_in.min(LONGEST_GAP).mul_f64(AMPLE_COMMIT_BYTES / bytes as f64);
+        self.next_commit_at = began_at + self.gap.min(ample_after);
+    }
+
+    /// When background work of this urgency may begin.
+    pub fn turn_of(&mut self, urgency: Urgency, now: Instant) -> Instant {
+        self.adjust(now);
+        let may_probe = urgency != Urgency::Optional { is_behind: false };
+        self.interval.is_hungry |= may_probe && self.paid_until > now;
+        match urgency {
+            Urgency::Needed => self.paid_until.min(self.needed_paid_until),
+            Urgency::Optional { .. } => self.paid_until,
+        }
+    }
+
+    pub fn charge(&mut self, cost: Cost, urgency: Urgency, began_at: Instant) {
+        let written_bytes = cost.written_bytes + cost.operations * OPERATION_BYTES;
+        self.interval.written_bytes += written_bytes;
+        self.interval.read_bytes += cost.read_bytes;
+        let pay = |until: Instant, bytes_per_s: f64| {
+            let time =
+                Duration::from_secs_f64((written_bytes + cost.read_bytes) as f64 / bytes_per_s);
+            (until.max(began_at) + time).min(began_at + MOST_DEBT)
+        };
+        self.paid_until = pay(self.paid_until, self.spare_bytes_per_s());
+        if urgency == Urgency::Needed {
+            self.needed_paid_until = pay(self.needed_paid_until, LEAST_NEEDED_BYTES_PER_S);
+        }
+    }
+
+    /// How much a background job should write at once: from one to eight times `least`.
+    pub fn piece_bytes(&self, least: u64) -> u64 {
+        ((self.spare_bytes_per_s() * PIECE_TIME.as_secs_f64()) as u64).clamp(least, 8 * least)
+    }
+
+    pub fn has_stalled_within(&self, time: Duration, now: Instant) -> bool {
+        self.last_stall.is_some_and(|at| now - at < time)
+    }
+
+    fn spare_bytes_per_s(&self) -> f64 {
+        (USABLE_SHARE * self.ceiling_bytes_per_s - self.commit_bytes_per_s).max(1.0)
+    }
+
+    fn adjust(&mut self, now: Instant) {
+        let length = now - self.interval.start;
+        if length < INTERVAL {
+            return;
+        }
+        let past =
+            std::mem::replace(&mut self.interval, Interval { start: now, ..Interval::default() });
+        // A device may become slower for good, so what was quickest is slowly forgotten.
+        let forgotten = self.quickest.map(|it| it + it / 128);
+        self.quickest = past.quickest.map_or(self.quickest, |it| forgotten.min(Some(it)));
+        let rate = |bytes: u64| bytes as f64 / length.as_secs_f64();
+        self.commit_bytes_per_s = rate(past.commit_bytes).midpoint(self.commit_bytes_per_s);
+        self.stalls = self.stalls << 1 | u8::from(past.has_stalled);
+        let written = rate(past.commit_bytes + past.written_bytes);
+        if !past.has_stalled {
+            self.relax(&past, written, length);
+        } else if self.stalls & 0b110 != 0 {
+            // One stall may be chance. A device that is at its limit stalls again and again.
+            self.last_stall = Some(now);
+            self.back_off(&past, written + rate(past.read_bytes), length);
+        }
+    }
+
+    fn back_off(&mut self, past: &Interval, given_bytes_per_s: f64, length: Duration) {
+        let has_background_work = past.written_bytes + past.read_bytes > 0;
+        // Without this reason to widen the gap, group commits would keep all the operations of a
+        // slow device to themselves.
+        let is_starving = past.is_hungry && self.spare_bytes_per_s() < LEAST_NEEDED_BYTES_PER_S;
+        if has_background_work {
+            self.ceiling_bytes_per_s = self.ceiling_bytes_per_s.min(given_bytes_per_s);
+            self.hungry_intervals = 0;
+        }
+        if self.stalls & 0b111 == 0b111 || is_starving {
+            let sustained = length / past.commits;
+            self.gap = (2 * self.gap.max(sustained.min(LONGEST_GAP / 4))).min(LONGEST_GAP);
+            (self.stalls, self.gap_age) = (0, 0);
+        }
+    }
+
+    /// Both changes are slight just after a stall, when the limit is near, and then speed up. The
+    /// gap is halved in eight seconds, and the ceiling is doubled in seven.
+    fn relax(&mut self, past: &Interval, written_bytes_per_s: f64, length: Duration) {
+        self.gap_age = self.gap_age.saturating_add(length.div_duration_f64(INTERVAL) as u32);
+        self.gap = self.gap.mul_f64((1.0 - f64::from(self.gap_age) / 5000.0).max(0.5));
+        // Reads prove nothing, since they may be cached, or have a budget of their own.
+        if past.is_hungry && written_bytes_per_s > self.ceiling_bytes_per_s / 2.0 {
+            self.hungry_intervals += 1;
+            self.ceiling_bytes_per_s *= 1.0 + f64::from(self.hungry_intervals) / 3500.0;
+        }
+    }
+}

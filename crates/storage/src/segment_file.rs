@@ -1,0 +1,53 @@
+//! Writes a segment's own file, for sorting, backfill and compaction alike.
+//!
+//! The file has no index. Its frames can be found from any position, and they ascend by offset and
+//! by the greatest timestamp so far, so a reader bisects the file itself.
+//!
+//! # Invariant
+//!
+//! The catalog learns of bytes in the file only once they are durable. Whatever lies beyond those
+//! is never read, and is overwritten by the next append.
+
+use std::io;
+
+use bytes::BytesMut;
+use hawser_model::{ReplicaId, Timestamp};
+use hawser_protocol::batch::{Batch, BatchHeader};
+
+use crate::folder::Folder;
+use crate::frame::{self, MOST_HEADER_BYTES};
+use crate::record::Entry;
+use crate::segment::{Origin, Segment, Sorted};
+
+/// Writes and fsyncs batches at the end of the file, and returns its new state.
+pub fn append(
+    folder: &Folder,
+    replica_id: ReplicaId,
+    segment: &Segment,
+    batches: &[Batch],
+) -> io::Result<Sorted> {
+    let (name, position, mut sorted) =
+        (segment.name(replica_id), segment.sorted.bytes, segment.sorted);
+    let most_bytes = batches.iter().map(|batch| MOST_HEADER_BYTES + batch.body.len()).sum();
+    let (salt, mut frames) = (folder.salt(name), BytesMut::with_capacity(most_bytes));
+    for Batch { header, body } in batches {
+        let time = header.contents.max_timestamp;
+        sorted.greatest_time = sorted.greatest_time.max(time);
+        let entry = Entry::Sorted(*header, sorted.greatest_time.get().abs_diff(time.get()));
+        sorted.bytes = frame::encode(salt, position, &entry, body, &mut frames).end;
+        sorted.end = header.end();
+    }
+    if !frames.is_empty() {
+        let file = folder.write(name, position, &frames)?;
+        // Consumers that lag are likely to read what has just been sorted, but not old history.
+        if segment.origin != Origin::Append {
+            file.release(position..sorted.bytes);
+        }
+    }
+    Ok(sorted)
+}
+
+/// The greatest timestamp in the file up to and including a batch, from its [`Entry::Sorted`].
+pub fn greatest_time_through(header: &BatchHeader, time_lead: u64) -> Timestamp {
+    Timestamp::new(header.contents.max_timestamp.get().saturating_add_unsigned(time_lead))
+}
