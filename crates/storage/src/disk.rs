@@ -68,7 +68,9 @@ impl Disk {
         };
         // Recovery has queued a group commit. It is written now, so that what is about to be
         // reported can never be mistaken for a torn tail.
-        while disk.do_job(WorkQueue::Journal, now, &mut Vec::new())? {}
+        let mut early = Vec::new();
+        while disk.do_job(WorkQueue::Journal, now, &mut early)? {}
+        disk.machine.lock().undelivered = early;
         Ok((disk, recovered))
     }
 
@@ -166,6 +168,7 @@ impl Disk {
     /// The state machine, with every command that has been submitted.
     fn machine(&self, out: &mut Vec<Completion>) -> MutexGuard<'_, Machine> {
         let mut machine = self.machine.lock();
+        out.append(&mut machine.undelivered);
         let commands = take(&mut *self.inbox.lock());
         commands.into_iter().for_each(|command| machine.accept(command, out));
         machine

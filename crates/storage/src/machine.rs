@@ -23,6 +23,8 @@ use crate::work_queue::WorkQueue;
 
 pub struct Machine {
     pub catalog: Catalog,
+    /// What was found while the disk was being opened, such as that it is full.
+    pub undelivered: Vec<Completion>,
     commits: Commits,
     reads: Reads,
     maintenance: Maintenance,
@@ -45,7 +47,8 @@ pub struct Outcome {
 
 impl Machine {
     pub fn new(catalog: Catalog, commits: Commits, maintenance: Maintenance, now: Instant) -> Self {
-        Self { catalog, commits, reads: Reads::default(), maintenance, pacer: Pacer::new(now) }
+        let (undelivered, reads) = Default::default();
+        Self { catalog, undelivered, commits, reads, maintenance, pacer: Pacer::new(now) }
     }
 
     pub fn accept(&mut self, command: Command, out: &mut Vec<Completion>) {

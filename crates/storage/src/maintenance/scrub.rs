@@ -132,7 +132,10 @@ impl Scrub {
     /// The first thing to check at or after the bookmark.
     fn next_target(&mut self, cx: &mut Context) -> Target {
         let (head, next_file) = *self.horizon.get_or_insert_with(|| {
-            self.total_bytes = cx.catalog.logs().values().map(|log| log.history.bytes()).sum();
+            let segments = cx.catalog.logs().values().flat_map(|it| it.history.segments().values());
+            let sealed = cx.catalog.contents.sealed.values().copied();
+            let files = segments.map(|it| it.sorted.bytes).chain(sealed);
+            self.total_bytes = files.sum::<u64>() + cx.catalog.head().byte;
             (cx.catalog.head().file, cx.catalog.new_file_id())
         });
         let (from_replica, mut from_segment) = match self.bookmark.place {

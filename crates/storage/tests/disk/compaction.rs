@@ -9,7 +9,7 @@ use hawser_storage::{
     Change, Command, Compacted, CompactionOrder, Completion, Options, ReadError, WorkQueue,
 };
 
-use crate::rig::{REPLICA, Rig, deferring, offsets};
+use crate::rig::{PLACES, REPLICA, Rig, offsets, quiet};
 
 const TRUCK: ProducerId = ProducerId::new(5);
 const EPOCH: ProducerEpoch = ProducerEpoch::new(0);
@@ -91,12 +91,16 @@ fn long_log() -> Vec<String> {
 
 #[test]
 fn only_each_keys_last_record_is_left_and_nothing_beyond_the_order_counts() {
-    let (mut rig, end) = holding(&["a=1 b=1", "a=2", "c=1 a=3", "c", "b=2"]);
+    for place in PLACES {
+        let (mut rig, end) =
+            holding_in(Rig::keeping_in(place, quiet()), &["a=1 b=1", "a=2", "c=1 a=3", "c", "b=2"]);
+        rig.checkpoint();
 
-    let done = compact(&mut rig, order(0..6, 0));
+        let done = compact(&mut rig, order(0..6, 0));
 
-    assert_eq!(done, Some(Compacted { before: Offset::new(6), has_tombstones: true }));
-    assert_eq!(contents(&mut rig, end), ["b=1", "a=3", "c", "b=2"]);
+        assert_eq!(done, Some(Compacted { before: Offset::new(6), has_tombstones: true }));
+        assert_eq!(contents(&mut rig, end), ["b=1", "a=3", "c", "b=2"]);
+    }
 }
 
 #[test]
@@ -169,33 +173,39 @@ fn more_keys_than_fit_in_memory_take_more_passes() {
     }
 
     assert_eq!(contents(&mut rig, end), log[50..]);
-    rig.pass(Duration::from_secs(1));
+    rig.checkpoint();
     assert!(rig.files(".segment").len() <= 2, "the old segments are gone");
 }
 
 #[test]
 fn a_power_loss_at_any_step_loses_no_keys_last_record() {
-    let log: Vec<_> = (0..300).map(|n| format!("{}={n:.<100}", n % 15)).collect();
-    let (mut rig, end) = holding(&log);
-    let (image, mut is_done) = (rig.memory.image(), false);
-    for operations in 0.. {
-        rig.memory.restore(&image);
-        rig.restart();
-        rig.memory.die_after(operations);
-        rig.submit(Command::Compact { replica_id: REPLICA, order: order(0..end, 0) });
-        rig.pass(Duration::from_secs(1));
-        is_done |=
-            rig.heard.iter().any(|it| matches!(it, Completion::Compacted { done: Some(_), .. }));
-        let has_died = rig.memory.has_died();
+    for place in PLACES {
+        let log: Vec<_> = (0..300).map(|n| format!("{}={n:.<100}", n % 15)).collect();
+        let (mut rig, end) = holding_in(Rig::keeping_in(place, quiet()), &log);
+        rig.checkpoint();
+        let (image, mut is_done) = (rig.memory.image(), false);
+        for operations in 0.. {
+            rig.memory.restore(&image);
+            rig.restart();
+            rig.memory.die_after(operations);
+            rig.submit(Command::Compact { replica_id: REPLICA, order: order(0..end, 0) });
+            rig.pass(Duration::from_secs(1));
+            is_done |= rig
+                .heard
+                .iter()
+                .any(|it| matches!(it, Completion::Compacted { done: Some(_), .. }));
+            let has_died = rig.memory.has_died();
 
-        assert_eq!(rig.restart().replicas[0].missing, []);
-        let left = contents(&mut rig, end);
-        assert!(
-            left.ends_with(&log[285..]) && (left.len() == 15 || !is_done),
-            "after {operations}"
-        );
-        if !has_died {
-            return assert!(is_done);
+            assert_eq!(rig.restart().replicas[0].missing, []);
+            let left = contents(&mut rig, end);
+            assert!(
+                left.ends_with(&log[285..]) && (left.len() == 15 || !is_done),
+                "after {operations}"
+            );
+            if !has_died {
+                assert!(is_done);
+                break;
+            }
         }
     }
 }
@@ -219,11 +229,10 @@ fn a_pass_is_given_up_if_history_is_missing_or_the_marks_change() {
 fn sorting_never_brings_back_what_compaction_dropped_meanwhile() {
     let log: Vec<_> = (0..60).map(|scan| format!("parcel={scan}")).collect();
     for maintenance_turns_per_group_commit in 1..12 {
-        let mut rig = Rig::with(Options { sort_delay: Duration::from_secs(1), ..deferring() });
-        rig.pass(rig.options.tick);
+        let rig = Rig::keeping_in(".journal", quiet());
         let (mut rig, end) = holding_in(rig, &log);
         rig.checkpoint();
-        rig.options.defer_bytes = 0;
+        rig.options.sort_delay = Duration::from_secs(1);
         rig.restart();
         rig.run();
 
@@ -256,7 +265,7 @@ fn batches_that_decompress_to_far_more_than_their_size_are_compacted_one_at_a_ti
     let turns = (0..).take_while(|_| rig.work(WorkQueue::Maintenance)).count() as u64;
 
     // Each is decompressed once to note its keys, and once to be copied.
-    assert!(turns >= 2 * BOMBS, "flushes had only {turns} chances to run");
+    assert!(turns >= 2 * BOMBS, "other work had only {turns} chances to run");
     assert!(outcome(&mut rig).is_some());
     assert_eq!(rig.read(0..BOMBS).unwrap().len(), 1);
 }

@@ -1,4 +1,4 @@
-//! Corruption in segments, indexes, saved producer state and checkpoints.
+//! Corruption in segments, sealed journal files, indexes, saved producer state and checkpoints.
 
 use std::time::Duration;
 
@@ -6,12 +6,12 @@ use hawser_model::Offset;
 use hawser_storage::fs::FileSystem;
 use hawser_storage::{Change, Completion, OpenError, Options, ReadError, SavedState};
 
-use crate::rig::{REPLICA, Rig, batches, offsets};
+use crate::rig::{PLACES, REPLICA, Rig, batches, offsets, quiet};
 
 const A_PASS_OF_THE_SCRUB: Duration = Duration::from_secs(4);
 const LARGE_STATE: [u8; 5000] = [3; 5000];
 
-/// Sixty batches in five segments, with nothing left in the journal.
+/// Sixty batches in five segments, with nothing left for recovery to replay.
 fn settled(mut rig: Rig) -> Rig {
     rig.append(0..60);
     rig.save(60, &LARGE_STATE);
@@ -21,30 +21,39 @@ fn settled(mut rig: Rig) -> Rig {
 
 #[test]
 fn a_reader_is_refused_a_corrupted_batch_until_it_is_repaired() {
-    let mut rig = settled(Rig::new());
-    rig.corrupt_record(".segment", 20);
+    for place in PLACES {
+        let mut rig = settled(Rig::keeping_in(place, quiet()));
+        rig.corrupt_record(place, 20);
 
-    assert_eq!(rig.read(0..60), Err(ReadError::Missing));
-    assert_eq!(rig.take_corruption(), [offsets(20..21)]);
-    assert_eq!(rig.read(0..20), Ok(batches(0..20)));
-    assert_eq!(rig.read(21..60), Ok(batches(21..60)));
+        assert_eq!(rig.read(0..60), Err(ReadError::Missing));
+        assert_eq!(rig.take_corruption(), [offsets(20..21)]);
+        assert_eq!(rig.read(0..20), Ok(batches(0..20)));
+        assert_eq!(rig.read(21..60), Ok(batches(21..60)));
 
-    rig.fill(15..25);
-    assert_eq!(rig.read(0..60), Ok(batches(0..60)));
-    assert_eq!(rig.restart().replicas[0].missing, []);
-    assert_eq!(rig.read(0..60), Ok(batches(0..60)));
+        rig.fill(15..25);
+        assert_eq!(rig.read(0..60), Ok(batches(0..60)));
+        assert_eq!(rig.restart().replicas[0].missing, []);
+        assert_eq!(rig.read(0..60), Ok(batches(0..60)));
+    }
 }
 
 #[test]
 fn a_blanked_stretch_costs_only_the_batches_that_it_touches() {
-    let mut rig = settled(Rig::with(Options::tiny()));
-    let ((name, from), (_, to)) = (rig.find(".segment", 16), rig.find(".segment", 19));
-    rig.overwrite(&name, from, &vec![0; (to - from) as usize]);
+    for place in PLACES {
+        let mut rig = settled(Rig::keeping_in(place, Options::tiny()));
+        let ((name, from), (_, to)) = (rig.find(place, 16), rig.find(place, 19));
+        rig.overwrite(&name, from, &vec![0; (to - from) as usize]);
 
-    rig.pass(A_PASS_OF_THE_SCRUB);
+        rig.pass(A_PASS_OF_THE_SCRUB);
 
-    assert_eq!(rig.take_corruption(), [offsets(16..17), offsets(17..20)]);
-    assert_eq!(rig.read(20..60), Ok(batches(20..60)));
+        // The journal's index knows where each of these batches began.
+        let lost = match place {
+            ".journal" => Vec::from_iter((16..20).map(|offset| offsets(offset..offset + 1))),
+            _ => vec![offsets(16..17), offsets(17..20)],
+        };
+        assert_eq!(rig.take_corruption(), lost);
+        assert_eq!(rig.read(20..60), Ok(batches(20..60)));
+    }
 }
 
 #[test]
@@ -58,6 +67,44 @@ fn every_flipped_bit_of_a_segment_is_found() {
         rig.memory.flip_bit(&name, byte * 8 + byte % 8);
         assert_eq!(rig.restart().replicas[0].missing.len(), 1, "byte {byte}");
     }
+}
+
+#[test]
+fn every_flipped_bit_of_a_batch_in_a_sealed_journal_file_is_found() {
+    let mut rig = Rig::keeping_in(".journal", quiet());
+    rig.append(0..3);
+    rig.checkpoint();
+    let (image, (name, from), (_, to)) =
+        (rig.memory.image(), rig.find(".journal", 0), rig.find(".journal", 2));
+    for byte in from..to {
+        rig.memory.restore(&image);
+        rig.memory.flip_bit(&name, byte * 8 + byte % 8);
+        let missing = rig.restart().replicas.remove(0).missing;
+        assert!(matches!(&missing[..], [gap] if gap.end - gap.start == 1), "byte {byte}");
+    }
+}
+
+#[test]
+fn a_deleted_or_shortened_journal_file_is_missing_rather_than_a_shorter_log() {
+    let mut rig = Rig::keeping_in(".journal", quiet());
+    for range in [0..20, 20..40] {
+        rig.append(range);
+        rig.checkpoint();
+    }
+    rig.append(40..60);
+    rig.save(60, b"state");
+    rig.checkpoint();
+    let (newest, at) = rig.find(".journal", 57);
+    rig.shorten(&newest, at);
+    rig.remove(&rig.find(".journal", 0).0);
+
+    let found = rig.restart().replicas.remove(0);
+
+    assert_eq!((found.start, found.committed), (Offset::ZERO, Offset::new(60)));
+    assert_eq!(found.missing, [offsets(0..20), offsets(57..60)]);
+    rig.append(60..62);
+    assert_eq!(rig.read(20..57), Ok(batches(20..57)));
+    assert_eq!(rig.read(60..62), Ok(batches(60..62)));
 }
 
 #[test]
@@ -77,7 +124,11 @@ fn a_deleted_or_shortened_segment_is_missing_rather_than_a_shorter_log() {
 
 #[test]
 fn a_corrupt_index_gives_no_wrong_answer_and_is_rebuilt() {
-    let mut rig = settled(Rig::new());
+    let mut rig = Rig::keeping_in(".journal", quiet());
+    for range in [0..30, 30..60] {
+        rig.append(range);
+        rig.checkpoint();
+    }
     let indexes = rig.files(".index");
     let contents =
         |rig: &Rig| indexes.iter().map(|it| rig.memory.read(it).unwrap()).collect::<Vec<_>>();
@@ -89,6 +140,7 @@ fn a_corrupt_index_gives_no_wrong_answer_and_is_rebuilt() {
         assert_eq!(rig.read(offset..offset + 1), Ok(batches(offset..offset + 1)));
     }
 
+    rig.pass(rig.options.tick);
     assert_eq!(rig.take_corruption(), []);
     assert_eq!(contents(&rig), intact);
 }
@@ -154,45 +206,49 @@ fn a_backfill_resumes_after_a_crash_and_continues_its_own_segment() {
 
 /// About 230 kB, with a corrupt batch near the end. At its least rate the scrub would take half a
 /// minute to get there.
-fn corrupt_near_the_end(options: Options) -> Rig {
-    let options = Options { segment_bytes: 1 << 20, defer_bytes: 0, ..options };
-    let mut rig = Rig::with(Options { scrub_bytes_per_second: 0, ..options.clone() });
+fn corrupt_near_the_end(place: &str, options: Options) -> Rig {
+    let options = Options { segment_bytes: 1 << 20, scrub_bytes_per_second: 0, ..options };
+    let mut rig = Rig::keeping_in(place, options);
     (0..600).step_by(10).for_each(|from| rig.append(from..from + 10));
     rig.save(600, b"state");
     rig.checkpoint();
-    rig.corrupt_record(".segment", 590);
-    rig.options = Options { scrub_bytes_per_second: 8 << 10, ..options };
+    rig.corrupt_record(place, 590);
+    rig.options.scrub_bytes_per_second = 8 << 10;
     rig.restart();
     rig
 }
 
 #[test]
 fn the_scrub_gets_through_a_disk_that_crashes_more_often_than_a_pass_takes() {
-    let mut rig = corrupt_near_the_end(Options::tiny());
-    let mut corruption = Vec::new();
-    for _ in 0..20 {
-        rig.pass(Duration::from_secs(3));
-        corruption.extend(rig.take_corruption());
-        rig.restart();
+    for place in PLACES {
+        let mut rig = corrupt_near_the_end(place, Options::tiny());
+        let mut corruption = Vec::new();
+        for _ in 0..20 {
+            rig.pass(Duration::from_secs(3));
+            corruption.extend(rig.take_corruption());
+            rig.restart();
+        }
+        assert_eq!(corruption.first(), Some(&offsets(590..591)));
     }
-    assert_eq!(corruption.first(), Some(&offsets(590..591)));
 }
 
 #[test]
 fn the_scrub_speeds_up_to_end_a_pass_within_its_period_and_says_how_far_it_is() {
-    let scrub_period = Duration::from_secs(6);
-    let mut rig = corrupt_near_the_end(Options { scrub_period, ..Options::tiny() });
-    let progress = |rig: &Rig| {
-        let mut heard = rig.heard.iter().rev();
-        heard.find_map(|it| if let Completion::Scrubbing(it) = it { Some(*it) } else { None })
-    };
+    for place in PLACES {
+        let scrub_period = Duration::from_secs(6);
+        let mut rig = corrupt_near_the_end(place, Options { scrub_period, ..Options::tiny() });
+        let progress = |rig: &Rig| {
+            let mut heard = rig.heard.iter().rev();
+            heard.find_map(|it| if let Completion::Scrubbing(it) = it { Some(*it) } else { None })
+        };
 
-    rig.pass(scrub_period / 4);
-    let early = progress(&rig).unwrap();
-    assert!((1..early.total_bytes * 3 / 4).contains(&early.checked_bytes), "{early:?}");
-    assert_eq!(early.completed_at, None);
+        rig.pass(scrub_period / 4);
+        let early = progress(&rig).unwrap();
+        assert!((1..early.total_bytes * 3 / 4).contains(&early.checked_bytes), "{early:?}");
+        assert_eq!(early.completed_at, None);
 
-    rig.pass(scrub_period * 3 / 4);
-    assert!(progress(&rig).unwrap().completed_at.is_some());
-    assert_eq!(rig.take_corruption(), [offsets(590..591)]);
+        rig.pass(scrub_period * 3 / 4);
+        assert!(progress(&rig).unwrap().completed_at.is_some());
+        assert_eq!(rig.take_corruption(), [offsets(590..591)]);
+    }
 }

@@ -6,7 +6,7 @@ use hawser_model::Offset;
 use hawser_storage::fs::{Fault, FileSystem};
 use hawser_storage::{Change, Completion, SavedState};
 
-use crate::rig::{REPLICA, Rig, batch, batches};
+use crate::rig::{PLACES, REPLICA, Rig, batches, quiet};
 
 const A_MOMENT: Duration = Duration::from_secs(1);
 
@@ -15,10 +15,12 @@ fn take_fullness(rig: &mut Rig) -> Vec<bool> {
 }
 
 /// Holds 200 batches, has no free space at all, and has writes waiting up to offset `end`.
-fn jammed(end: u64) -> Rig {
-    let mut rig = Rig::new();
+fn jammed(place: &str, end: u64) -> Rig {
+    let mut rig = Rig::keeping_in(place, quiet());
     (0..20).for_each(|n| rig.append(10 * n..10 * n + 10));
     rig.save(200, b"state");
+    rig.checkpoint();
+    rig.checkpoint();
     rig.memory.set_capacity(Some(rig.memory.used_bytes()));
     (20..end / 10).for_each(|n| rig.append(10 * n..10 * n + 10));
     rig.pass(A_MOMENT);
@@ -58,87 +60,96 @@ fn an_idle_disk_notices_that_its_files_are_gone() {
 
 #[test]
 fn a_full_disk_serves_reads_and_comes_back_by_itself() {
-    let mut rig = jammed(400);
-    assert_eq!(rig.read(0..210), Ok(batches(0..210)));
+    for place in PLACES {
+        let mut rig = jammed(place, 400);
+        assert_eq!(rig.read(0..210), Ok(batches(0..210)));
 
-    rig.memory.set_capacity(None);
-    rig.pass(A_MOMENT);
+        rig.memory.set_capacity(None);
+        rig.pass(A_MOMENT);
 
-    assert!(rig.is_all_durable());
-    assert_eq!(take_fullness(&mut rig), [false]);
-    assert_eq!(rig.read(0..400), Ok(batches(0..400)));
+        assert!(rig.is_all_durable());
+        assert_eq!(take_fullness(&mut rig), [false]);
+        assert_eq!(rig.read(0..400), Ok(batches(0..400)));
+    }
 }
 
 #[test]
 fn a_trim_or_a_delete_frees_a_full_disk_although_writes_are_stuck_ahead_of_it() {
-    for change in [
-        Change::Trim { replica_id: REPLICA, start: Offset::new(190) },
-        Change::Delete { replica_id: REPLICA },
-    ] {
-        // The trim frees the space of 182 batches, so the 150 that wait will fit.
-        let mut rig = jammed(350);
-        rig.write(change);
+    for place in PLACES {
+        for change in [
+            Change::Trim { replica_id: REPLICA, start: Offset::new(190) },
+            Change::Delete { replica_id: REPLICA },
+        ] {
+            // The trim frees the space of 182 batches, so the 150 that wait will fit.
+            let mut rig = jammed(place, 350);
+            rig.write(change);
+            rig.pass(A_MOMENT);
+            assert!(rig.is_all_durable());
+        }
+    }
+}
+
+#[test]
+fn a_trim_that_is_stuck_on_a_full_disk_frees_no_batch_that_recovery_needs() {
+    for place in PLACES {
+        let mut rig = Rig::keeping_in(place, quiet());
+        rig.save(0, b"state");
+        (0..20).for_each(|n| rig.append(10 * n..10 * n + 10));
+        rig.checkpoint();
+        rig.memory.set_capacity(Some(0));
+        (20..40).for_each(|n| rig.append(10 * n..10 * n + 10));
+        rig.save(400, b"later state");
+        rig.write(Change::Trim { replica_id: REPLICA, start: Offset::new(190) });
         rig.pass(A_MOMENT);
+        assert!(!rig.is_all_durable());
+        rig.memory.sync_folder().unwrap();
+
+        for _ in 0..2 {
+            let replica = rig.restart().replicas.remove(0);
+            let all = batches(0..replica.committed.get()).into_iter().map(|batch| batch.header);
+            assert!(replica.state.expect("its state is lost").replay.into_iter().eq(all));
+            rig.memory.set_capacity(None);
+            rig.checkpoint();
+        }
+    }
+}
+
+#[test]
+fn saves_are_asked_for_in_time_for_a_trim_to_free_a_full_disk() {
+    for place in PLACES {
+        let mut rig = Rig::keeping_in(place, quiet());
+        for end in (10..=1000).step_by(10) {
+            rig.append(end - 10..end);
+            if !rig.take(|it| matches!(it, Completion::SaveDue { .. }).then_some(())).is_empty() {
+                rig.save(end, b"state");
+            }
+            rig.pass(rig.options.tick);
+        }
+        rig.memory.set_capacity(Some(rig.memory.used_bytes()));
+        (100..140).for_each(|n| rig.append(10 * n..10 * n + 10));
+        rig.save(1400, b"later state");
+        rig.pass(A_MOMENT);
+        assert!(!rig.is_all_durable());
+
+        rig.write(Change::Trim { replica_id: REPLICA, start: Offset::new(1000) });
+        rig.pass(2 * A_MOMENT);
+
         assert!(rig.is_all_durable());
     }
 }
 
-/// Holds 200 batches beyond its saved state, and has freed most of them for a trim that is stuck.
-fn jammed_with_an_unsaved_trim() -> Rig {
-    let mut rig = Rig::new();
-    rig.save(0, b"state");
-    (0..20).for_each(|n| rig.append(10 * n..10 * n + 10));
-    rig.checkpoint();
-    rig.memory.set_capacity(Some(0));
-    (20..40).for_each(|n| rig.append(10 * n..10 * n + 10));
-    rig.save(400, b"later state");
-    rig.write(Change::Trim { replica_id: REPLICA, start: Offset::new(190) });
-    rig.pass(A_MOMENT);
-    assert!(!rig.is_all_durable() && rig.try_find(".segment", 100).is_none());
-    rig.memory.sync_folder().unwrap();
-    rig
-}
-
-#[test]
-fn a_crash_costs_no_state_although_a_full_disk_has_freed_the_batches_that_it_rests_on() {
-    let mut rig = jammed_with_an_unsaved_trim();
-
-    for _ in 0..2 {
-        let replica_id = rig.restart().replicas.remove(0);
-        let all = batches(0..replica_id.committed.get()).into_iter().map(|batch| batch.header);
-        assert!(replica_id.state.expect("its state is lost").replay.into_iter().eq(all));
-        rig.memory.set_capacity(None);
-        rig.checkpoint();
-    }
-}
-
-#[test]
-fn a_disk_that_has_lost_writes_does_not_replay_the_remnants_of_those() {
-    let remnants = jammed_with_an_unsaved_trim().memory.read("remnants").unwrap();
-    let mut rig = Rig::new();
-    rig.overwrite("remnants", 0, &remnants);
-    rig.restart();
-
-    let other = batch(Offset::ZERO, &[7], b"another history");
-    rig.write(Change::Append {
-        replica_id: REPLICA,
-        batches: vec![other.clone()],
-        committed: Offset::new(1),
-    });
-
-    assert_eq!(rig.restart().replicas.remove(0).state.unwrap().replay, [other.header]);
-}
-
 #[test]
 fn a_full_disk_can_be_opened() {
-    let mut rig = jammed(400);
-    rig.faulty.inject(Fault::Full).unwrap();
+    for place in PLACES {
+        let mut rig = jammed(place, 400);
+        rig.faulty.inject(Fault::Full).unwrap();
 
-    let committed = rig.restart().replicas[0].committed.get();
+        let committed = rig.restart().replicas[0].committed.get();
 
-    assert!(committed > 200);
-    assert_eq!(rig.read(0..committed), Ok(batches(0..committed)));
-    assert_eq!(take_fullness(&mut rig), [true]);
+        assert!(committed > 200);
+        assert_eq!(rig.read(0..committed), Ok(batches(0..committed)));
+        assert_eq!(take_fullness(&mut rig), [true]);
+    }
 }
 
 #[test]

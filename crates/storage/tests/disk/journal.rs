@@ -32,7 +32,7 @@ fn all_that_has_arrived_takes_one_write_and_one_fsync() {
     assert_eq!(rig.restart().replicas.len(), 391);
     assert_eq!(
         rig.files("").len(),
-        rig.files(".journal").len() + 3,
+        rig.files(".journal").len() + 2,
         "empty replicas have no files"
     );
 }
@@ -40,18 +40,23 @@ fn all_that_has_arrived_takes_one_write_and_one_fsync() {
 #[test]
 fn the_journal_starts_small_grows_with_traffic_and_stays_bounded() {
     let mut rig = Rig::new();
-    assert_eq!(rig.bytes_in(".journal"), 2 * rig.options.first_journal_file_bytes);
+    let file_bytes = rig.options.journal_file_bytes;
+    assert!(rig.bytes_in(".journal") <= file_bytes);
 
-    (0..500).for_each(|n| rig.append(n..n + 1));
+    // Each append takes a block, so these fill thirty files.
+    for n in 0..500 {
+        rig.append(n..n + 1);
+        rig.pass(rig.options.tick);
+        assert!(rig.bytes_in(".journal") <= 4 * file_bytes);
+    }
 
-    assert!(rig.bytes_in(".journal") > rig.options.checkpoint_bytes);
-    assert!(rig.bytes_in(".journal") <= rig.options.journal_bytes);
+    assert!(rig.bytes_in(".journal") > file_bytes);
     assert_eq!(rig.restart().replicas[0].committed, Offset::new(500));
     assert_eq!(rig.read(0..500), Ok(batches(0..500)));
 }
 
 #[test]
-fn a_write_larger_than_the_whole_journal_is_stored() {
+fn a_write_larger_than_a_journal_file_is_stored() {
     let mut rig = Rig::new();
     let huge = vec![batch(Offset::ZERO, &[0], &vec![7; 1 << 20])];
     rig.write(Change::Append {

@@ -2,10 +2,8 @@
 
 mod compaction;
 mod corrupt;
-mod deferral;
 mod faults;
 mod journal;
-mod large;
 mod maintenance;
 mod model;
 mod opening;
@@ -13,3 +11,4 @@ mod real;
 mod retention;
 mod rig;
 mod search;
+mod sorting;

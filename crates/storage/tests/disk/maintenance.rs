@@ -4,20 +4,19 @@ use std::time::Duration;
 
 use hawser_model::{Offset, ReplicaId};
 use hawser_protocol::peer::backfill::Chunk;
-use hawser_storage::{Change, Command, Completion, SavedState, WorkQueue};
+use hawser_storage::{Change, Command, Completion, Options, SavedState, WorkQueue};
 
-use crate::rig::{REPLICA, Rig, batches, offsets, partition};
+use crate::rig::{REPLICA, Rig, batch, batches, offsets, partition, until_idle};
 
 #[test]
-fn no_other_work_comes_before_the_file_that_the_journal_is_waiting_for() {
+fn no_other_work_comes_before_the_checkpoint_that_the_journal_is_waiting_for() {
     let mut rig = Rig::new();
     let (at, start, state) = (Offset::new(10), Offset::ZERO, SavedState::Full("state".into()));
     rig.write(Change::Jump { replica_id: REPLICA, at, start, state });
     let chunk = Chunk { range: offsets(0..10), batches: batches(0..10) };
     rig.submit(Command::Fill { replica_id: REPLICA, chunk });
 
-    // Only a new file will do for the first write. The rest use up the journal, and need
-    // checkpoints.
+    // Maintenance gets a turn only when the journal can go no further without a checkpoint.
     let large =
         Change::Save { replica_id: REPLICA, at, state: SavedState::Full(vec![7; 64 << 10].into()) };
     for changes in [vec![large]].into_iter().chain(vec![Vec::new(); 200]) {
@@ -33,39 +32,49 @@ fn no_other_work_comes_before_the_file_that_the_journal_is_waiting_for() {
 }
 
 #[test]
-fn a_slow_disk_shows_progress_while_it_flushes_many_replicas() {
+fn a_slow_disk_shows_progress_while_writes_wait_for_a_checkpoint_of_many_replicas() {
     const OPERATION: Duration = Duration::from_millis(20);
     let mut rig = Rig::new();
     let replicas = (100..200).map(ReplicaId::new);
-    let append = |replica_id, end| Change::Append {
-        replica_id,
-        batches: batches(end - 1..end),
-        committed: Offset::new(end),
-    };
-    rig.queue(
-        replicas
-            .clone()
-            .map(|replica_id| Change::Create { replica_id, partition: partition(replica_id) })
-            .collect(),
-    );
+    let create = |replica_id| Change::Create { replica_id, partition: partition(replica_id) };
+    rig.queue(replicas.clone().map(create).collect());
     rig.run();
     rig.memory.set_time_per_operation(OPERATION);
-    rig.queue(replicas.clone().map(|replica_id| append(replica_id, 1)).collect());
-    rig.queue(vec![append(REPLICA, 1)]);
-    while !rig.is_all_durable() {
-        assert!(rig.work(WorkQueue::Journal) || rig.work(WorkQueue::Maintenance));
-    }
 
-    // The backlog is now too long for another batch to be taken.
-    rig.queue(vec![append(REPLICA, 2)]);
-    while rig.work(WorkQueue::Journal) || !rig.is_all_durable() {
-        let before = rig.memory.operations();
-        rig.work(WorkQueue::Maintenance);
-        let took = OPERATION * (rig.memory.operations() - before) as u32;
-        assert!(took < Duration::from_secs(1), "a turn took {took:?}");
+    // Each state needs a file of its own, and together they fill more journal than may be replayed.
+    for replica_id in replicas {
+        let (at, state) = (Offset::new(1), SavedState::Full(vec![7; 5000].into()));
+        let append = Change::Append { replica_id, batches: batches(0..1), committed: at };
+        rig.queue(vec![append, Change::Save { replica_id, at, state }]);
+        while rig.work(WorkQueue::Journal) || !rig.is_all_durable() {
+            let has_to_wait = !rig.is_all_durable() && !rig.work(WorkQueue::Journal);
+            let before = rig.memory.operations();
+            assert!(!has_to_wait || rig.work(WorkQueue::Maintenance));
+            let took = OPERATION * (rig.memory.operations() - before) as u32;
+            assert!(took < Duration::from_secs(1), "a turn took {took:?}");
+        }
     }
 
     assert!(rig.heard.iter().any(|it| matches!(it, Completion::CatchingUp)));
     rig.checkpoint();
-    assert_eq!(rig.files(".segment").len(), 101);
+    rig.pass(Duration::from_secs(60));
+    assert_eq!(rig.files(".segment").len(), 100);
+}
+
+#[test]
+fn a_large_file_is_removed_a_little_at_a_time() {
+    let mut rig = Rig::with(Options { scrub_bytes_per_second: 0, ..Options::default() });
+    let huge = vec![batch(Offset::ZERO, &[0], &vec![7; 40 << 20])];
+    rig.write(Change::Append { replica_id: REPLICA, batches: huge, committed: Offset::new(1) });
+    rig.checkpoint();
+    rig.queue(vec![Change::Delete { replica_id: REPLICA }]);
+
+    let mut sizes = vec![rig.bytes_in(".segment")];
+    until_idle(|work_queue| {
+        sizes.push(rig.bytes_in(".segment"));
+        rig.work(work_queue)
+    });
+
+    sizes.dedup();
+    assert_eq!(sizes.iter().map(|size| size >> 20).collect::<Vec<_>>(), [40, 24, 8, 0]);
 }

@@ -6,7 +6,7 @@ use hawser_model::{DiskId, NodeId, Now};
 use hawser_storage::fs::{FileSystem, MemoryFileSystem};
 use hawser_storage::{Disk, OpenError, Options, Owner, Recovered, check_owner};
 
-use crate::rig::{Rig, owner};
+use crate::rig::{PLACES, Rig, owner, quiet};
 
 fn open(fs: &MemoryFileSystem, owner: &Owner, id: u64) -> Result<Recovered, OpenError> {
     let opened =
@@ -56,23 +56,26 @@ fn a_newer_format_is_refused() {
     let mut rig = Rig::new();
     let mut checkpoint = rig.memory.read("a.checkpoint").unwrap();
     checkpoint[12] += 1;
-    let sum = crc_fast::crc32_iscsi(&checkpoint[12..]);
+    let size = u64::from_le_bytes(checkpoint[16..24].try_into().unwrap()) as usize;
+    let sum = crc_fast::crc32_iscsi(&checkpoint[12..24 + size]);
     checkpoint[8..12].copy_from_slice(&sum.to_le_bytes());
     rig.overwrite("a.checkpoint", 0, &checkpoint);
 
-    assert!(matches!(rig.try_restart(), Err(OpenError::Refused(why)) if why.contains("format 2")));
+    assert!(matches!(rig.try_restart(), Err(OpenError::Refused(why)) if why.contains("format 3")));
 }
 
 #[test]
 fn the_work_of_recovery_does_not_grow_with_the_log() {
-    let operations_to_recover = |batches: u64| {
-        let mut rig = Rig::new();
-        (0..batches / 10).for_each(|n| rig.append(10 * n..10 * n + 10));
-        rig.save(batches, b"state");
-        rig.checkpoint();
-        let before = rig.memory.operations();
-        rig.restart();
-        rig.memory.operations() - before
-    };
-    assert!(operations_to_recover(10_000) <= operations_to_recover(1000) + 10);
+    for place in PLACES {
+        let operations_to_recover = |batches: u64| {
+            let mut rig = Rig::keeping_in(place, quiet());
+            (0..batches / 10).for_each(|n| rig.append(10 * n..10 * n + 10));
+            rig.save(batches, b"state");
+            rig.checkpoint();
+            let before = rig.memory.operations();
+            rig.restart();
+            rig.memory.operations() - before
+        };
+        assert!(operations_to_recover(10_000) <= operations_to_recover(1000) + 10);
+    }
 }

@@ -87,18 +87,23 @@ fn a_log_outlives_its_process_beside_files_that_are_not_ours() {
 
     run(RealFileSystem::new(folder.path()), |running| {
         for priority in [Priority::Client, Priority::Bulk] {
-            let (id, range) = (ReadId(1), offsets(0..2000));
-            running.disk.submit(Command::Read {
-                id,
-                replica_id: REPLICA,
-                range,
-                max_bytes: u32::MAX,
-                priority,
-            });
-            let answer = running.wait_for(|it| matches!(it, Completion::Read { .. }));
-            assert!(
-                matches!(answer, Completion::Read { result: Ok(it), .. } if it.batches == batches(0..2000))
-            );
+            let (mut range, mut all) = (offsets(0..2000), Vec::new());
+            while !range.is_empty() {
+                running.disk.submit(Command::Read {
+                    id: ReadId(1),
+                    replica_id: REPLICA,
+                    range: range.clone(),
+                    max_bytes: u32::MAX,
+                    priority,
+                });
+                let answer = running.wait_for(|it| matches!(it, Completion::Read { .. }));
+                let Completion::Read { result: Ok(chunk), .. } = answer else {
+                    panic!("{answer:?}")
+                };
+                range.start = chunk.range.end;
+                all.extend(chunk.batches);
+            }
+            assert!(all == batches(0..2000));
         }
     });
     assert!(folder.path().join("notes.txt").exists());

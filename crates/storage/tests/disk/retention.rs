@@ -8,7 +8,7 @@ use hawser_storage::{
     Change, Command, Completion, Options, Priority, ReadError, ReadId, SavedState, WorkQueue,
 };
 
-use crate::rig::{REPLICA, Rig, batch, batches, offsets};
+use crate::rig::{PLACES, REPLICA, Rig, batch, batches, offsets, quiet};
 
 const SECOND: Duration = Duration::from_secs(1);
 const TEN_DAYS_MS: i64 = 864_000_000;
@@ -16,7 +16,11 @@ const FOR_EVER: Retention =
     Retention { age: None, bytes: None, segment_age: Duration::MAX, segment_bytes: u64::MAX };
 
 fn retaining(retention: Retention) -> Rig {
-    let mut rig = Rig::new();
+    retaining_in(".segment", retention)
+}
+
+fn retaining_in(place: &str, retention: Retention) -> Rig {
+    let mut rig = Rig::keeping_in(place, quiet());
     rig.submit(Command::Retain { replica_id: REPLICA, retention, compaction: None });
     rig.run();
     rig
@@ -121,7 +125,7 @@ fn a_record_without_a_time_does_not_expire_with_an_old_record_beside_it() {
 }
 
 #[test]
-fn a_batch_that_a_full_disk_cannot_flush_expires_by_its_own_time_with_the_segment_after_it() {
+fn a_batch_that_a_full_disk_cannot_sort_expires_by_its_own_time_with_the_segment_after_it() {
     let mut rig = retaining(Retention { age: Some(10 * SECOND), ..FOR_EVER });
     append_at(&mut rig, 0, 5000, 0);
     jump_to(&mut rig, 5);
@@ -146,12 +150,11 @@ fn an_empty_segment_dates_neither_itself_nor_the_gap_before_it() {
 }
 
 #[test]
-fn the_padding_of_backfilled_history_does_not_count_toward_the_size_that_must_be_kept() {
+fn the_framing_of_backfilled_history_does_not_count_toward_the_size_that_must_be_kept() {
     let size_from = |start| batches(start..100).iter().map(|it| it.size() as u64).sum::<u64>();
     let limit = size_from(50);
     let mut rig = retaining(Retention { bytes: Some(limit), segment_bytes: 3000, ..FOR_EVER });
     jump_to(&mut rig, 100);
-    // Each chunk is padded to a whole block.
     (0..100).for_each(|offset| rig.fill(offset..offset + 1));
 
     assert_eq!(expired_within(&mut rig, 5 * SECOND), Some(50));
@@ -159,21 +162,23 @@ fn the_padding_of_backfilled_history_does_not_count_toward_the_size_that_must_be
 
 #[test]
 fn history_that_a_repair_has_replaced_counts_only_once_toward_the_size_that_must_be_kept() {
-    let limit = batches(30..100).iter().map(|it| it.size() as u64).sum();
-    let mut rig = retaining(Retention { segment_bytes: 3000, ..FOR_EVER });
-    rig.append(0..100);
-    rig.checkpoint();
-    for offset in (30..100).step_by(10) {
-        rig.corrupt_record(".segment", offset);
-        assert!(rig.read(offset..offset + 1).is_err());
-        rig.run();
-        rig.fill(offset..offset + 1);
+    for place in PLACES {
+        let limit = batches(30..100).iter().map(|it| it.size() as u64).sum();
+        let mut rig = retaining_in(place, Retention { segment_bytes: 3000, ..FOR_EVER });
+        rig.append(0..100);
+        rig.checkpoint();
+        for offset in (30..100).step_by(10) {
+            rig.corrupt_record(place, offset);
+            assert!(rig.read(offset..offset + 1).is_err());
+            rig.run();
+            rig.fill(offset..offset + 1);
+        }
+
+        let retention = Retention { bytes: Some(limit), segment_bytes: 3000, ..FOR_EVER };
+        rig.submit(Command::Retain { replica_id: REPLICA, retention, compaction: None });
+
+        assert!(expired_within(&mut rig, 5 * SECOND) <= Some(30));
     }
-
-    let retention = Retention { bytes: Some(limit), segment_bytes: 3000, ..FOR_EVER };
-    rig.submit(Command::Retain { replica_id: REPLICA, retention, compaction: None });
-
-    assert!(expired_within(&mut rig, 5 * SECOND) <= Some(30));
 }
 
 #[test]
@@ -205,7 +210,7 @@ fn retention_by_size_keeps_at_least_that_size() {
     assert_eq!(expired_within(&mut rig, SECOND), None);
 
     rig.save(100, b"state");
-    rig.pass(SECOND);
+    rig.checkpoint();
 
     assert!((10_000..13_500).contains(&rig.bytes_in(".segment")));
     assert_eq!(rig.read(start - 1..100), Err(ReadError::Gone));
@@ -214,15 +219,17 @@ fn retention_by_size_keeps_at_least_that_size() {
 
 #[test]
 fn recovery_replays_from_the_saved_state_although_that_was_trimmed() {
-    let mut rig = Rig::new();
-    rig.append(0..60);
-    rig.save(20, b"state");
-    rig.write(Change::Trim { replica_id: REPLICA, start: Offset::new(60) });
-    rig.checkpoint();
+    for place in PLACES {
+        let mut rig = Rig::keeping_in(place, quiet());
+        rig.append(0..60);
+        rig.save(20, b"state");
+        rig.write(Change::Trim { replica_id: REPLICA, start: Offset::new(60) });
+        rig.checkpoint();
 
-    let state = rig.restart().replicas.remove(0).state.unwrap();
+        let state = rig.restart().replicas.remove(0).state.unwrap();
 
-    assert!(state.replay.into_iter().eq(batches(20..60).iter().map(|batch| batch.header)));
+        assert!(state.replay.into_iter().eq(batches(20..60).iter().map(|batch| batch.header)));
+    }
 }
 
 #[test]
@@ -230,8 +237,10 @@ fn sizes_are_reported_when_they_change_and_only_then() {
     let mut rig = Rig::new();
     rig.pass(SECOND);
     rig.heard.clear();
-    let mut sizes_after = |range| {
-        rig.append(range);
+    let mut sizes_after = |range: std::ops::Range<u64>| {
+        rig.append(range.clone());
+        rig.save(range.end, b"state");
+        rig.checkpoint();
         rig.pass(SECOND);
         let sizes = rig.take(|it| {
             if let Completion::Usage { replicas, .. } = it { Some(replicas) } else { None }

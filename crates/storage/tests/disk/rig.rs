@@ -17,6 +17,8 @@ use hawser_storage::{Change, Command, Completion, Disk, OpenError, Options, Owne
 use hawser_storage::{Priority, ReadError, ReadId, Recovered, SavedState, Ticket};
 
 pub const REPLICA: ReplicaId = ReplicaId::new(17);
+/// The kinds of file that may hold a committed batch for as long as it is kept.
+pub const PLACES: [&str; 2] = [".journal", ".segment"];
 
 pub fn owner() -> Owner {
     Owner { cluster: "harbour".into(), node: NodeId::new(1) }
@@ -57,9 +59,10 @@ pub fn until_idle(mut work: impl FnMut(WorkQueue) -> bool) {
     assert!(turns.any(|worked| !worked), "the disk never comes to rest");
 }
 
-/// Batches stay in the journal, unless the disk is full.
-pub fn unsorted() -> Options {
-    Options { sort_delay: Duration::from_secs(3600), ..Options::tiny() }
+/// The disk does not scrub, and seals a journal file only when that is full.
+pub fn quiet() -> Options {
+    let journal_file_age = Duration::from_secs(3600);
+    Options { scrub_bytes_per_second: 0, journal_file_age, ..Options::tiny() }
 }
 
 pub struct Rig {
@@ -75,8 +78,14 @@ pub struct Rig {
 impl Rig {
     /// Holds one empty replica. It neither scrubs nor takes a checkpoint unless it must.
     pub fn new() -> Self {
-        let journal_file_age = Duration::from_secs(3600);
-        Self::with(Options { scrub_bytes_per_second: 0, journal_file_age, ..Options::tiny() })
+        Self::with(quiet())
+    }
+
+    /// For the journal, a disk that sorts nothing unless it is full.
+    pub fn keeping_in(place: &str, options: Options) -> Self {
+        const A_YEAR: Duration = Duration::from_secs(365 * 24 * 3600);
+        let sort_delay = if place == ".journal" { A_YEAR } else { options.sort_delay };
+        Self::with(Options { sort_delay, ..options })
     }
 
     pub fn with(options: Options) -> Self {
@@ -161,10 +170,18 @@ impl Rig {
         self.run();
     }
 
-    /// Leaves nothing that only the journal holds.
-    pub fn checkpoint(&mut self) {
+    /// Seals the journal's file, so that recovery replays nothing that has been written so far.
+    pub fn seal(&mut self) {
         self.pass(self.options.tick);
         self.now.instant = self.now.instant + self.options.journal_file_age;
+        self.run();
+    }
+
+    /// Seals, sorts and takes a checkpoint. That leaves no committed batch that only the journal
+    /// holds, unless the disk is to keep them there.
+    pub fn checkpoint(&mut self) {
+        self.seal();
+        self.now.instant = self.now.instant + Options::default().sort_delay;
         self.run();
     }
 
@@ -179,7 +196,7 @@ impl Rig {
                 max_bytes: 2000,
                 priority,
             });
-            self.work(WorkQueue::Reads);
+            until_idle(|work_queue| work_queue == WorkQueue::Reads && self.work(work_queue));
             let Some(Completion::Read { result, .. }) = self.heard.pop() else {
                 panic!("no answer")
             };
@@ -202,6 +219,10 @@ impl Rig {
 
     pub fn files(&self, kind: &str) -> Vec<String> {
         self.memory.list().unwrap().into_iter().filter(|name| name.ends_with(kind)).collect()
+    }
+
+    pub fn contents(&self, name: &str) -> Vec<u8> {
+        self.memory.read(name).unwrap()
     }
 
     pub fn bytes_in(&self, kind: &str) -> u64 {

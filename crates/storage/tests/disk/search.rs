@@ -8,15 +8,14 @@ use hawser_storage::{
     Change, Command, Completion, Options, Priority, ReadId, TimeQuery, WorkQueue,
 };
 
-use crate::rig::{REPLICA, Rig, batch, journaling, offsets};
+use crate::rig::{PLACES, REPLICA, Rig, batch, offsets, quiet};
 
 const OPERATION: Duration = Duration::from_millis(50);
 const LATE: i64 = 1_000_000;
 
-/// One segment of 2,000 batches. The first record is the latest, so the index is of no use.
-fn with_misleading_index() -> Rig {
-    let options = Options { scrub_bytes_per_second: 0, segment_bytes: 4 << 20, ..journaling() };
-    let mut rig = Rig::with(options);
+/// One segment of 2,000 batches. The first record is the latest, so bisecting by time is of no use.
+fn with_misleading_times(place: &str) -> Rig {
+    let mut rig = Rig::keeping_in(place, Options { segment_bytes: 4 << 20, ..quiet() });
     rig.write(append(0, &[LATE]));
     (0..20).for_each(|hundred| rig.append((hundred * 100).max(1)..(hundred + 1) * 100));
     rig.checkpoint();
@@ -52,30 +51,40 @@ fn found(rig: &mut Rig) -> Vec<(u64, i64)> {
 
 #[test]
 fn a_long_search_on_a_slow_disk_reports_progress_every_few_operations() {
-    for query in [TimeQuery::Greatest, TimeQuery::AtOrAfter(Timestamp::new(1999))] {
-        let mut rig = with_misleading_index();
-        rig.memory.set_time_per_operation(OPERATION);
-        search(&rig, 1..2000, query);
-        let mut since = rig.memory.stopwatch();
-        while rig.work(WorkQueue::Reads) {
-            let took = rig.memory.stopwatch() - since;
-            assert!(took <= 30 * OPERATION, "{query:?} was silent for {took:?}");
-            since += took;
+    for place in PLACES {
+        for query in [TimeQuery::Greatest, TimeQuery::AtOrAfter(Timestamp::new(1999))] {
+            let mut rig = with_misleading_times(place);
+            rig.memory.set_time_per_operation(OPERATION);
+            search(&rig, 1..2000, query);
+            let mut since = rig.memory.stopwatch();
+            while rig.work(WorkQueue::Reads) {
+                let took = rig.memory.stopwatch() - since;
+                assert!(took <= 30 * OPERATION, "{query:?} was silent for {took:?}");
+                since += took;
+            }
+            assert_eq!(found(&mut rig), [(1999, 1999)]);
         }
-        assert_eq!(found(&mut rig), [(1999, 1999)]);
     }
 }
 
 #[test]
 fn a_read_waits_for_one_piece_of_a_search_however_many_searches_came_before_it() {
-    let mut rig = with_misleading_index();
-    (0..100).for_each(|_| search(&rig, 1..2000, TimeQuery::Greatest));
-    let (range, priority) = (offsets(5..6), Priority::Client);
-    rig.submit(Command::Read { id: ReadId(2), replica_id: REPLICA, range, max_bytes: 1, priority });
+    for place in PLACES {
+        let mut rig = with_misleading_times(place);
+        (0..100).for_each(|_| search(&rig, 1..2000, TimeQuery::Greatest));
+        let (range, priority) = (offsets(5..6), Priority::Client);
+        rig.submit(Command::Read {
+            id: ReadId(2),
+            replica_id: REPLICA,
+            range,
+            max_bytes: 1,
+            priority,
+        });
 
-    rig.work(WorkQueue::Reads);
-    rig.work(WorkQueue::Reads);
-    assert!(matches!(rig.heard.last(), Some(Completion::Read { .. })));
+        rig.work(WorkQueue::Reads);
+        rig.work(WorkQueue::Reads);
+        assert!(matches!(rig.heard.last(), Some(Completion::Read { .. })));
+    }
 }
 
 /// Decoding this batch once for each of its records would take hours.
@@ -93,13 +102,16 @@ fn the_greatest_timestamp_is_found_in_a_large_batch_whose_latest_record_was_dele
 
 #[test]
 fn a_search_by_time_finds_the_first_match_in_offset_order() {
-    let mut rig = Rig::new();
-    rig.write(append(0, &[1000, 3000, 2000, i64::MAX, i64::MAX]));
-    for range in [0..3, 2..3] {
-        search(&rig, range, TimeQuery::AtOrAfter(Timestamp::new(1500)));
+    for place in PLACES {
+        let mut rig = Rig::keeping_in(place, quiet());
+        rig.write(append(0, &[1000, 3000, 2000, i64::MAX, i64::MAX]));
+        rig.checkpoint();
+        for range in [0..3, 2..3] {
+            search(&rig, range, TimeQuery::AtOrAfter(Timestamp::new(1500)));
+            rig.run();
+        }
+        search(&rig, 0..5, TimeQuery::Greatest);
         rig.run();
+        assert_eq!(found(&mut rig), [(1, 3000), (2, 2000), (3, i64::MAX)]);
     }
-    search(&rig, 0..5, TimeQuery::Greatest);
-    rig.run();
-    assert_eq!(found(&mut rig), [(1, 3000), (2, 2000), (3, i64::MAX)]);
 }

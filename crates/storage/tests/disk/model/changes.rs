@@ -70,7 +70,7 @@ fn boundary(random: &mut SmallRng, batches: &[Batch], least: Offset) -> Offset {
 
 fn batches(random: &mut SmallRng, mut base: Offset, most: usize) -> Vec<Batch> {
     let mut batches = Vec::new();
-    // Stretches of the log have large batches, which come to skip the journal.
+    // Stretches of the log have large batches.
     let usual_size = if base.get() / 60 % 3 == 1 { 1200 } else { 40 };
     for _ in 0..random.random_range(0..=most) {
         let records = random.random_range(1..4);

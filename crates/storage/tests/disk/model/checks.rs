@@ -5,11 +5,12 @@ use std::ops::Range;
 use hawser_model::{Offset, ReplicaId, Timestamp};
 use hawser_protocol::peer::backfill::Chunk;
 use hawser_storage::{Change, Command, Completion, Priority, ReadError, ReadId, Recovered};
-use hawser_storage::{RecoveredReplica, SavedState, TimeMatch, TimeQuery};
+use hawser_storage::{RecoveredReplica, SavedState, TimeMatch, TimeQuery, WorkQueue};
 
 use super::reference::{Log, Reference};
 use super::work_queues::WorkQueues;
 use super::{Trouble, World};
+use crate::rig::until_idle;
 
 /// By how much a disk that has lost group commits moves its position on.
 const LEAP: u64 = 1 << 32;
@@ -167,7 +168,7 @@ impl World {
                     max_bytes: 9000,
                     priority,
                 });
-                while work_queues.work(hawser_storage::WorkQueue::Reads, self.now) {}
+                until_idle(|queue| queue == WorkQueue::Reads && work_queues.work(queue, self.now));
                 let mut heard = work_queues.take_heard();
                 let answer = heard.iter().position(|it| matches!(it, Completion::Read { .. }));
                 let Some(Completion::Read { result, .. }) = answer.map(|at| heard.remove(at))
@@ -203,10 +204,14 @@ impl World {
         }
         self.write(work_queues, changes, Reference::default());
         self.settle(work_queues);
+        // The last journal file is sealed, and then kept as a spare for as long again.
+        for _ in 0..2 {
+            self.now.instant = self.now.instant + self.options.journal_file_age;
+            self.settle(work_queues);
+        }
         let mut files = self.fs.files();
-        let fixtures = [".journal", ".index", ".checkpoint", "scrub"];
-        files.retain(|(name, _)| !fixtures.iter().any(|kind| name.ends_with(kind)));
-        assert_eq!(files, []);
+        files.retain(|(name, _)| !name.ends_with(".checkpoint") && name != "scrub");
+        assert!(matches!(&files[..], [(head, _)] if head.ends_with(".journal")), "{files:?}");
     }
 }
 

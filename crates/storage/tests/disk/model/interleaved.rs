@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use hawser_storage::fs::{Access, Claim, File, FileSystem, Space};
 
@@ -59,6 +60,10 @@ impl<T: FileSystem> FileSystem for Interleaved<T> {
 
     fn sync_folder(&self) -> io::Result<()> {
         self.1.around(|| self.0.sync_folder())
+    }
+
+    fn stopwatch(&self) -> Duration {
+        self.0.stopwatch()
     }
 
     fn space(&self) -> io::Result<Space> {

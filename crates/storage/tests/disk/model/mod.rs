@@ -289,8 +289,10 @@ impl World {
 
     /// Runs until all has been answered, and for a few ticks more.
     fn settle(&mut self, work_queues: &WorkQueues) {
-        for _ in 0..8 {
-            self.now.instant = self.now.instant + Options::tiny().tick;
+        // Time passes in small steps, since the pacer may allow only one job in each.
+        const STEPS_PER_TICK: u32 = 20;
+        for _ in 0..8 * STEPS_PER_TICK {
+            self.now.instant = self.now.instant + Options::tiny().tick / STEPS_PER_TICK;
             until_idle(|work_queue| work_queues.work(work_queue, self.now));
             work_queues.take_heard().into_iter().for_each(|completion| self.check(completion));
         }

@@ -1,0 +1,165 @@
+//! Batches stay in the journal until there is time to sort them into segments.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use hawser_model::{Offset, ReplicaId};
+use hawser_storage::{Change, Command, Options, Priority, ReadError, ReadId, WorkQueue};
+
+use crate::rig::{PLACES, REPLICA, Rig, batch, batches, offsets, partition, quiet};
+
+const NEIGHBOUR: ReplicaId = ReplicaId::new(18);
+const SECOND: Duration = Duration::from_secs(1);
+const A_WHILE: Duration = Duration::from_secs(10);
+
+/// Holds this many batches in sealed journal files, and does not sort them.
+fn unsorted(end: u64) -> Rig {
+    let mut rig = Rig::keeping_in(".journal", Options::tiny());
+    (0..end).step_by(20).for_each(|start| rig.append(start..start + 20));
+    rig.checkpoint();
+    rig
+}
+
+fn append_uncommitted(rig: &mut Rig, range: Range<u64>) {
+    let committed = Offset::new(range.start);
+    rig.write(Change::Append { replica_id: REPLICA, batches: batches(range), committed });
+}
+
+#[test]
+fn what_was_written_once_outlasts_checkpoints_and_a_power_loss() {
+    let mut rig = unsorted(2000);
+    append_uncommitted(&mut rig, 2000..2040);
+    rig.checkpoint();
+    assert_eq!(rig.bytes_in(".segment"), 0);
+
+    let found = rig.restart().replicas.remove(0);
+
+    assert_eq!((found.missing, found.uncommitted), (vec![], batches(2000..2040)));
+    assert_eq!(rig.read(0..2000), Ok(batches(0..2000)));
+}
+
+#[test]
+fn once_there_is_time_it_is_sorted_and_the_journal_shrinks_back() {
+    let mut rig = unsorted(4000);
+    assert!(rig.bytes_in(".journal") > 12 * rig.options.journal_file_bytes);
+
+    rig.options.sort_delay = SECOND;
+    rig.restart();
+    rig.pass(A_WHILE);
+
+    assert!((0..4000).step_by(97).all(|offset| rig.try_find(".segment", offset).is_some()));
+    assert!(rig.bytes_in(".journal") <= 2 * rig.options.journal_file_bytes);
+    rig.restart();
+    assert_eq!(rig.read(0..4000), Ok(batches(0..4000)));
+}
+
+#[test]
+fn corruption_in_a_batch_left_in_the_journal_costs_only_that_batch() {
+    let mut rig = unsorted(400);
+    rig.corrupt_record(".journal", 130);
+
+    assert_eq!(rig.read(100..200), Err(ReadError::Missing));
+    assert_eq!(rig.take_corruption(), [offsets(130..131)]);
+    rig.fill(130..131);
+    assert_eq!(rig.read(0..400), Ok(batches(0..400)));
+}
+
+#[test]
+fn the_scrub_finds_corruption_in_the_journal_and_in_an_index_with_no_reader_to_help() {
+    let mut rig = unsorted(1000);
+    rig.corrupt_record(".journal", 130);
+    rig.pass(6 * A_WHILE);
+    assert_eq!(rig.take_corruption(), [offsets(130..131)]);
+
+    let index = rig.files(".index").remove(1);
+    let intact = rig.contents(&index);
+    rig.overwrite(&index, 0, &[0; 8]);
+    rig.pass(6 * A_WHILE);
+    assert_eq!((rig.take_corruption(), rig.contents(&index)), (vec![], intact));
+}
+
+#[test]
+fn where_each_run_of_batches_costs_a_seek_no_piece_of_work_reads_many() {
+    let mut rig = unsorted(1000);
+    rig.options.sort_delay = SECOND;
+    rig.restart();
+    rig.memory.set_time_per_operation(Duration::from_millis(10));
+
+    let (id, range, priority) = (ReadId(0), offsets(0..1000), Priority::Bulk);
+    rig.submit(Command::Read { id, replica_id: REPLICA, range, max_bytes: 8 << 20, priority });
+    let before = rig.memory.operations();
+    rig.work(WorkQueue::Reads);
+    assert!(rig.memory.operations() - before < 50);
+
+    rig.pass(A_WHILE);
+    assert!(rig.try_find(".segment", 999).is_some(), "sorting ends all the same");
+    assert_eq!(rig.read(0..1000), Ok(batches(0..1000)));
+}
+
+#[test]
+fn a_quiet_replica_cannot_pin_the_free_space_of_a_deleted_one() {
+    let mut rig = Rig::new();
+    rig.write(Change::Create { replica_id: NEIGHBOUR, partition: partition(NEIGHBOUR) });
+    for turn in 0..200 {
+        rig.append(turn..turn + 1);
+        let (batches, committed) =
+            (batches(turn * 50..turn * 50 + 50), Offset::new(turn * 50 + 50));
+        rig.write(Change::Append { replica_id: NEIGHBOUR, batches, committed });
+    }
+    let before = rig.memory.used_bytes();
+
+    rig.write(Change::Delete { replica_id: NEIGHBOUR });
+    rig.pass(A_WHILE);
+
+    assert!(rig.memory.used_bytes() < before / 5, "{} of {before}", rig.memory.used_bytes());
+    assert_eq!(rig.read(0..200), Ok(batches(0..200)));
+}
+
+#[test]
+fn a_truncated_batch_stays_in_the_journal_but_is_never_served() {
+    for place in PLACES {
+        let mut rig = Rig::keeping_in(place, Options { segment_bytes: 1 << 20, ..quiet() });
+        rig.append(0..20);
+        let (end, lost) = (Offset::new(20), vec![batch(Offset::new(20), &[0], &[9; 9000])]);
+        rig.write(Change::Append { replica_id: REPLICA, batches: lost, committed: end });
+        rig.write(Change::Truncate { replica_id: REPLICA, end });
+        rig.append(20..40);
+
+        for _ in 0..2 {
+            assert_eq!(rig.read(0..40), Ok(batches(0..40)));
+            rig.restart();
+            assert_eq!(rig.read(0..40), Ok(batches(0..40)));
+            rig.checkpoint();
+        }
+    }
+}
+
+#[test]
+fn trimming_all_that_is_committed_spares_the_uncommitted_batches_beside_it() {
+    for place in PLACES {
+        let mut rig = Rig::keeping_in(place, Options::tiny());
+        rig.append(0..20);
+        append_uncommitted(&mut rig, 20..40);
+        rig.save(20, b"state");
+        rig.write(Change::Trim { replica_id: REPLICA, start: Offset::new(20) });
+        rig.checkpoint();
+        rig.pass(A_WHILE);
+        rig.append(40..60);
+
+        assert_eq!(rig.restart().replicas[0].missing, []);
+        assert_eq!(rig.read(20..60), Ok(batches(20..60)));
+    }
+}
+
+#[test]
+fn corruption_in_an_uncommitted_batch_from_before_the_checkpoint_is_a_lost_tail() {
+    let mut rig = Rig::new();
+    append_uncommitted(&mut rig, 0..40);
+    rig.checkpoint();
+    rig.corrupt_record(".journal", 2);
+
+    let found = rig.restart().replicas.remove(0);
+
+    assert!(found.lost_tail);
+    assert_eq!(found.uncommitted, batches(0..2));
+}
