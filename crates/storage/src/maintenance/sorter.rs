@@ -57,7 +57,7 @@ struct Pass {
 
 pub enum Job {
     Read(JournalId, Range<u64>),
-    Copy(Segment, Walk, Sorted),
+    Copy(Segment, Box<Walk>, Sorted),
 }
 
 impl Sorter {
@@ -211,7 +211,7 @@ impl Pass {
                 own.and_then(|own| Walk::plan(log, replica_id, own, cx.piece_bytes))
             {
                 walk.purpose = Purpose::Sorting(self.before);
-                return Some(Job::Copy(segment, walk, segment.sorted));
+                return Some(Job::Copy(segment, Box::new(walk), segment.sorted));
             }
             let sorted = Sorted { end: segment.end, ..segment.sorted };
             cx.catalog.update(replica_id, |log| {

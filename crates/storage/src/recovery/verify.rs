@@ -101,7 +101,10 @@ pub fn walk_past_gaps(
         let walk = Walk::plan(log, replica_id, range.clone(), 4 * files.options.piece_bytes());
         let Some(mut walk) = walk else { return Ok(()) };
         (walk.purpose, walk.cursor) = (purpose, cursor);
-        walk.run(files, &mut |batch| Flow::Continue(visit(batch)))?;
+        walk.run(files, &mut |batch| {
+            visit(batch);
+            Flow::Continue(())
+        })?;
         walk.settle(catalog);
         (range.start, cursor) = (walk.range.start, walk.cursor);
     }
