@@ -12,7 +12,6 @@ mod network;
 pub mod operator;
 pub mod oversized;
 pub mod plan;
-mod pointers;
 mod shortages;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -183,9 +182,8 @@ impl Nemesis {
         }
     }
 
-    /// How many of a broker's segments are seen to point into its journals.
-    pub fn pointer_segments(&self, broker: u32) -> usize {
-        self.cluster.node(broker).disks.iter().map(|disk| pointers::count(disk)).sum()
+    pub fn has_file(&self, broker: u32, kind: FileKind) -> bool {
+        self.cluster.node(broker).disks.iter().any(|disk| folder::has_file(disk, kind))
     }
 
     /// A node that has died by itself.

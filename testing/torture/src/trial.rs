@@ -27,7 +27,7 @@ use crate::history::{Event, Moment, Partition};
 use crate::nemesis::operator::{Desk, Operator};
 use crate::nemesis::oversized::Oversized;
 use crate::nemesis::plan::{Scope, Step};
-use crate::nemesis::{DISKS_PER_BROKER, DiskAt, Disks, Fault, Nemesis};
+use crate::nemesis::{DISKS_PER_BROKER, DiskAt, Disks, Fault, FileKind, Nemesis};
 use crate::record::{Clients, Health, Pen, Recorder, replicas};
 use crate::wire::Survey;
 
@@ -82,8 +82,8 @@ impl Trial {
             Self { recorder, nemesis, pen: pen.clone(), scope, desk, locks, corrupt: Vec::new() };
         trial.progress()?;
         trial.set_quotas(setup.variety.quotas())?;
-        if setup.variety.defers() {
-            trial.deferred()?;
+        if let Some(kind) = setup.variety.telltale() {
+            trial.every_broker_writes(kind)?;
         }
         Ok(trial)
     }
@@ -223,11 +223,10 @@ impl Trial {
         Ok(())
     }
 
-    /// Every broker's files must show that it has left batches in a journal.
-    pub fn deferred(&self) -> Result<()> {
+    fn every_broker_writes(&self, kind: FileKind) -> Result<()> {
         let mut awaited: Vec<u32> = (1..=self.scope.brokers).collect();
-        self.wait("segments of pointers", || {
-            awaited.retain(|&broker| self.nemesis.pointer_segments(broker) == 0);
+        self.wait(&format!("{} files", kind.suffix()), || {
+            awaited.retain(|&broker| !self.nemesis.has_file(broker, kind));
             awaited.first().map(|broker| format!("broker {broker} has none"))
         })
     }

@@ -25,6 +25,13 @@ const READERS: [Client; 7] = [
     Client::KafkaJs,
 ];
 
+/// Where the batches are when one of them is corrupted.
+#[derive(Clone, Copy)]
+enum Place {
+    Segment,
+    Journal,
+}
+
 #[test]
 fn a_corrupt_batch_found_at_a_restart_costs_only_itself() -> Result<()> {
     let surviving = ["committed-1", "committed-3"];
@@ -46,7 +53,7 @@ fn corrupt_abort_markers_expose_nothing() -> Result<()> {
 
 #[test]
 fn a_transaction_whose_marker_the_last_replica_missed_neither_hangs_nor_is_exposed() -> Result<()> {
-    let mut subject = start(2)?;
+    let mut subject = start(2, Place::Journal)?;
     let mut producer = Client::Java.producer(&subject, "scans", &["none", "truck"])?;
     producer.write("begin\ncommitted-1\ncommit\nbegin\naborted-1\n")?;
     wait_for("its receipt", PATIENCE, || producer.output().contains("aborted-1").then_some(()))?;
@@ -71,21 +78,32 @@ fn a_transaction_whose_marker_the_last_replica_missed_neither_hangs_nor_is_expos
     subject.finish()
 }
 
-fn start(disks: u16) -> Result<Subject> {
+fn start(disks: u16, place: Place) -> Result<Subject> {
     let shape = Cluster::builder().disks(disks).set("broker.coordinator.partitions", 1);
+    let shape = match place {
+        Place::Segment => {
+            shape.set("storage.journal_file_age", "1s").set("storage.sort_delay", "0s")
+        }
+        Place::Journal => shape.set("storage.sort_delay", "1h"),
+    };
     let cluster = shape.set("broker.tail_bytes", 1).start()?;
     hawser(&cluster, "topic create scans --partitions=1")?;
     Ok(Subject::Hawser(Box::new(cluster)))
 }
 
 fn corrupt_the_last_replica(text: &[u8], restarts: bool, surviving: &[&str]) -> Result<()> {
-    let mut subject = start(1)?;
+    let mut places = [Place::Segment, Place::Journal].into_iter();
+    places.try_for_each(|place| corrupt_in(place, text, restarts, surviving))
+}
+
+fn corrupt_in(place: Place, text: &[u8], restarts: bool, surviving: &[&str]) -> Result<()> {
+    let mut subject = start(1, place)?;
     let mut producer = Client::ConfluentKafka.producer(&subject, "scans", &["none", "truck"])?;
     producer.write(&(SCRIPT.replace(' ', "\n") + "\n"))?;
     producer.finish()?;
 
     let nodes = cluster(&mut subject);
-    retry_for(PATIENCE, || ensure_in_a_segment(nodes, b"committed-3"))?;
+    retry_for(PATIENCE, || ensure_in(nodes, place, b"committed-3"))?;
     nodes.kill_together(&OTHERS)?;
     OTHERS.iter().try_for_each(|&broker| nodes.wipe(broker))?;
     if restarts {
@@ -119,11 +137,13 @@ fn hawser(cluster: &Cluster, line: &str) -> Result<String> {
     cluster.hawser(&line.split(' ').collect::<Vec<_>>())
 }
 
-fn ensure_in_a_segment(cluster: &Cluster, text: &[u8]) -> Result<()> {
-    ensure!(
-        !places_of(&cluster.node(SURVIVOR).disks[0], "segment", text)?.is_empty(),
-        "it is only in the journal"
-    );
+fn ensure_in(cluster: &Cluster, place: Place, text: &[u8]) -> Result<()> {
+    let kind = match place {
+        Place::Segment => "segment",
+        Place::Journal => "journal",
+    };
+    let found = places_of(&cluster.node(SURVIVOR).disks[0], kind, text)?;
+    ensure!(!found.is_empty(), "it is in no {kind} yet");
     Ok(())
 }
 

@@ -134,8 +134,10 @@ fn a_replica_that_is_corrupted_while_its_deletion_waits_for_the_disk_is_deleted_
 
 #[test]
 fn corruption_in_any_kind_of_file_is_never_served_and_is_repaired() {
-    for kind in [".segment", ".index", ".checkpoint", ".journal"] {
-        let (mut sim, scans, mut truck) = three_replicas_in(short_memory(3));
+    let sorted = [".segment", ".checkpoint", ".journal"].map(|kind| (kind, short_memory(3)));
+    let unsorted = [".index", ".journal"].map(|kind| (kind, never_sorting(short_memory(3))));
+    for (kind, setup) in sorted.into_iter().chain(unsorted) {
+        let (mut sim, scans, mut truck) = three_replicas_in(setup);
         let history = write_history(&mut sim, &mut truck, 40);
         sim.run_for(seconds(5));
         let disk = sim.disk_holding(scans, A);
@@ -146,30 +148,39 @@ fn corruption_in_any_kind_of_file_is_never_served_and_is_repaired() {
     }
 }
 
+/// The kind of file that holds committed batches after a few seconds, and the setup that has it so.
+fn each_place_of_history() -> [(&'static str, Setup); 2] {
+    [(".segment", short_memory(3)), (".journal", never_sorting(short_memory(3)))]
+}
+
 #[test]
 fn the_scrub_repairs_corruption_that_nobody_reads() {
-    let (mut sim, scans, mut truck) = three_replicas_in(short_memory(3));
-    let history = write_history(&mut sim, &mut truck, 40);
-    sim.run_for(seconds(5));
-    let disk = sim.disk_holding(scans, B);
-    sim.corrupt_within(disk, ".segment", history[3].as_bytes());
+    for (kind, setup) in each_place_of_history() {
+        let (mut sim, scans, mut truck) = three_replicas_in(setup);
+        let history = write_history(&mut sim, &mut truck, 40);
+        sim.run_for(seconds(5));
+        let disk = sim.disk_holding(scans, B);
+        sim.corrupt_within(disk, kind, history[3].as_bytes());
 
-    sim.audit();
-    assert!(sim.coverage().times("disk: found corruption") > 0);
+        sim.audit();
+        assert!(sim.coverage().times("disk: found corruption") > 0);
+    }
 }
 
 #[test]
 fn replicas_that_are_corrupt_in_different_places_repair_one_another() {
-    let (mut sim, scans, mut truck) = three_replicas_in(short_memory(3));
-    let history = write_history(&mut sim, &mut truck, 40);
-    sim.run_for(seconds(5));
-    for (node, record) in [(A, 3), (B, 4), (C, 5)] {
-        let disk = sim.disk_holding(scans, node);
-        sim.corrupt_within(disk, ".segment", history[record].as_bytes());
-    }
+    for (kind, setup) in each_place_of_history() {
+        let (mut sim, scans, mut truck) = three_replicas_in(setup);
+        let history = write_history(&mut sim, &mut truck, 40);
+        sim.run_for(seconds(5));
+        for (node, record) in [(A, 3), (B, 4), (C, 5)] {
+            let disk = sim.disk_holding(scans, node);
+            sim.corrupt_within(disk, kind, history[record].as_bytes());
+        }
 
-    assert_eq!(sim.consume(scans), history);
-    sim.audit();
+        assert_eq!(sim.consume(scans), history);
+        sim.audit();
+    }
 }
 
 #[test]

@@ -55,6 +55,8 @@ struct Case {
     discovery: Discovery,
     /// Whether the producer state is in a file, or has to be replayed from the log at a restart.
     has_state_file: bool,
+    /// Whether the batches are sorted into segments, or stay in the journal.
+    is_sorted: bool,
 }
 
 struct Story {
@@ -78,6 +80,7 @@ impl Story {
         if case.discovery != Discovery::Scrub {
             setup.storage.scrub_bytes_per_second = 0;
         }
+        let setup = if case.is_sorted { setup } else { never_sorting(setup) };
         let mut sim = Sim::with_seed(setup, seed);
         let scans =
             sim.create_partition(if case.role == Role::Leader { [C, A, B] } else { [A, B, C] });
@@ -136,7 +139,7 @@ impl Story {
                 Some((bytes.windows(batch.body.len()).position(|it| it == batch.body)?, name))
             })
         };
-        // A segment may have only a pointer to the body.
+        // The journal may still hold a stale copy of a batch that has been sorted.
         let (position, name) = find_in(".segment").or_else(|| find_in(".journal")).unwrap();
         bytes_before_body.iter().for_each(|back| self.sim.flip_bit(disk, &name, position - back));
     }
@@ -304,17 +307,23 @@ fn tell(case: &Case, seed: u64) {
     story.restart_every_broker(!seed.is_multiple_of(2));
 }
 
-/// Tells each case with every role and every way of discovery, and lists all that go wrong.
+/// Tells each case with every role and every way of discovery, sorted and unsorted, and lists all
+/// that go wrong.
 fn tell_all(flips: impl IntoIterator<Item = Vec<Flip>>, has_state_file: bool) {
     let mut failures = Vec::new();
     let mut seeds = Sim::story_seed() * 1_000_000..;
     for flips in flips {
         for (role, discovery) in ROLES.into_iter().flat_map(|it| DISCOVERIES.map(|how| (it, how))) {
-            let case = Case { role, flips: flips.clone(), discovery, has_state_file };
             let seed = seeds.next().unwrap();
-            if let Err(panic) = std::panic::catch_unwind(|| tell(&case, seed)) {
-                let message = panic.downcast_ref::<String>().map_or("", String::as_str);
-                failures.push(format!("{case:?} with seed {seed}: {message:.300}"));
+            for (is_sorted, absent_kind) in [(true, ".index"), (false, ".segment")] {
+                let case =
+                    Case { role, flips: flips.clone(), discovery, has_state_file, is_sorted };
+                if !flips.contains(&Flip::Anywhere(absent_kind))
+                    && let Err(panic) = std::panic::catch_unwind(|| tell(&case, seed))
+                {
+                    let message = panic.downcast_ref::<String>().map_or("", String::as_str);
+                    failures.push(format!("{case:?} with seed {seed}: {message:.300}"));
+                }
             }
         }
     }
@@ -357,7 +366,8 @@ fn a_transaction_whose_outcome_cannot_be_known_is_hidden_and_the_operator_is_tol
 #[test]
 fn a_transaction_that_is_open_when_the_producer_state_is_lost_can_still_be_committed() {
     let (role, discovery) = (Role::Leader, Discovery::CleanRestart);
-    let mut story = Story::new(&Case { role, flips: vec![], discovery, has_state_file: true }, 0);
+    let case = Case { role, flips: vec![], discovery, has_state_file: true, is_sorted: true };
+    let mut story = Story::new(&case, 0);
     story.write_from_many_producers();
     let open = story.trucks[1].write(&mut story.sim, "open").unwrap();
     story.sim.run_for(seconds(5));

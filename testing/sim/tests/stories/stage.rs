@@ -35,6 +35,12 @@ pub fn short_memory(brokers: u32) -> Setup {
     setup
 }
 
+/// Batches stay in the journal, unless a disk fills up.
+pub fn never_sorting(mut setup: Setup) -> Setup {
+    setup.storage.sort_delay = seconds(3600);
+    setup
+}
+
 /// Writes enough to fill several segments, and returns what it wrote.
 pub fn write_history(sim: &mut Sim, sender: &mut Sender, records: usize) -> Vec<String> {
     let values: Vec<String> = (0..records).map(|number| format!("{number:.<300}")).collect();

@@ -240,8 +240,7 @@ fn a_log_start_offset_beyond_the_survivors_end_deletes_none_of_the_records_that_
 #[test]
 fn a_move_that_waits_for_a_corrupt_batch_ends_once_that_is_given_up() {
     for (target, is_follower_down) in [[D, B, C], [A, B, D]].into_iter().zip([false, true]) {
-        let setup = short_memory(4);
-        let (mut sim, scans, mut truck) = three_replicas_in(setup);
+        let (mut sim, scans, mut truck) = three_replicas_in(short_memory(4));
         let mut history = write_history(&mut sim, &mut truck, 10);
         let batch = sim.consume_batches(scans).remove(4);
         sim.run_for(seconds(5));

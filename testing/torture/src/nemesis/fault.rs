@@ -12,7 +12,7 @@ pub enum Disks {
     Ext4,
     /// The same without direct I/O, so that a power loss takes every write that was not synced.
     BufferedExt4,
-    /// Large enough that a disk may defer on its default settings.
+    /// Large enough that a disk keeps the default size of its journal files.
     RoomyExt4,
 }
 

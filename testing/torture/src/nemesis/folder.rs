@@ -7,13 +7,18 @@ use std::process::Command;
 use anyhow::Result;
 use hawser_harness::run;
 
-use super::{CONTROLLERS, DISKS_PER_BROKER};
+use super::{CONTROLLERS, DISKS_PER_BROKER, FileKind};
 
 /// Where `hawser cluster up` will look for each node's disks.
 pub fn all(dir: &Path, brokers: u32) -> Vec<PathBuf> {
     let places = (1..=brokers).flat_map(|id| (0..DISKS_PER_BROKER).map(move |disk| (id, disk)));
     let places = places.chain(CONTROLLERS.map(|id| (id, 0)));
     places.map(|(id, disk)| dir.join(format!("node-{id}/disk-{disk}"))).collect()
+}
+
+pub fn has_file(disk: &Path, kind: FileKind) -> bool {
+    let mut entries = fs::read_dir(disk).into_iter().flatten().flatten();
+    entries.any(|entry| entry.file_name().to_string_lossy().ends_with(kind.suffix()))
 }
 
 pub fn backup_of(disk: &Path) -> PathBuf {

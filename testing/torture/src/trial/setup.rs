@@ -22,10 +22,10 @@ const CRAMPED: &[(&str, &str)] = &[
     ("broker.tail_bytes", "262144"),
     ("broker.replay_bytes", "16384"),
     ("broker.backfill_chunk_bytes", "32768"),
-    ("storage.checkpoint_bytes", "1 MiB"),
-    ("storage.checkpoint_interval", "2s"),
-    ("storage.flush_bytes", "128 KiB"),
-    ("storage.index_interval_bytes", "4 KiB"),
+    ("storage.journal_file_bytes", "1 MiB"),
+    ("storage.journal_file_age", "2s"),
+    // Longer than a file's age, so that there is always a sealed file with an index.
+    ("storage.sort_delay", "3s"),
     ("controller.leader_rebalance_delay", "2s"),
     ("controller.snapshot_bytes", "16384"),
     ("controller.repair_grace", "3s"),
@@ -116,8 +116,7 @@ impl Setup {
 
     pub(super) fn shape(&self, dir: &Path) -> io::Result<Builder> {
         let settings = ALWAYS.iter().chain(if self.cramped { CRAMPED } else { &[] });
-        // A disk counts ticks to decide on deferring, so those varieties keep the usual one.
-        let tick = self.load.topic_seed.filter(|_| self.cramped && !self.variety.defers());
+        let tick = self.load.topic_seed.filter(|_| self.cramped);
         let settings = settings.copied().chain(tick.map(|_| QUICK_TICK));
         let settings = settings.chain(self.variety.settings());
         let shape = settings.fold(Cluster::builder(), |shape, (key, value)| shape.set(key, value));

@@ -3,19 +3,16 @@
 use std::time::Duration;
 
 use crate::history::Event;
+use crate::nemesis::FileKind;
 use crate::record::Load;
 
-/// Any load makes a disk busy, and most rounds strain it.
-const EAGER_TO_DEFER: &[(&str, &str)] = &[
-    ("storage.defer_bytes_per_second", "16 KiB"),
-    ("storage.slow_commit_margin", "0s"),
-    ("storage.defer_min_free_bytes", "1 MiB"),
+const SORTING: &[(&str, &str)] = &[
+    ("storage.journal_file_bytes", "512 KiB"),
+    ("storage.journal_file_age", "500ms"),
+    ("storage.sort_delay", "0s"),
 ];
-const SORTING: &[(&str, &str)] =
-    &[("storage.journal_bytes", "2 MiB"), ("storage.sort_delay", "2s")];
-/// A larger journal bears more waste before that forces it to sort.
-const DEFERRING: &[(&str, &str)] =
-    &[("storage.journal_bytes", "16 MiB"), ("storage.sort_delay", "1h")];
+const UNSORTED: &[(&str, &str)] =
+    &[("storage.journal_file_age", "2s"), ("storage.sort_delay", "1h")];
 const CROWDED: &[(&str, &str)] = &[
     ("clients.request_memory_bytes", "2 MiB"),
     ("clients.max_request_bytes", "2 MiB"),
@@ -34,22 +31,22 @@ const QUOTAS: &[&str] = &["producer_byte_rate=500000", "consumer_byte_rate=30000
 pub enum Variety {
     #[default]
     Usual,
-    /// Disks leave batches in the journal, and soon sort them
+    /// Disks seal small journal files, and sort each at once
     Sorting,
-    /// Disks leave batches in the journal, and sort them only to win back room
-    Deferring,
+    /// Disks leave batches in the journal, and sort them only when they are full
+    Unsorted,
     /// Little memory for clients, quotas, and links that need the node secret
     Crowded,
     /// Every codec, and transactions on a compacted topic that stock clients keep reading whole
     Compacting,
     /// Topics come, grow and go, and brokers or most of the controllers are replaced, while disks
-    /// defer
+    /// sort at once
     Changing,
     /// TLS on every link, and clients that need a password and ACLs
     Secure,
     /// Producers and group offsets expire within seconds. No client retries
     Expiring,
-    /// Default settings, and enough bytes that a slow disk defers by itself. Takes gigabytes
+    /// Default settings, and enough bytes that journal files fill up. Takes gigabytes
     Heavy,
 }
 
@@ -57,8 +54,8 @@ impl Variety {
     pub(super) fn settings(self) -> Vec<(&'static str, &'static str)> {
         match self {
             Self::Usual | Self::Compacting | Self::Secure | Self::Heavy => Vec::new(),
-            Self::Sorting | Self::Changing => [EAGER_TO_DEFER, SORTING].concat(),
-            Self::Deferring => [EAGER_TO_DEFER, DEFERRING].concat(),
+            Self::Sorting | Self::Changing => SORTING.to_vec(),
+            Self::Unsorted => UNSORTED.to_vec(),
             Self::Crowded => CROWDED.to_vec(),
             Self::Expiring => EXPIRING.to_vec(),
         }
@@ -73,8 +70,14 @@ impl Variety {
         if self == Self::Crowded { QUOTAS } else { &[] }
     }
 
-    pub(super) fn defers(self) -> bool {
-        matches!(self, Self::Sorting | Self::Deferring | Self::Changing | Self::Heavy)
+    /// The kind of file by which a broker shows that it does what the variety is for. Sorting
+    /// writes segments, and a sealed journal file has an index until it has been sorted.
+    pub(super) fn telltale(self) -> Option<FileKind> {
+        match self {
+            Self::Sorting | Self::Changing => Some(FileKind::Segment),
+            Self::Unsorted | Self::Heavy => Some(FileKind::Index),
+            _ => None,
+        }
     }
 
     pub(super) fn load(self) -> Load {

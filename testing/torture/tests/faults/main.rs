@@ -4,7 +4,6 @@
 
 mod clocks;
 mod controllers;
-mod deferral;
 mod disks;
 mod loss;
 mod moves;
@@ -12,6 +11,7 @@ mod network;
 mod piles;
 mod processes;
 mod seeds;
+mod sorting;
 mod unclean;
 mod upgrade;
 mod varieties;

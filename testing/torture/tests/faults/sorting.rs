@@ -1,4 +1,4 @@
-//! Disks that leave batches in the journal. Each trial first sees pointers in every broker's files.
+//! Disks that sort their journal at once, and disks that leave their batches in it.
 
 use std::time::Duration;
 
@@ -9,7 +9,7 @@ use hawser_torture::trial::{Root, Setup, Variety};
 use crate::{blackout, seconds, tell, varied};
 
 #[test]
-fn the_power_fails_while_batches_are_deferred_sorted_moved_and_compacted() -> Result<()> {
+fn the_power_fails_while_batches_are_sorted_moved_and_compacted() -> Result<()> {
     let setup = Setup {
         disks: Disks::BufferedExt4,
         root: Root::Preferred,
@@ -30,10 +30,10 @@ fn the_power_fails_while_batches_are_deferred_sorted_moved_and_compacted() -> Re
 }
 
 #[test]
-fn deferring_disks_fill_up_and_then_lose_power() -> Result<()> {
+fn unsorted_disks_fill_up_and_then_lose_power() -> Result<()> {
     let disks = (1..=3).flat_map(|node| [0, 1].map(|index| DiskAt { node, index }));
     let fills: Vec<_> = disks.map(|disk| Fault::Mishap(disk, Mishap::Fill)).collect();
-    tell(varied(Setup::on_real_disks(), Variety::Deferring), |trial| {
+    tell(varied(Setup::on_real_disks(), Variety::Unsorted), |trial| {
         fills.iter().try_for_each(|fill| trial.inject(fill))?;
         trial.sleep(seconds(4))?;
         trial.inject(&blackout(3))?;
@@ -44,14 +44,14 @@ fn deferring_disks_fill_up_and_then_lose_power() -> Result<()> {
 }
 
 #[test]
-fn pointers_are_corrupted_and_so_are_the_batches_that_they_lead_to() -> Result<()> {
+fn indexes_are_corrupted_and_so_are_the_batches_that_they_lead_to() -> Result<()> {
     let disk = |node| DiskAt { node, index: 0 };
     let faults = [
-        Fault::Corrupt { disk: disk(1), kind: FileKind::Segment, seed: 1 },
+        Fault::Corrupt { disk: disk(1), kind: FileKind::Index, seed: 1 },
         Fault::CorruptWhileDown { disk: disk(2), kind: FileKind::Journal, seed: 2 },
         Fault::Corrupt { disk: disk(3), kind: FileKind::Journal, seed: 3 },
     ];
-    tell(varied(Setup::default(), Variety::Deferring), |trial| {
+    tell(varied(Setup::default(), Variety::Unsorted), |trial| {
         trial.sleep(seconds(5))?;
         for fault in &faults {
             trial.inject(fault)?;
