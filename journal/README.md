@@ -74,6 +74,7 @@ rot for corruption, round for group commit, and ledger for producer state.
 - [How long a round lasts](rounds.md)
 - [Large appends skip the journal](writing-once.md)
 - [A strained disk writes once, and sorts later](deferring.md)
+- [The journal is the home of the data](log-structured.md)
 
 ## Seeing
 

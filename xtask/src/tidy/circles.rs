@@ -18,13 +18,10 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fs;
 use std::path::Path;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 
 use dependencies::Dependencies;
 use source::{Crate, ModuleId};
-
-/// The crates that still have circles. Remove a crate to see its circles, and add no other.
-const EXEMPT: &[&str] = &[];
 
 /// Describes the circles in every library and program of the workspace.
 pub fn in_workspace(root: &Path) -> Result<Vec<String>> {
@@ -36,11 +33,7 @@ pub fn in_workspace(root: &Path) -> Result<Vec<String>> {
                 found.extend(in_crate(&file)?);
             }
         }
-        if EXEMPT.contains(&package.as_str()) {
-            ensure!(!found.is_empty(), "{package} has no import circle: remove it from EXEMPT");
-        } else {
-            complaints.extend(found.iter().map(|circle| format!("{package}: {circle}")));
-        }
+        complaints.extend(found.iter().map(|circle| format!("{package}: {circle}")));
     }
     Ok(complaints)
 }

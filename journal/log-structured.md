@@ -1,0 +1,5 @@
+# Storage: the journal is the home of the data
+
+Date: 2027-01-05. Status: current.
+
+The measurements are being taken.
