@@ -13,6 +13,7 @@ rot for corruption, round for group commit, and ledger for producer state.
 - [What we took from Kafka's design, and what we changed](what-we-took-from-kafka.md)
 - [The pull protocol](pull-protocol.md)
 - [A broker made of parts, with waits as plain data](broker-parts.md)
+- [The controller made of parts, and a check for import circles](parts-and-circles.md)
 - [How copies are laid out on a disk](storage-layout.md)
 - [Telling a torn write from rot, and recovering in bounded time](disk-recovery.md)
 - [The Kafka codec: a library, except where records pass](codec-library.md)
@@ -36,6 +37,7 @@ rot for corruption, round for group commit, and ledger for producer state.
 - [The simulator](simulator.md)
 - [The simulator works out for itself what may be gone](what-may-be-gone.md)
 - [The torture checker's own account of what may be gone](torture-lifetimes.md)
+- [Fuzz targets that cannot rot](fuzzing.md)
 
 ## Moves
 

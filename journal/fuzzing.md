@@ -1,0 +1,30 @@
+# Fuzz targets that cannot rot
+
+Date: 2027-01-05. Status: current.
+
+## The problem
+
+Decoders were tested only by blind mutation, and only those of the `protocol` crate. The usual layout for cargo-fuzz, a crate outside the workspace with
+a committed corpus, is compiled by nobody, and its corpus silently stops decoding when a format changes.
+
+## The design
+
+`testing/fuzz` is a member of the workspace. A target is an ordinary function, and its seeds are generated: by today's encoders, from the golden files, or by running
+a real broker. Only inputs that once failed are committed. The normal tests run seeds and regressions, and several check that the seeds get past the
+decoder. libFuzzer is behind a feature, and runs on the pinned stable toolchain, since coverage needs no sanitizer. A counting allocator bounds each target's memory.
+
+Release builds check for overflow, so a number that decodes can still stop a broker later. Two targets therefore serve what they decode on real brokers, and
+`coordinator-records` lets a coordinator take over from what it has replayed.
+
+## What it found
+
+[docs/verification.md](../docs/verification.md#fuzzing) has the runs, made with `cargo run -p hawser-fuzz`.
+
+- **A group's generation or epoch at 2^31 - 1 made its coordinator panic** at the next rebalance. The number is in the log, so each successor would panic too.
+  It now begins again at 1.
+- **An intact write in the controller's log whose entries began before its snapshot** made the controller panic while opening the log. No controller writes one.
+  The log is now refused.
+
+The wrong guess was that libFuzzer would find such numbers quickly, given a dictionary of them. It took 1.6 million executions to find one of the two
+overflows. Writing each extreme number at each position of each seed found both in 38,088, in under a second, so that is now a normal test. The same sweep over
+`served-requests` (71,550 inputs, 38 s on three threads) and `served-admin` (1,110) was run once by hand, and found nothing.
