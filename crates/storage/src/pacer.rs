@@ -6,14 +6,17 @@
 //!
 //! - What the device was given while it stalled becomes its *ceiling*. Background work gets what
 //!   group commits leave below that, so it yields at once when they need more.
-//! - If stalls go on, group commits are spaced further apart. Fewer and larger ones need fewer
-//!   operations for the same bytes.
+//! - If group commits are many and small, they are spaced further apart. Fewer and larger ones need
+//!   fewer operations for the same bytes.
 //!
 //! # Invariant
 //!
 //! Nothing is held back on a device that has never stalled. A write never waits longer than
 //! [`LONGEST_GAP`] for the pacer, and work that is [needed](Urgency::Needed) always gets
 //! [`LEAST_NEEDED_BYTES_PER_S`].
+
+#[cfg(test)]
+mod tests;
 
 use std::time::Duration;
 
@@ -27,6 +30,8 @@ const STALL_MARGIN: Duration = Duration::from_millis(3);
 const QUICK_BYTES_PER_S: f64 = 500e6;
 
 const LONGEST_GAP: Duration = Duration::from_millis(40);
+/// How quickly the gap closes: from 40 ms to 10 in 15 s, but from 2 ms to 1 in 100 s.
+const COMMITS_PER_S_REGAINED_PER_S: f64 = 5.0;
 /// Group commits of this size are not spaced further, since their bytes outweigh their operations.
 const AMPLE_COMMIT_BYTES: f64 = 512e3;
 
@@ -35,6 +40,8 @@ const USABLE_SHARE: f64 = 0.85;
 const LEAST_NEEDED_BYTES_PER_S: f64 = 16e6;
 /// What an operation of background work counts as, in bytes.
 const OPERATION_BYTES: u64 = 64 << 10;
+/// The write, the file's metadata and the flush.
+const OPERATIONS_PER_FSYNC: u64 = 3;
 /// A piece of background work holds what its rate allows in this time.
 const PIECE_TIME: Duration = Duration::from_millis(10);
 /// The longest that one job holds up the next.
@@ -67,8 +74,6 @@ pub struct Pacer {
 
     /// The least time from the start of one group commit to that of the next.
     gap: Duration,
-    /// The intervals since the gap was last widened.
-    gap_age: u32,
     last_commit_at: Instant,
     next_commit_at: Instant,
 
@@ -98,7 +103,7 @@ struct Interval {
 impl Cost {
     /// A write and its fsync.
     pub fn of_write(written_bytes: u64) -> Self {
-        Self { written_bytes, operations: 3, ..Self::default() }
+        Self { written_bytes, operations: OPERATIONS_PER_FSYNC, ..Self::default() }
     }
 
     pub fn of_read(read_bytes: u64) -> Self {
@@ -114,7 +119,6 @@ impl Pacer {
             stalls: 0,
             last_stall: None,
             gap: Duration::ZERO,
-            gap_age: 0,
             last_commit_at: now,
             next_commit_at: now,
             ceiling_bytes_per_s: f64::INFINITY,
@@ -206,31 +210,31 @@ impl Pacer {
         }
     }
 
+    /// A stall does not say which limit was met. So the blame goes to the operations of group
+    /// commits or to background work, whichever has cost more.
     fn back_off(&mut self, past: &Interval, given_bytes_per_s: f64, length: Duration) {
-        let has_background_work = past.written_bytes + past.read_bytes > 0;
-        // Without this reason to widen the gap, group commits would keep all the operations of a
-        // slow device to themselves.
-        let is_starving = past.is_hungry && self.spare_bytes_per_s() < LEAST_NEEDED_BYTES_PER_S;
-        if has_background_work {
+        let background_bytes = past.written_bytes + past.read_bytes;
+        let overhead_bytes = u64::from(past.commits) * OPERATIONS_PER_FSYNC * OPERATION_BYTES;
+        if overhead_bytes <= background_bytes + past.commit_bytes / 2 {
             self.ceiling_bytes_per_s = self.ceiling_bytes_per_s.min(given_bytes_per_s);
             self.hungry_intervals = 0;
-        }
-        if self.stalls & 0b111 == 0b111 || is_starving {
+        } else if self.stalls & 0b111 == 0b111 {
             let sustained = length / past.commits;
             self.gap = (2 * self.gap.max(sustained.min(LONGEST_GAP / 4))).min(LONGEST_GAP);
-            (self.stalls, self.gap_age) = (0, 0);
+            self.stalls = 0;
         }
     }
 
-    /// Both changes are slight just after a stall, when the limit is near, and then speed up. The
-    /// gap is halved in eight seconds, and the ceiling is doubled in seven.
+    /// The ceiling hardly rises just after a stall, when the limit is near. It is back at the limit
+    /// after ten seconds, and at twice that after sixteen.
     fn relax(&mut self, past: &Interval, written_bytes_per_s: f64, length: Duration) {
-        self.gap_age = self.gap_age.saturating_add(length.div_duration_f64(INTERVAL) as u32);
-        self.gap = self.gap.mul_f64((1.0 - f64::from(self.gap_age) / 5000.0).max(0.5));
+        let more_commits_per_s = COMMITS_PER_S_REGAINED_PER_S * length.as_secs_f64();
+        self.gap = self.gap.div_f64(1.0 + self.gap.as_secs_f64() * more_commits_per_s);
+        self.ceiling_bytes_per_s = self.ceiling_bytes_per_s.max(self.commit_bytes_per_s);
         // Reads prove nothing, since they may be cached, or have a budget of their own.
         if past.is_hungry && written_bytes_per_s > self.ceiling_bytes_per_s / 2.0 {
             self.hungry_intervals += 1;
-            self.ceiling_bytes_per_s *= 1.0 + f64::from(self.hungry_intervals) / 3500.0;
+            self.ceiling_bytes_per_s *= 1.0 + (f64::from(self.hungry_intervals) / 600.0).powi(3);
         }
     }
 }

@@ -12,9 +12,6 @@ use super::transient::Transient;
 use crate::name::FileId;
 use crate::state_file::StateFile;
 
-/// Up to this many bytes stay inline, and so cost no fsync of their own.
-const INLINE_BYTES: usize = 2048;
-
 #[derive(Default)]
 pub struct Saved {
     pub at: Offset,
@@ -33,9 +30,8 @@ hawser_format::schema! {
 }
 
 impl Saved {
-    /// Whether the inline pieces should go to the file.
-    pub fn is_large(&self) -> bool {
-        self.inline.iter().map(Bytes::len).sum::<usize>() > INLINE_BYTES
+    pub fn inline_bytes(&self) -> u64 {
+        self.inline.iter().map(|piece| piece.len() as u64).sum()
     }
 
     pub fn replace(&mut self, at: Offset, state: Option<Bytes>) {

@@ -23,6 +23,10 @@ use crate::name::{JournalId, Name};
 use crate::pacer::Cost;
 use crate::state_file::StateFile;
 
+/// A producer state in the checkpoint costs no fsync of its own. The replicas share a megabyte for
+/// that, and each may have at least this much.
+const LEAST_INLINE_BYTES: u64 = 2048;
+
 pub struct Checkpointer {
     label: Label,
     files: CheckpointFiles,
@@ -61,7 +65,7 @@ impl Checkpointer {
         while let Some(replica_id) = replicas.pop() {
             let new = StateFile { id: cx.catalog.new_file_id(), bytes: 0 };
             let job = cx.catalog.update(replica_id, |log| {
-                let saved = Some(&mut log.saved).filter(|saved| saved.is_large())?;
+                let saved = Some(&mut log.saved).filter(|saved| !saved.inline.is_empty())?;
                 let file = *saved.file.get_or_insert(new);
                 Some(Job::State { replica_id, file, pieces: saved.inline.clone() })
             });
@@ -86,7 +90,11 @@ impl Checkpointer {
                 cx.catalog.garbage.extend(is_freed.then_some(Name::Index(id)));
             }
             Job::Index { .. } => {
-                let large = cx.catalog.logs().iter().filter(|(_, log)| log.saved.is_large());
+                let logs = cx.catalog.logs();
+                let share = cx.catalog.options.piece_bytes() / logs.len().max(1) as u64;
+                let large = logs
+                    .iter()
+                    .filter(|(_, log)| log.saved.inline_bytes() > share.max(LEAST_INLINE_BYTES));
                 self.step = Some(Step::States(large.map(|(&replica_id, _)| replica_id).collect()));
             }
             Job::State { replica_id, file, pieces } if is_done => {

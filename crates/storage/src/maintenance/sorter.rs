@@ -94,7 +94,10 @@ impl Sorter {
             false => survey.stored_bytes / WASTE_TOLERATED + options.journal_file_bytes,
         };
         self.oldest = survey.oldest_unsorted;
-        self.is_wasteful = waste_bytes > tolerated_bytes;
+        // What a pass has copied so far looks like waste until it ends.
+        if self.pass.is_none() {
+            self.is_wasteful = waste_bytes > tolerated_bytes;
+        }
         self.is_sparse = survey.unsorted_bytes < survey.kept_bytes / SPARSE;
         self.affordable_bytes = free_bytes.saturating_sub(options.reserve_bytes) / 2;
     }
