@@ -92,8 +92,10 @@ impl Disks {
         self.all().all(|disk| matches!(disk.stage(), Stage::Working | Stage::Failed { .. }))
     }
 
-    pub fn are_fsynced(&self) -> bool {
-        self.all().all(Disk::is_fsynced)
+    /// Whether every write is durable, and the controller has the final commits of each disk that
+    /// failed instead. Those would be lost with the process.
+    pub fn are_closed(&self) -> bool {
+        self.all().all(Disk::is_fsynced) && self.final_commits.are_delivered()
     }
 
     pub fn witnesses(&self) -> impl Iterator<Item = Witness> {

@@ -58,7 +58,7 @@ impl Phase {
             Self::Lingering { until } if now >= until => {
                 Self::Closing { until: now + WAIT_FOR_DISKS }
             }
-            Self::Closing { until } if disks.are_fsynced() || now >= until => Self::Stopped,
+            Self::Closing { until } if disks.are_closed() || now >= until => Self::Stopped,
             _ => return None,
         })
     }

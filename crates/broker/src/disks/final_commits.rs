@@ -23,6 +23,11 @@ impl FinalCommits {
         self.by_disk_session.insert(disk_session, commits);
     }
 
+    /// Whether none was due at the last heartbeat, and no disk has failed since.
+    pub fn are_delivered(&self) -> bool {
+        self.by_disk_session.values().all(Vec::is_empty)
+    }
+
     /// The reports to send in the next heartbeat. Forgets those of the disk sessions that the
     /// metadata no longer shows in use.
     pub fn still_due(&mut self, own: Option<&Broker>) -> Vec<FinalCommit> {
