@@ -22,9 +22,10 @@ pub use self::request::{Answer, Request, Serial};
 use crate::catalog::Catalog;
 use crate::command::Completion;
 use crate::files::Files;
+use crate::fs::is_full;
 use crate::journal::group_commit::{self, Layout};
-use crate::journal::{BLOCK, OpenFile};
-use crate::name::{JournalId, JournalPosition};
+use crate::journal::{BLOCK, OpenFile, keep_standby};
+use crate::name::{JournalId, JournalPosition, Name};
 use crate::pacer::Pacer;
 use crate::record::{Entry, Record};
 
@@ -49,6 +50,8 @@ pub struct Commits {
     space: Space,
     /// Whether the open file holds anything that makes it worth sealing.
     has_changes: bool,
+    /// Whether the disk is full, and much of its journal is no longer needed.
+    must_free_space: bool,
     /// Set by a group commit that has changes. Each tick counts it down.
     ticks_to_end_marker: Option<u8>,
     buffer: BytesMut,
@@ -80,6 +83,7 @@ enum Kind {
         next: JournalId,
         spare: Option<JournalId>,
         headroom_bytes: u64,
+        may_use_standby: bool,
     },
 }
 
@@ -102,6 +106,7 @@ impl Commits {
             applied: Serial::default(),
             space: Space::Enough,
             has_changes: catalog.head().byte > BLOCK,
+            must_free_space: false,
             ticks_to_end_marker: None,
             buffer: BytesMut::new(),
         }
@@ -141,8 +146,8 @@ impl Commits {
 
     /// Lets what failed for lack of space be tried again. Corruption in the last group commit looks
     /// like a torn write, so a journal that has been idle for a tick is ended with an empty one.
-    pub fn tick(&mut self) {
-        self.space = Space::Enough;
+    pub fn tick(&mut self, must_free_space: bool) {
+        (self.space, self.must_free_space) = (Space::Enough, must_free_space);
         if self.ticks_to_end_marker == Some(0) && self.has_applied(self.submitted) {
             self.submit(Request::default());
             self.buffer = BytesMut::new();
@@ -167,9 +172,17 @@ impl Commits {
         let needed = head.byte + group_commit_bytes(first_bytes) + TRAILING_BYTES;
         if self.space == Space::Enough {
             let is_old = self.has_changes && now - self.opened_at >= options.journal_file_age;
-            if (head.byte >= options.journal_file_bytes || is_old) && self.may_seal(catalog) {
-                let spare = self.spares.pop_front().map(|(spare, _)| spare);
-                return Some(Kind::Seal { next: self.next_file, spare, headroom_bytes });
+            let is_in_the_way =
+                self.must_free_space && head.byte > BLOCK + options.headroom_bytes(0);
+            let is_due = head.byte >= options.journal_file_bytes || is_old || is_in_the_way;
+            if is_due && self.may_seal(catalog) {
+                let (next, spare) = (self.next_file, self.spares.pop_front().map(|(id, _)| id));
+                return Some(Kind::Seal {
+                    next,
+                    spare,
+                    headroom_bytes,
+                    may_use_standby: is_in_the_way,
+                });
             } else if self.open.reserved_bytes < needed + headroom_bytes / 2 {
                 return Some(Kind::Reserve(needed + headroom_bytes));
             }
@@ -252,11 +265,18 @@ impl Job {
                 *layout = write(&group.records)?;
                 files.indexes.add(head.file, &group.records, &layout.frames);
             }
-            Kind::Seal { next, spare, headroom_bytes } => {
-                let new = OpenFile::create(&files.folder, *next, *spare, *headroom_bytes)?;
+            Kind::Seal { next, spare, headroom_bytes, may_use_standby } => {
+                let create = |from, bytes| OpenFile::create(&files.folder, *next, from, bytes);
+                let new = match create(spare.map(Name::Journal), *headroom_bytes) {
+                    Err(error) if is_full(&error) && *may_use_standby => {
+                        create(Some(Name::Standby), files.options.headroom_bytes(0))?
+                    }
+                    new => new?,
+                };
                 *layout = write(&[Record::bare(Entry::Continue(*next))])?;
                 files.indexes.add(*next, &[], &[]);
                 OpenFile::seal(&*std::mem::replace(open, new).file, layout.end)?;
+                keep_standby(&files.folder, &files.options)?;
             }
         }
         Ok(())

@@ -26,6 +26,7 @@ pub use self::indexes::Indexes;
 use crate::folder::Folder;
 use crate::fs::{BLOCK_BYTES, File, if_found, unless_full};
 use crate::name::{JournalId, Name};
+use crate::options::Options;
 
 pub const BLOCK: u64 = BLOCK_BYTES as u64;
 
@@ -45,12 +46,12 @@ impl OpenFile {
     pub fn create(
         folder: &Folder,
         id: JournalId,
-        spare: Option<JournalId>,
+        spare: Option<Name>,
         headroom_bytes: u64,
     ) -> io::Result<Self> {
         let name = Name::Journal(id);
         if let Some(spare) = spare {
-            if_found(folder.fs.rename(&Name::Journal(spare).to_string(), &name.to_string()))?;
+            if_found(folder.fs.rename(&spare.to_string(), &name.to_string()))?;
         }
         let mut new = Self { file: folder.open_or_create(name)?, reserved_bytes: 0 };
         let begun = new.reserve(BLOCK + headroom_bytes).and_then(|()| {
@@ -83,4 +84,17 @@ impl OpenFile {
         self.reserved_bytes = bytes.max(size);
         Ok(())
     }
+}
+
+/// Keeps a file with the least headroom ready, if there is space for it. Deleted batches in the open
+/// file are freed only once that is sealed, and a full disk could not make its successor.
+pub fn keep_standby(folder: &Folder, options: &Options) -> io::Result<()> {
+    let bytes = BLOCK + options.headroom_bytes(0);
+    if folder.size(Name::Standby)? >= bytes {
+        return Ok(());
+    }
+    unless_full(folder.open_or_create(Name::Standby).and_then(|file| {
+        OpenFile { file, reserved_bytes: 0 }.reserve(bytes)?;
+        folder.fs.sync_folder()
+    }))
 }

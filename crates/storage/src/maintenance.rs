@@ -250,12 +250,12 @@ impl Maintenance {
         self.resting.clear();
         self.checkpointer.is_wanted |= has_index;
         self.free_space.review(space, cx);
-        cx.commits.tick();
 
         let changed = take(&mut cx.catalog.changed);
         if take(&mut self.needs_survey) || cx.is_full || !changed.is_empty() {
             self.survey(cx);
         }
+        cx.commits.tick(cx.is_full && self.sorter.is_wasteful);
         self.sorter.ask_for_saves(cx);
         self.retainer.review(cx.catalog, changed.iter().copied(), self.cluster_time, cx.out);
         let size = |id: ReplicaId| Some((id, cx.catalog.logs().get(&id)?.history.bytes()));

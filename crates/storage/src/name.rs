@@ -35,6 +35,8 @@ pub enum Name {
     Segment(ReplicaId, FileId),
     State(ReplicaId, FileId),
     ScrubBookmark,
+    /// A small file that the journal can go on in when there is no space for a new one.
+    Standby,
 }
 
 hawser_format::schema! {
@@ -70,6 +72,7 @@ impl Name {
             "index" => Self::Index(JournalId(number.ok()?)),
             "segment" => Self::Segment(replica_id.ok()?, FileId(number.ok()?)),
             "state" => Self::State(replica_id.ok()?, FileId(number.ok()?)),
+            _ if stem == "standby" => Self::Standby,
             _ => Self::ScrubBookmark,
         };
         (name.to_string() == text).then_some(name)
@@ -82,6 +85,7 @@ impl Name {
             Self::Index(file) => file.0 << 2 | 1,
             Self::Segment(_, file) | Self::State(_, file) => file.0 << 2 | 2,
             Self::ScrubBookmark => 3,
+            Self::Standby => 7,
         }
     }
 }
@@ -94,6 +98,7 @@ impl fmt::Display for Name {
             Self::Segment(replica_id, file) => write!(f, "{replica_id}-{:08}.segment", file.0),
             Self::State(replica_id, file) => write!(f, "{replica_id}-{:08}.state", file.0),
             Self::ScrubBookmark => write!(f, "scrub"),
+            Self::Standby => write!(f, "standby"),
         }
     }
 }

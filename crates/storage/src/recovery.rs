@@ -24,7 +24,7 @@ use crate::files::Files;
 use crate::folder::{Folder, Label};
 use crate::fs::{Access, Claim, FileSystem, if_found};
 use crate::journal::replay::Replay;
-use crate::journal::{Indexes, OpenFile};
+use crate::journal::{Indexes, OpenFile, keep_standby};
 use crate::machine::Machine;
 use crate::maintenance::{Bookmark, Maintenance};
 use crate::name::{JournalId, Name};
@@ -104,6 +104,7 @@ pub fn open(
     let recovered = report::report(&files, &mut catalog, checkpointed)?;
     catalog.unreported.clear();
     collect_garbage(listed, &mut catalog);
+    keep_standby(folder, &files.options)?;
 
     let file = folder.open_or_create(Name::Journal(catalog.head().file))?;
     let open = OpenFile { reserved_bytes: file.size()?, file };
@@ -152,7 +153,7 @@ fn retire_ids(listed: &BTreeSet<Name>, catalog: &mut Catalog) -> JournalId {
         match name {
             Name::Journal(id) | Name::Index(id) => next = next.max(id.next()),
             Name::Segment(_, id) | Name::State(_, id) => catalog.retire_file_id(id),
-            Name::ScrubBookmark => {}
+            Name::ScrubBookmark | Name::Standby => {}
         }
     }
     next
@@ -195,6 +196,9 @@ fn collect_garbage(mut listed: BTreeSet<Name>, catalog: &mut Catalog) {
     let journal = catalog.contents.sealed.keys().copied().chain([catalog.head().file]);
     let journal = journal.flat_map(|id| [Name::Journal(id), Name::Index(id)]);
     let logs = catalog.logs().iter().flat_map(|(&replica_id, log)| log.files(replica_id));
-    journal.chain(logs).chain([Name::ScrubBookmark]).for_each(|needed| _ = listed.remove(&needed));
+    journal
+        .chain(logs)
+        .chain([Name::ScrubBookmark, Name::Standby])
+        .for_each(|needed| _ = listed.remove(&needed));
     catalog.garbage = Vec::from_iter(listed);
 }

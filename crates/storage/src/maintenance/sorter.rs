@@ -41,7 +41,7 @@ pub struct Sorter {
     sealed_at: VecDeque<(JournalId, Instant)>,
     head: JournalId,
     oldest: Option<JournalId>,
-    is_wasteful: bool,
+    pub is_wasteful: bool,
     is_sparse: bool,
     /// The bytes that a pass may write before it frees any.
     affordable_bytes: u64,

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use hawser_model::Offset;
 use hawser_storage::fs::{Fault, FileSystem};
-use hawser_storage::{Change, Completion, SavedState};
+use hawser_storage::{Change, Completion, Options, SavedState};
 
 use crate::rig::{PLACES, REPLICA, Rig, batches, quiet};
 
@@ -87,6 +87,22 @@ fn a_trim_or_a_delete_frees_a_full_disk_although_writes_are_stuck_ahead_of_it() 
             assert!(rig.is_all_durable());
         }
     }
+}
+
+#[test]
+fn a_delete_frees_the_open_journal_file_of_a_disk_that_has_no_space_for_the_next() {
+    let mut rig = Rig::with(Options { journal_file_bytes: 4 << 20, ..quiet() });
+    (0..200).for_each(|n| rig.append(10 * n..10 * n + 10));
+    let (open_file, used_bytes) = (rig.files(".journal").remove(0), rig.memory.used_bytes());
+    rig.memory.set_capacity(Some(0));
+    rig.restart();
+
+    rig.write(Change::Delete { replica_id: REPLICA });
+    rig.pass(A_MOMENT);
+
+    assert!(!rig.files(".journal").contains(&open_file));
+    assert!(rig.memory.used_bytes() < used_bytes / 4);
+    assert!(rig.restart().replicas.is_empty());
 }
 
 #[test]

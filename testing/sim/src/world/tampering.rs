@@ -103,8 +103,11 @@ impl Sim {
 
     fn pick_byte(&mut self, bay: Bay, kind: &str) -> Option<(String, usize)> {
         let files = self.drive(bay).files.clone();
-        let named =
-            files.files().into_iter().filter(|(name, size)| name.contains(kind) && *size > 0);
+        let holds_data = |name: &str, size| size > 0 && name != "standby";
+        let named = files
+            .files()
+            .into_iter()
+            .filter(|(name, size)| name.contains(kind) && holds_data(name, *size));
         let (name, _) = self.dice.pick(named)?;
         // Much of a journal is padding, where corruption is harmless.
         let bytes = files.read(&name).unwrap_or_default();

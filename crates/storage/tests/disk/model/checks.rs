@@ -210,7 +210,9 @@ impl World {
             self.settle(work_queues);
         }
         let mut files = self.fs.files();
-        files.retain(|(name, _)| !name.ends_with(".checkpoint") && name != "scrub");
+        files.retain(|(name, _)| {
+            !name.ends_with(".checkpoint") && name != "scrub" && name != "standby"
+        });
         assert!(matches!(&files[..], [(head, _)] if head.ends_with(".journal")), "{files:?}");
     }
 }
