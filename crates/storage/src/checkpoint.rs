@@ -157,3 +157,11 @@ fn decode(file_index: usize, bytes: &[u8]) -> Result<Option<Loaded>, OpenError> 
     let checkpoint_files = CheckpointFiles { intact: file_index, serial };
     Ok(Some(Loaded { label, contents, checkpoint_files, bytes: whole.to_vec() }))
 }
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn the_stored_format_has_not_changed() {
+        hawser_golden::check::<super::Stored>("checkpoint");
+    }
+}

@@ -50,14 +50,15 @@ impl Folder {
         existing.map_or_else(|| self.fs.create(&name.to_string(), Access::Buffered), Ok)
     }
 
-    /// Writes bytes and makes them durable, and with a file's first bytes its name too.
+    /// Writes bytes and makes them durable, and the file's name too if that may be new. A file
+    /// that has gone is made again, so that can also happen after its first bytes.
     pub fn write(&self, name: Name, position: u64, bytes: &[u8]) -> io::Result<Arc<dyn File>> {
         let file = self.open_or_create(name)?;
-        file.write_at(position, bytes)?;
-        file.sync()?;
-        if position == 0 {
+        if position == 0 || file.size()? == 0 {
             self.fs.sync_folder()?;
         }
+        file.write_at(position, bytes)?;
+        file.sync()?;
         Ok(file)
     }
 

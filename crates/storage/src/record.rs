@@ -182,3 +182,11 @@ impl Record {
         Self { entry: Entry::Replica(replica_id, entry), body: Some(body) }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn the_stored_format_has_not_changed() {
+        hawser_golden::check::<super::Entry>("entry");
+    }
+}

@@ -72,7 +72,8 @@ pub fn open(
         None => label(&fs, Label { disk: fresh_id, owner: owner.clone() }, &options)?,
     };
     let mut catalog = Catalog::new(contents, options.clone());
-    let files = Files { folder: Folder { fs, label }, indexes: Indexes::new(&options), options };
+    let mut files =
+        Files { folder: Folder { fs, label }, indexes: Indexes::new(&options), options };
     let (folder, mut checkpointed) = (&files.folder, catalog.head().file);
     let listed = folder.list()?;
     let mut next_file = retire_ids(&listed, &mut catalog);
@@ -99,6 +100,7 @@ pub fn open(
         (checkpointed, next_file) = (next_file, next_file.next());
     }
 
+    files.indexes.strays = strays(&listed, &catalog);
     verify::check_files(&files, &mut catalog, &listed, abandoned)?;
     let lost_tails = verify::load_tails(&files, &mut catalog)?;
     let recovered = report::report(&files, &mut catalog, checkpointed)?;
@@ -189,6 +191,15 @@ fn abandon_journal(
         (contents.position + POSITION_LEAP, None, true);
     let encoded = checkpoint_files.encode(&folder.label, contents);
     checkpoint_files.write(&*folder.fs, &encoded)
+}
+
+fn strays(listed: &BTreeSet<Name>, catalog: &Catalog) -> BTreeSet<JournalId> {
+    let ids = listed.iter().filter_map(|name| match *name {
+        Name::Journal(id) | Name::Index(id) => Some(id),
+        _ => None,
+    });
+    ids.filter(|id| *id != catalog.head().file && !catalog.contents.sealed.contains_key(id))
+        .collect()
 }
 
 /// Marks the files that nothing refers to as garbage, for maintenance to remove.

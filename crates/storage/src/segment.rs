@@ -145,7 +145,7 @@ impl Segment {
         let moved_bytes = sorted.bytes - self.sorted.bytes;
         self.sorted = sorted;
         self.unsorted = self.unsorted.filter(|_| sorted.end < self.end).map(|it| Unsorted {
-            first: it.first.max(rest.at(0)),
+            first: rest.at(0).clamp(it.first, it.last),
             bytes: it.bytes.saturating_sub(moved_bytes),
             ..it
         });

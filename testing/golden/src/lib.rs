@@ -46,6 +46,29 @@ pub fn check_bytes(name: &str, bytes: &[u8]) {
     compare(name, &(heading + &String::from_iter(rows)));
 }
 
+/// Reads back every file of a folder that [`check_bytes`] has written, with its name.
+pub fn read_folder(folder: &Path) -> Vec<(String, Vec<u8>)> {
+    let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    let mut files = Vec::from_iter(paths.map(|path| {
+        let name = path.file_stem().unwrap().to_string_lossy().into_owned();
+        (name, parse_bytes(&fs::read_to_string(path).unwrap()))
+    }));
+    files.sort();
+    files
+}
+
+fn parse_bytes(text: &str) -> Vec<u8> {
+    let mut lines = text.lines().map(|line| line.split_once(' ').unwrap());
+    let mut bytes = vec![0; lines.next().unwrap().0.parse().unwrap()];
+    for (position, row) in lines {
+        let position = usize::from_str_radix(position, 16).unwrap();
+        for at in 0..row.len() / 2 {
+            bytes[position + at] = u8::from_str_radix(&row[2 * at..][..2], 16).unwrap();
+        }
+    }
+    bytes
+}
+
 fn hexadecimal(bytes: &[u8]) -> String {
     bytes.iter().map(|byte| format!("{byte:02x}")).collect()
 }

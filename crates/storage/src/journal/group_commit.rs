@@ -18,6 +18,7 @@ use crate::folder::Folder;
 use crate::frame::{self, BARE_HEADER_BYTES, MOST_HEADER_BYTES, Scanner};
 use crate::fs::{BLOCK_BYTES, File};
 use crate::name::{JournalPosition, Name};
+use crate::opening::OpenError;
 use crate::record::{Entry, Record};
 
 /// A frame whose body is the group commit's size (8) and checksum (8).
@@ -81,31 +82,43 @@ pub fn write(
     Ok(Layout { frames, end })
 }
 
-/// Whether an intact header lies at this position.
-pub fn begins_at(scanner: &mut Scanner, position: u64) -> io::Result<bool> {
-    let header = scanner.bytes(position..position + HEADER_BYTES as u64)?;
-    Ok(decode_header(scanner.salt, position, &header).is_some())
+/// Whether a header lies at this position, with at most one bit flipped.
+pub fn begins_at(scanner: &mut Scanner, position: u64) -> Result<bool, OpenError> {
+    Ok(read_header(scanner, position)?.is_some())
 }
 
 /// `None` if no group commit begins at this position.
-pub fn read(scanner: &mut Scanner, position: u64) -> io::Result<Option<Found>> {
-    let (salt, rest) = (scanner.salt, position + HEADER_BYTES as u64);
-    let decode = |header: &[u8]| decode_header(salt, position, header);
-    let mut bytes = scanner.bytes(position..rest)?.to_vec();
-    let as_read = decode(&bytes);
-    let header = as_read.or_else(|| decode_despite_flipped_bit(&mut bytes, decode));
-    let Some((size, checksum)) = header else { return Ok(None) };
-    bytes.extend_from_slice(&scanner.bytes(rest..position.saturating_add(size).max(rest))?);
-    let condition = if bytes.len() as u64 != size {
-        Condition::CutShort
-    } else if long_checksum(&bytes[HEADER_BYTES..]) == checksum {
-        if as_read.is_some() { Condition::Intact } else { Condition::Corrected }
-    } else if correct_flipped_bit(&mut bytes[HEADER_BYTES..], checksum) {
-        Condition::Corrected
-    } else {
-        Condition::Flawed
+pub fn read(scanner: &mut Scanner, position: u64) -> Result<Option<Found>, OpenError> {
+    let Some((mut found, size, checksum)) = read_header(scanner, position)? else {
+        return Ok(None);
     };
-    Ok(Some(Found { position, bytes, condition }))
+    let (Found { bytes, condition, .. }, rest) = (&mut found, position + HEADER_BYTES as u64);
+    bytes.extend_from_slice(&scanner.bytes(rest..position.saturating_add(size).max(rest))?);
+    if bytes.len() as u64 != size {
+        *condition = Condition::CutShort;
+    } else if long_checksum(&bytes[HEADER_BYTES..]) != checksum {
+        let is_corrected = correct_flipped_bit(&mut bytes[HEADER_BYTES..], checksum);
+        *condition = if is_corrected { Condition::Corrected } else { Condition::Flawed };
+    }
+    Ok(Some(found))
+}
+
+/// The header alone, and the size and the checksum that it gives. An intact frame of another release
+/// is an error, or it would be taken for a torn tail and overwritten.
+fn read_header(
+    scanner: &mut Scanner,
+    position: u64,
+) -> Result<Option<(Found, u64, u64)>, OpenError> {
+    let (salt, mut bytes) =
+        (scanner.salt, scanner.bytes(position..position + MOST_HEADER_BYTES as u64)?.to_vec());
+    frame::decode(salt, position, &bytes).transpose()?;
+    bytes.truncate(HEADER_BYTES);
+    let decode = |header: &[u8]| decode_header(salt, position, header);
+    let (fields, condition) = match decode(&bytes) {
+        None => (decode_despite_flipped_bit(&mut bytes, decode), Condition::Corrected),
+        intact => (intact, Condition::Intact),
+    };
+    Ok(fields.map(|(size, checksum)| (Found { position, bytes, condition }, size, checksum)))
 }
 
 /// The size and the checksum.

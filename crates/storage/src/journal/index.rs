@@ -140,3 +140,11 @@ fn decode_runs(body: &[u8]) -> Option<Vec<Run>> {
     });
     runs.collect()
 }
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn the_stored_format_has_not_changed() {
+        hawser_golden::check::<Vec<super::StoredRun>>("index-runs");
+    }
+}

@@ -5,7 +5,7 @@
 //! A batch is in an index before the catalog refers to it. An index stays in memory until its file
 //! has been written. No lock is held during I/O.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
@@ -26,15 +26,18 @@ pub struct Indexes {
     in_memory: Mutex<BTreeMap<JournalId, Arc<Index>>>,
     /// Indexes that are being rebuilt, each with the position that it has come to.
     unfinished: Mutex<BTreeMap<JournalId, (Index, u64)>>,
+    /// The files that recovery found outside the journal's chain. Until they have been removed they
+    /// count as empty, since their batches may have the same offsets as those of a log.
+    pub strays: BTreeSet<JournalId>,
     piece_bytes: u64,
     most_run_bytes: u64,
 }
 
 impl Indexes {
     pub fn new(options: &Options) -> Self {
-        let (in_memory, unfinished) = Default::default();
+        let (in_memory, unfinished, strays) = Default::default();
         let (piece_bytes, most_run_bytes) = (options.piece_bytes(), options.seek_bytes());
-        Self { in_memory, unfinished, piece_bytes, most_run_bytes }
+        Self { in_memory, unfinished, strays, piece_bytes, most_run_bytes }
     }
 
     /// Indexes the batches of a group commit.
@@ -85,6 +88,8 @@ impl Indexes {
         let oldest = self.in_memory.lock().range(..head).next().map(|(&id, it)| (id, it.clone()));
         let Some((id, index)) = oldest else { return Ok(None) };
         let bytes = index.encode(folder.salt(Name::Index(id)));
+        // A torn write over an earlier index could give one replica the runs of another.
+        folder.remove(Name::Index(id))?;
         folder.write(Name::Index(id), 0, &bytes)?;
         self.in_memory.lock().remove(&id);
         Ok(Some((id, bytes.len() as u64)))
@@ -101,6 +106,9 @@ impl Indexes {
         file: JournalId,
         only: Option<ReplicaId>,
     ) -> io::Result<Option<Index>> {
+        if self.strays.contains(&file) {
+            return Ok(Some(Index::default()));
+        }
         let mut scanner = Scanner::open(folder, Name::Index(file), Access::Buffered, u64::MAX)?;
         scanner.read_ahead_bytes =
             if only.is_some() { 2 * BLOCK_BYTES as u64 } else { self.piece_bytes };

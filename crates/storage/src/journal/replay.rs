@@ -32,7 +32,7 @@ pub struct Replay<'a> {
 }
 
 impl<'a> Replay<'a> {
-    pub fn open(folder: &'a Folder, file: JournalId) -> io::Result<Self> {
+    pub fn open(folder: &'a Folder, file: JournalId) -> Result<Self, OpenError> {
         let mut scanner = scan(folder, file)?;
         let is_written = group_commit::read(&mut scanner, 0)?.is_some();
         scanner.read_ahead_bytes = READ_AHEAD_BYTES;
@@ -96,23 +96,31 @@ impl<'a> Replay<'a> {
         Ok(())
     }
 
-    /// A later group commit would be further on in this file, or the second of a later file.
-    fn goes_on_after(&mut self, at: JournalPosition) -> io::Result<bool> {
-        for position in (at.byte + BLOCK..self.scanner.end).step_by(BLOCK_BYTES) {
-            if group_commit::begins_at(&mut self.scanner, position)? {
-                return Ok(true);
-            }
+    /// A later group commit would be further on in this file, or after the first of a later file.
+    fn goes_on_after(&mut self, at: JournalPosition) -> Result<bool, OpenError> {
+        if has_group_commit(&mut self.scanner, at.byte + BLOCK)? {
+            return Ok(true);
         }
         for name in self.folder.list()? {
             if let Name::Journal(later) = name
                 && later > at.file
-                && group_commit::read(&mut scan(self.folder, later)?, BLOCK)?.is_some()
+                && has_group_commit(&mut scan(self.folder, later)?, BLOCK)?
             {
                 return Ok(true);
             }
         }
         Ok(false)
     }
+}
+
+fn has_group_commit(scanner: &mut Scanner, from: u64) -> Result<bool, OpenError> {
+    scanner.read_ahead_bytes = READ_AHEAD_BYTES;
+    for position in (from..scanner.end).step_by(BLOCK_BYTES) {
+        if group_commit::begins_at(scanner, position)? {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// Fsyncs the file first, so that nothing is replayed which a power loss could take back.

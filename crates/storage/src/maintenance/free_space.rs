@@ -34,7 +34,9 @@ impl FreeSpace {
     }
 
     pub fn review(&mut self, space: Space, cx: &mut Context) {
-        if cx.commits.is_out_of_space() {
+        // A checkpoint that does not fit holds up writes as surely as a journal that cannot grow.
+        let is_checkpoint_stuck = self.was_refused && cx.commits.waits_for_checkpoint(cx.catalog);
+        if cx.commits.is_out_of_space() || is_checkpoint_stuck {
             self.release_early(cx);
         }
         // Until a trim is journaled, a crash leaves its replica with a gap, so it should not become

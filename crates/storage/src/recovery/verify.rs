@@ -72,6 +72,10 @@ pub fn load_tails(files: &Files, catalog: &mut Catalog) -> io::Result<Vec<Record
                 Scanner::open(&files.folder, name, Access::Buffered, position + batch.frame_bytes)?;
             scanner.read_ahead_bytes = batch.frame_bytes;
             batch.body.0 = scanner.body_despite_flipped_bit(position)?;
+            // A marker stays in the log without its body. Once it is committed, whoever reads the
+            // journal there reports the corruption.
+            let marker = Batch::marker_with(batch.header);
+            batch.batch_bytes = batch.batch_bytes.or(marker.map(|it| it.size() as u64));
         }
         let end = log.tail().last().map_or(log.committed, |batch| batch.header.end());
         records.extend(

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use hawser_model::Offset;
+use hawser_model::{Offset, ReplicaId};
 use hawser_storage::fs::{Fault, FileSystem};
-use hawser_storage::{Change, Completion, Options, SavedState};
+use hawser_storage::{Change, Completion, Options, SavedState, WorkQueue};
 
-use crate::rig::{PLACES, REPLICA, Rig, batches, quiet};
+use crate::rig::{PLACES, REPLICA, Rig, batches, partition, quiet};
 
 const A_MOMENT: Duration = Duration::from_secs(1);
 
@@ -178,4 +178,58 @@ fn a_full_disk_turns_fills_away() {
     rig.fill(0..10);
 
     assert!(rig.heard.iter().any(|it| matches!(it, Completion::Filled { stored: false, .. })));
+}
+
+#[test]
+fn a_trim_frees_a_full_disk_although_writes_wait_for_a_checkpoint_that_does_not_fit() {
+    let mut rig = Rig::new();
+    (0..100).for_each(|n| rig.append(10 * n..10 * n + 10));
+    rig.save(1000, b"state");
+    rig.checkpoint();
+    rig.checkpoint();
+    let (at, state) = (Offset::new(1000), SavedState::Full(vec![7; 200 << 10].into()));
+    for n in 1000..1004 {
+        let append =
+            Change::Append { replica_id: REPLICA, batches: batches(n..n + 1), committed: at };
+        rig.queue(vec![append, Change::Save { replica_id: REPLICA, at, state: state.clone() }]);
+        while rig.work(WorkQueue::Journal) {}
+    }
+    rig.memory.set_capacity(Some(rig.memory.used_bytes()));
+
+    rig.write(Change::Trim { replica_id: REPLICA, start: at });
+    rig.pass(2 * A_MOMENT);
+
+    assert!(rig.is_all_durable());
+}
+
+#[test]
+fn a_disk_that_its_own_data_has_filled_is_freed_by_sorting_what_a_delete_leaves() {
+    let neighbour = ReplicaId::new(18);
+    let mut rig = Rig::keeping_in(
+        ".journal",
+        Options {
+            journal_file_bytes: 1 << 20,
+            segment_bytes: 1 << 20,
+            reserve_bytes: 1 << 20,
+            ..quiet()
+        },
+    );
+    rig.memory.set_capacity(Some(32 << 20));
+    rig.restart();
+    rig.write(Change::Create { replica_id: neighbour, partition: partition(neighbour) });
+    let mut end = 0;
+    while take_fullness(&mut rig).is_empty() {
+        let (batches, committed) = (batches(end..end + 300), Offset::new(end + 300));
+        rig.queue(vec![Change::Append { replica_id: neighbour, batches, committed }]);
+        rig.append(end..end + 300);
+        rig.pass(rig.options.tick);
+        end += 300;
+    }
+    assert!(rig.files(".segment").is_empty());
+
+    rig.write(Change::Delete { replica_id: neighbour });
+    rig.pass(10 * A_MOMENT);
+
+    assert_eq!(take_fullness(&mut rig), [false]);
+    assert_eq!(rig.read(0..end), Ok(batches(0..end)));
 }

@@ -3,11 +3,13 @@
 mod compaction;
 mod corrupt;
 mod faults;
+mod golden;
 mod journal;
 mod maintenance;
 mod model;
 mod opening;
 mod real;
+mod recovery;
 mod retention;
 mod rig;
 mod search;

@@ -6,7 +6,7 @@ use hawser_model::{Offset, ReplicaId};
 use hawser_protocol::peer::backfill::Chunk;
 use hawser_storage::{Change, Command, Completion, Options, SavedState, WorkQueue};
 
-use crate::rig::{REPLICA, Rig, batch, batches, offsets, partition, until_idle};
+use crate::rig::{PLACES, REPLICA, Rig, batch, batches, offsets, partition, until_idle};
 
 #[test]
 fn no_other_work_comes_before_the_checkpoint_that_the_journal_is_waiting_for() {
@@ -77,4 +77,24 @@ fn a_large_file_is_removed_a_little_at_a_time() {
 
     sizes.dedup();
     assert_eq!(sizes.iter().map(|size| size >> 20).collect::<Vec<_>>(), [40, 24, 8, 0]);
+}
+
+#[test]
+fn an_idle_disk_comes_to_rest_even_with_an_uncommitted_batch() {
+    for place in PLACES {
+        let mut rig =
+            Rig::keeping_in(place, Options { scrub_bytes_per_second: 0, ..Options::tiny() });
+        let committed = Offset::new(90);
+        rig.write(Change::Append { replica_id: REPLICA, batches: batches(0..100), committed });
+        rig.save(90, b"state");
+        rig.pass(Duration::from_secs(20));
+        let before = rig.memory.operations();
+        rig.heard.clear();
+
+        rig.pass(100 * rig.options.tick);
+
+        assert_eq!(rig.memory.operations() - before, 200, "a tick only looks at the folder");
+        // The broker may know the last batches to be committed, so it is still reminded to save.
+        assert!(rig.heard.iter().all(|it| matches!(it, Completion::SaveDue { .. })));
+    }
 }

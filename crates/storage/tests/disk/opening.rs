@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use hawser_model::{DiskId, NodeId, Now};
-use hawser_storage::fs::{FileSystem, MemoryFileSystem};
+use hawser_storage::fs::{BLOCK_BYTES, FileSystem, MemoryFileSystem};
 use hawser_storage::{Disk, OpenError, Options, Owner, Recovered, check_owner};
 
 use crate::rig::{PLACES, Rig, owner, quiet};
@@ -77,5 +77,46 @@ fn the_work_of_recovery_does_not_grow_with_the_log() {
             rig.memory.operations() - before
         };
         assert!(operations_to_recover(10_000) <= operations_to_recover(1000) + 10);
+    }
+}
+
+/// Rewrites the feature level of the frame at this position, and its salted checksum with it.
+fn stamp_with_a_later_level(rig: &Rig, name: &str, at: usize) {
+    let file = rig.contents(name);
+    let mut header = file[at..at + usize::from(file[at + 5])].to_vec();
+    let before = crc_fast::crc32_iscsi(&header[4..]);
+    header[14] = 23;
+    let change = before ^ crc_fast::crc32_iscsi(&header[4..]);
+    header.iter_mut().zip(change.to_le_bytes()).for_each(|(byte, change)| *byte ^= change);
+    rig.overwrite(name, at as u64, &header);
+}
+
+#[test]
+fn an_intact_entry_of_a_newer_build_is_refused_and_the_disk_left_untouched() {
+    const GROUP_COMMIT_HEADER_BYTES: usize = 32;
+    for frame in [0, GROUP_COMMIT_HEADER_BYTES] {
+        let mut rig = Rig::new();
+        rig.append(0..1);
+        let (name, at) = rig.find(".journal", 0);
+        let start = at as usize / BLOCK_BYTES * BLOCK_BYTES;
+        stamp_with_a_later_level(&rig, &name, start + frame);
+        if frame > 0 {
+            // The group commit's header has a checksum of all that follows it.
+            let mut block = rig.contents(&name)[start..start + BLOCK_BYTES].to_vec();
+            let before = crc_fast::crc32_iscsi(&block[4..16]);
+            let whole = crc_fast::crc64_nvme(&block[32..]);
+            block[24..32].copy_from_slice(&whole.to_le_bytes());
+            let body = crc_fast::crc32_iscsi(&block[16..32]);
+            block[10..14].copy_from_slice(&body.to_le_bytes());
+            let change = before ^ crc_fast::crc32_iscsi(&block[4..16]);
+            block.iter_mut().zip(change.to_le_bytes()).for_each(|(byte, change)| *byte ^= change);
+            rig.overwrite(&name, start as u64, &block);
+        }
+        let before = contents(&rig.memory);
+
+        let opened = rig.try_restart();
+
+        assert!(matches!(opened, Err(OpenError::Refused(why)) if why.contains("level 23")));
+        assert!(contents(&rig.memory) == before);
     }
 }

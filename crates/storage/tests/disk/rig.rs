@@ -185,7 +185,14 @@ impl Rig {
         self.run();
     }
 
+    /// Reads, and then does all the other work that there is.
     pub fn read(&mut self, range: Range<u64>) -> Result<Vec<Batch>, ReadError> {
+        let result = self.read_at_once(range);
+        self.run();
+        result
+    }
+
+    pub fn read_at_once(&mut self, range: Range<u64>) -> Result<Vec<Batch>, ReadError> {
         let (mut range, mut batches) = (offsets(range), Vec::new());
         while !range.is_empty() {
             let (id, priority) = (ReadId(0), Priority::Client);
@@ -200,7 +207,6 @@ impl Rig {
             let Some(Completion::Read { result, .. }) = self.heard.pop() else {
                 panic!("no answer")
             };
-            self.run();
             let chunk = result?;
             range.start = chunk.range.end;
             batches.extend(chunk.batches);

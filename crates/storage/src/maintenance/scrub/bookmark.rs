@@ -61,3 +61,11 @@ impl Bookmark {
         unless_full(folder.write(Name::ScrubBookmark, 0, &bytes).map(drop))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn the_stored_format_has_not_changed() {
+        hawser_golden::check::<super::Bookmark>("scrub-bookmark");
+    }
+}

@@ -4,7 +4,9 @@ use std::ops::Range;
 
 use hawser_model::{Offset, ReplicaId, Timestamp};
 use hawser_protocol::peer::backfill::Chunk;
-use hawser_storage::{Change, Command, Completion, Priority, ReadError, ReadId, Recovered};
+use hawser_storage::{
+    Change, Command, Completion, Headers, Priority, ReadError, ReadId, Recovered,
+};
 use hawser_storage::{RecoveredReplica, SavedState, TimeMatch, TimeQuery, WorkQueue};
 
 use super::reference::{Log, Reference};
@@ -42,6 +44,7 @@ impl World {
         (self.writes_at_opening, self.durable) = (writes, writes);
         self.questions.clear();
         self.fills.clear();
+        self.compactions = 0;
     }
 
     fn check_recovered_replica(&mut self, log: &mut Log, replica_id: RecoveredReplica) {
@@ -91,7 +94,9 @@ impl World {
 
     fn may_lack(&self, replica_id: ReplicaId, log: &Log, offset: Offset) -> bool {
         let was_jumped_over = log.jumped_over.iter().any(|range| range.contains(&offset));
+        let latest = self.latest().logs.get(&replica_id).filter(|it| it.instance == log.instance);
         was_jumped_over && !covers(&self.filled, log.instance, offset)
+            || offset < latest.unwrap_or(log).forgotten
             || self.trouble == Trouble::Full && self.was_let_go(replica_id, log, offset)
             || self.trouble != Trouble::CrashesOnly && covers(&self.admitted, log.instance, offset)
     }
@@ -119,9 +124,28 @@ impl World {
             Completion::Failed { reason } => assert!(self.fs.has_died(), "{reason}"),
             Completion::Expired { .. } | Completion::Usage { .. } | Completion::CatchingUp => {}
             Completion::Searching | Completion::Scrubbing(_) | Completion::SaveDue { .. } => {}
-            Completion::ReadHeaders { .. } => panic!("unasked for"),
-            Completion::Compactable { .. } | Completion::Compacted { .. } => panic!("unasked for"),
+            Completion::ReadHeaders { id, result } => self.check_headers(id, result),
+            Completion::Compacted { .. } => self.compactions -= 1,
+            Completion::Compactable { .. } => panic!("unasked for"),
         }
+    }
+
+    fn check_headers(&mut self, id: ReadId, result: Result<Headers, ReadError>) {
+        let (command, log) = self.questions.remove(&id).expect("no such question");
+        let Command::ReadHeaders { replica_id, range, .. } = command else { unreachable!() };
+        let Headers { headers, end } = match result {
+            _ if !self.is_alive(replica_id, log.instance) => return,
+            Ok(headers) => headers,
+            Err(_) => return assert!(self.was_let_go(replica_id, &log, range.start)),
+        };
+        assert!(end > range.start);
+        let mut found = headers.into_iter().peekable();
+        for header in log.within(range.start..end).into_iter().map(|batch| batch.header) {
+            let is_excused = self.trouble == Trouble::Corrupt
+                || self.may_lack(replica_id, &log, header.base.max(range.start));
+            assert!(found.next_if_eq(&header).is_some() || is_excused, "{header:?} is left out");
+        }
+        assert_eq!(found.next(), None);
     }
 
     fn check_answer<T>(

@@ -6,10 +6,12 @@ mod changes;
 mod checks;
 mod interleaved;
 mod reference;
+mod wide;
 mod work_queues;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::panic::RefUnwindSafe;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -70,25 +72,53 @@ fn all_of_that_holds_on_a_disk_so_slow_that_its_work_takes_many_turns() {
     }
 }
 
+#[test]
+fn crashes_and_failed_fsyncs_lose_nothing_among_rare_commands_on_a_device_that_stalls() {
+    run_seeds_widely(Trouble::CrashesOnly);
+}
+
+#[test]
+fn nor_does_a_disk_that_fills_up() {
+    run_seeds_widely(Trouble::Full);
+}
+
+#[test]
+fn lost_blocks_and_files_are_never_served_and_never_hidden() {
+    run_seeds_widely(Trouble::Corrupt);
+}
+
+fn run_seeds_widely(trouble: Trouble) {
+    for_each_seed(|seed| {
+        let sort_delay = Duration::from_millis([0, 400, 3000, 3_600_000][seed as usize % 4]);
+        let options = Options { sort_delay, ..Options::tiny() };
+        World { is_wide: true, ..World::new(seed, trouble, options) }.run();
+    });
+}
+
 fn run_seeds(trouble: Trouble) {
     run_seeds_with(trouble, &Options::tiny(), Duration::ZERO);
 }
 
 fn run_seeds_with(trouble: Trouble, options: &Options, time_per_operation: Duration) {
+    for_each_seed(|seed| {
+        let world = World::new(seed, trouble, options.clone());
+        world.fs.set_time_per_operation(time_per_operation);
+        world.run();
+    });
+}
+
+fn for_each_seed(run: impl Fn(u64) + RefUnwindSafe) {
     let number = |name| std::env::var(name).ok().map(|text| text.parse::<u64>().unwrap());
     for seed in number("SEED").map_or(0..number("SEEDS").unwrap_or(300), |seed| seed..seed + 1) {
-        let outcome = std::panic::catch_unwind(|| {
-            let world = World::new(seed, trouble, options.clone());
-            world.fs.set_time_per_operation(time_per_operation);
-            world.run()
-        });
-        assert!(outcome.is_ok(), "SEED={seed} failed");
+        assert!(std::panic::catch_unwind(|| run(seed)).is_ok(), "SEED={seed} failed");
     }
 }
 
 struct World {
     random: SmallRng,
     trouble: Trouble,
+    /// Whether it also draws what [`wide`] has.
+    is_wide: bool,
     options: Options,
     fs: MemoryFileSystem,
     now: Now,
@@ -101,6 +131,8 @@ struct World {
     filled: Vec<(u64, Range<Offset>)>,
     /// The replica instance that each unanswered fill is for.
     fills: BTreeMap<ReplicaId, u64>,
+    /// How many passes of compaction are unanswered.
+    compactions: usize,
     /// Each unanswered question, and the log that it was put to.
     questions: BTreeMap<ReadId, (Command, Log)>,
     /// The ranges that the disk has reported missing, by replica instance.
@@ -113,6 +145,7 @@ impl World {
         Self {
             random: SmallRng::seed_from_u64(seed),
             trouble,
+            is_wide: false,
             options,
             fs: MemoryFileSystem::new(),
             now: Now::default(),
@@ -122,6 +155,7 @@ impl World {
             durable: 0,
             filled: Vec::new(),
             fills: BTreeMap::new(),
+            compactions: 0,
             questions: BTreeMap::new(),
             admitted: Vec::new(),
             has_journal_corrupted: false,
@@ -144,6 +178,11 @@ impl World {
     }
 
     fn crash(&mut self) {
+        if self.is_wide && self.random.random_bool(0.3) {
+            // The last fsync has failed, and the process restarts with the page cache as it was.
+            self.fs.mark_clean();
+            return self.fs.crash();
+        }
         match self.random.random_bool(0.7) {
             true => self.fs.power_loss(self.random.random()),
             false => self.fs.crash(),
@@ -178,6 +217,7 @@ impl World {
     fn step(&mut self, work_queues: &WorkQueues) {
         match self.random.random_range(0..100) {
             _ if self.fs.has_died() => {}
+            90.. if self.is_wide => self.step_widely(work_queues),
             0..22 => self.write_at_random(work_queues),
             22..30 => self.ask(work_queues),
             30..35 => self.fill(work_queues),
@@ -291,12 +331,14 @@ impl World {
     fn settle(&mut self, work_queues: &WorkQueues) {
         // Time passes in small steps, since the pacer may allow only one job in each.
         const STEPS_PER_TICK: u32 = 20;
-        for _ in 0..8 * STEPS_PER_TICK {
+        // After a stall the pacer may hold work back for seconds.
+        let ticks = if self.is_wide { 40 } else { 8 };
+        for _ in 0..ticks * STEPS_PER_TICK {
             self.now.instant = self.now.instant + Options::tiny().tick / STEPS_PER_TICK;
             until_idle(|work_queue| work_queues.work(work_queue, self.now));
             work_queues.take_heard().into_iter().for_each(|completion| self.check(completion));
         }
         assert_eq!(self.durable + 1, self.references.len(), "a write is stuck");
-        assert!(self.questions.is_empty() && self.fills.is_empty());
+        assert!(self.questions.is_empty() && self.fills.is_empty() && self.compactions == 0);
     }
 }

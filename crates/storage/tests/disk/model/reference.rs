@@ -26,6 +26,7 @@ pub struct Log {
     pub marks: CompactionMarks,
     pub saved_at: Offset,
     pub saved: Vec<Bytes>,
+    pub forgotten: Offset,
     pub jumped_over: Vec<Range<Offset>>,
 }
 
@@ -49,7 +50,10 @@ impl Reference {
             }
             Change::Delete { replica_id } => _ = self.logs.remove(&replica_id),
             Change::Mark { replica_id, marks } => self.log(replica_id).marks = marks,
-            Change::Forget { .. } => unreachable!("it has a story of its own"),
+            Change::Forget { replica_id, before } => {
+                let log = self.log(replica_id);
+                log.forgotten = log.forgotten.max(before);
+            }
             Change::Close { broker_epoch } => self.closed_by = Some(broker_epoch),
             Change::Append { replica_id, batches, committed } => {
                 self.log(replica_id).batches.extend(batches);

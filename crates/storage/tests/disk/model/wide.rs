@@ -1,0 +1,93 @@
+//! The rarer commands and the worse faults, which only the wide runs draw.
+
+use std::time::Duration;
+
+use hawser_model::{Offset, Retention};
+use hawser_storage::fs::{Access, BLOCK_BYTES, FileSystem};
+use hawser_storage::{Change, Command, CompactionOrder, ReadId};
+use rand::Rng;
+use rand::seq::IndexedRandom;
+
+use super::changes::between;
+use super::reference::Reference;
+use super::work_queues::WorkQueues;
+use super::{Trouble, World};
+
+impl World {
+    pub(super) fn step_widely(&mut self, work_queues: &WorkQueues) {
+        match self.random.random_range(0..20) {
+            0..5 => self.retain(work_queues),
+            5..9 => self.compact(work_queues),
+            9..14 => self.ask_for_headers(work_queues),
+            14 => self.forget(work_queues),
+            15..18 => {
+                let millis = *[0, 0, 0, 3, 30].choose(&mut self.random).unwrap();
+                self.fs.set_time_per_operation(Duration::from_millis(millis));
+            }
+            _ if self.trouble == Trouble::Corrupt => self.damage_a_file(),
+            _ => {}
+        }
+    }
+
+    /// Recovery does not know these limits, so it ends segments at other offsets.
+    fn retain(&mut self, work_queues: &WorkQueues) {
+        let Some((replica_id, ..)) = self.pick() else { return };
+        let segment_bytes = *[300, 1500, u64::MAX].choose(&mut self.random).unwrap();
+        let retention =
+            Retention { age: None, bytes: None, segment_age: Duration::MAX, segment_bytes };
+        work_queues.disk.submit(Command::Retain { replica_id, retention, compaction: None });
+    }
+
+    /// No record has a key, so a pass must rewrite the log and change nothing.
+    fn compact(&mut self, work_queues: &WorkQueues) {
+        let Some((replica_id, log, range)) = self.pick() else { return };
+        let end = log.within(range).last().unwrap().header.end();
+        let order = CompactionOrder { dirty: log.start..end, ..CompactionOrder::default() };
+        self.compactions += 1;
+        work_queues.disk.submit(Command::Compact { replica_id, order });
+    }
+
+    fn ask_for_headers(&mut self, work_queues: &WorkQueues) {
+        let Some((replica_id, log, range)) = self.pick() else { return };
+        let id = ReadId(self.random.random());
+        let command = Command::ReadHeaders { id, replica_id, range };
+        self.questions.insert(id, (command.clone(), log));
+        work_queues.disk.submit(command);
+    }
+
+    fn forget(&mut self, work_queues: &WorkQueues) {
+        let Some((replica_id, log, _)) = self.pick() else { return };
+        let at = between(&mut self.random, Offset::ZERO, log.saved_at);
+        let Some(last) = log.within(Offset::ZERO..at).pop() else { return };
+        let change = Change::Forget { replica_id, before: last.header.end() };
+        let mut next = Reference { closed_by: None, ..self.latest().clone() };
+        next.apply(change.clone(), 0);
+        self.admitted.push((log.instance, Offset::ZERO..last.header.end()));
+        // A fill that is under way is cancelled, so what it answers counts for no replica.
+        self.fills.entry(replica_id).and_modify(|instance| *instance = !log.instance);
+        self.write(work_queues, vec![change], next);
+    }
+
+    /// Deletes or shortens a file, or overwrites a few bytes or a whole block of it.
+    fn damage_a_file(&mut self) {
+        let mut files = self.fs.files();
+        files.retain(|(name, size)| !name.ends_with(".checkpoint") && *size > 0);
+        let Some((name, size)) = files.choose(&mut self.random) else { return };
+        self.has_journal_corrupted |= name.ends_with(".journal");
+        let at = self.random.random_range(0..*size);
+        let block = at - at % BLOCK_BYTES as u64;
+        let overwrite = |at: u64, byte, most: usize| {
+            let file = self.fs.open(name, Access::Buffered)?;
+            file.write_at(at, &vec![byte; most.min((size - at) as usize)])?;
+            file.sync()
+        };
+        // These fail if the disk has just died.
+        _ = match self.random.random_range(0..6) {
+            0 => self.fs.remove(name),
+            1 => self.fs.open(name, Access::Buffered).and_then(|file| file.resize(at)),
+            2 | 3 => overwrite(block, 0, BLOCK_BYTES),
+            4 => overwrite(at, 0xff, 4),
+            _ => overwrite(block + (at % 200).min(size - 1 - block), 0xff, 4),
+        };
+    }
+}
