@@ -1,6 +1,6 @@
 # A strained disk writes once, and sorts later
 
-Date: 2027-01-04. Status: current. First written with the code of commit 4871c14.
+Date: 2027-01-04. Status: superseded by [log-structured.md](log-structured.md). First written with the code of commit 4871c14.
 The command lines behind its figures were not recorded.
 
 **Decision.** When a disk is busy and its rounds slow down, batches stay in the journal and segments get pointers

@@ -1,6 +1,6 @@
 # How copies are laid out on a disk
 
-Date: 2027-01-04. Status: current, with the additions in [writing-once.md](writing-once.md) and [deferring.md](deferring.md). First written with the code of commit 87ab3d2.
+Date: 2027-01-04. Status: superseded by [log-structured.md](log-structured.md). First written with the code of commit 87ab3d2.
 Measured with the programs in `prototypes/layouts` of commit 6e8e971. The exact options were not recorded.
 
 **Decision.** One journal for each disk, plus segments for each copy that are written lazily. A

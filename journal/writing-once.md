@@ -1,6 +1,6 @@
 # Large appends skip the journal
 
-Date: 2027-01-04. Status: current. First written with the code of commit 983d6ca.
+Date: 2027-01-04. Status: superseded by [log-structured.md](log-structured.md). First written with the code of commit 983d6ca.
 The command lines behind its figures were not recorded.
 
 **Decision.** A copy whose appends are usually 128 KiB or more writes them once, straight to its segment, through the
