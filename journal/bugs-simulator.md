@@ -244,3 +244,15 @@ Five campaigns in a row had now each found one fault in the same module, at one 
 20,000 sequences of faults in a second or two. In 35 of 400,000 it found one more: a first majority made of readings from a leap that had since ended. A new controller now
 drops the readings that it has when its own clock leaps. None of the 400,000 fails since.
 Test: `no_sequence_of_faults_moves_either_bound_past_the_true_time_by_more_than_the_correction`.
+
+The next 204,000 were run on `dd495af`, from 75,000,000. None timed out. Two failed, and neither has to do with time.
+
+**Three controllers of four never elected a leader** (seed 75304392 on `dd495af`). The fourth was dead, and only one had the longest log, so it needed both other votes. Those two
+surveyed anew every four seconds, as a voter does whose log is short of its floor, and each time skipped up to a million terms. The candidate's election timeout had backed off to
+as much as 3.2 s, so by its next try the term that it had learnt was out of date. Terms are skipped for votes that a restart may have made us forget, so once in a process is enough.
+Test: `a_second_survey_skips_no_more_terms`. No story plays the whole sequence.
+
+**Not mended: an old disk was discredited twice for one restore** (seed 78301017 on `dd495af`). A disk was restored at 6.7 s. One replica on it was short, and stayed doubtful, as
+`discredit_old_disks` leaves it. Another caught up and joined the ISR at 14.6 s. Then every node lost power, and that partition's other disk was wiped. When the disk reopened, both replicas
+were doubtful, the short one counted as evidence against the whole disk again, and the sound one was marked as behind. The partition has no holder left, and stays offline.
+A cure must use such evidence only against replicas that have been doubtful since the same opening, which the metadata does not record.

@@ -62,6 +62,8 @@ pub fn has_lost_its_majority(members: &Membership, reports: &BTreeMap<NodeId, &R
 pub struct Guard {
     id: NodeId,
     stage: Stage,
+    /// A survey has ended, so we are past every term that we may have voted in before this start.
+    has_safe_term: bool,
     /// How far each history is known to have been committed.
     proofs: BTreeMap<MetadataLogId, Witness>,
     reported_at: BTreeMap<NodeId, Instant>,
@@ -80,7 +82,8 @@ enum Stage {
 
 impl Guard {
     pub fn new(id: NodeId) -> Self {
-        Self { id, stage: Stage::fresh(), proofs: BTreeMap::new(), reported_at: BTreeMap::new() }
+        let (proofs, reported_at) = Default::default();
+        Self { id, stage: Stage::fresh(), has_safe_term: false, proofs, reported_at }
     }
 
     pub fn is_surveying(&self) -> bool {
@@ -177,9 +180,11 @@ impl Guard {
             if is_too_soon || !self.has_enough_witnesses(now, waited, &Vec::from_iter(witnesses)) {
                 return None;
             }
-            term += rng.random_range(TERMS_SKIPPED);
+            if !self.has_safe_term {
+                term += rng.random_range(TERMS_SKIPPED);
+            }
         }
-        self.stage = Stage::Voting { floor };
+        (self.stage, self.has_safe_term) = (Stage::Voting { floor }, true);
         Some(term)
     }
 
@@ -254,6 +259,28 @@ mod tests {
         assert_eq!(survey(&[4], &BROKERS[..2]), Some((5, term)));
         assert_eq!(survey(&[4], &BROKERS[..1]), Some((30, term)));
         assert_eq!(survey(&[4], &[]), None);
+    }
+
+    /// The simulator found this as seed 75304392. Voters that skipped terms each time that they
+    /// reconsidered kept outrunning the only candidate.
+    #[test]
+    fn a_second_survey_skips_no_more_terms() {
+        let mut guard = Guard::new(NodeId::new(1000));
+        let ahead = Report { last: Position { term: 1, index: 2 }, ..report(4) };
+        let conclude = |guard: &mut Guard, own: &Report| {
+            (0..100).find_map(|second| {
+                let now = Instant::default() + Duration::from_secs(second);
+                guard.report(now, NodeId::new(1001), ahead.clone());
+                BROKERS.iter().for_each(|&broker| guard.take_witness_report(now, broker, None));
+                guard.conclude(now, own, &mut StdRng::seed_from_u64(0))
+            })
+        };
+        let term = conclude(&mut guard, &report(1)).unwrap();
+
+        guard.reconsider(report(term).last);
+
+        assert!(guard.is_surveying());
+        assert_eq!(conclude(&mut guard, &report(term)), Some(term));
     }
 
     #[test]
