@@ -99,6 +99,7 @@ rot for corruption, round for group commit, and ledger for producer state.
 - [Bugs that the simulator found](bugs-simulator.md)
 - [What stock clients and real Kafka showed](bugs-stock-clients.md)
 - [Bugs found by storage's own tests](bugs-storage-tests.md)
+- [Bugs found in the log-structured store](bugs-log-structured.md)
 - [Bugs found by the torture harness](bugs-torture.md)
 - [Bugs in the test suite itself](bugs-test-suite.md)
 

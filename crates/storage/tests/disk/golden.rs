@@ -8,7 +8,7 @@ use hawser_model::{LeaderEpoch, Offset};
 use hawser_storage::fs::{Access, FileSystem};
 use hawser_storage::{Change, Options, SavedState};
 
-use crate::rig::{REPLICA, Rig, batches, offsets};
+use crate::rig::{REPLICA, Rig, batches, offsets, quiet};
 
 /// Under `tests/golden`. Its number is the feature level. To write it again, delete it and run this
 /// test with `HAWSER_UPDATE_GOLDEN=1`, which is allowed only until that level has been released.
@@ -18,14 +18,15 @@ const LARGE_STATE: [u8; 2100] = [0; 2100];
 /// It has every kind of file, and batches that are backfilled, sorted, in a sealed journal file,
 /// beyond the checkpoint, and uncommitted.
 fn write_disk() {
-    let mut rig = Rig::with(Options { scrub_bytes_per_second: 1, ..Options::tiny() });
+    let mut rig = Rig::with(Options { scrub_bytes_per_second: 1, ..quiet() });
     let (at, start) = (Offset::new(3), Offset::new(1));
     let state = SavedState::Full(LARGE_STATE.to_vec().into());
     rig.write(Change::Jump { replica_id: REPLICA, at, start, state });
     rig.fill(2..3);
     rig.append(3..5);
     rig.checkpoint();
-    rig.pass(Duration::from_secs(3));
+    rig.options.sort_delay = Duration::from_secs(1 << 30);
+    rig.restart();
     rig.append(5..7);
     rig.seal();
     let (at, state) = (Offset::new(6), SavedState::Delta("delta".into()));
@@ -34,7 +35,7 @@ fn write_disk() {
         Change::Adopt { replica_id: REPLICA, epoch: LeaderEpoch::new(4) },
         Change::Append { replica_id: REPLICA, batches: batches(7..9), committed: Offset::new(8) },
     ]);
-    rig.run();
+    rig.pass(Duration::from_secs(3));
     for name in rig.files("") {
         hawser_golden::check_bytes(&format!("{DISK}/{name}"), &rig.contents(&name));
     }

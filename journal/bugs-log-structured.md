@@ -1,0 +1,56 @@
+# Bugs found in the log-structured store
+
+Date: 2027-01-05. Status: current.
+
+Someone who had not written the new storage ported the old stories to it, read it as an adversary, and widened its model test. A story
+about committed batches now runs twice: with the batches in the journal, and in segments. Each test below was seen to fail without its fix.
+They run with `cargo test -p hawser-storage --test disk`.
+
+## Found while it was written
+
+| Bug | Fix | Test |
+|---|---|---|
+| Intact frames beyond a sealed file's end entered a rebuilt index, and were taken for the real batches | A sealed file is cut at its end, and rebuilding stops at the link to the next file | `the_intact_frames_of_a_torn_write_are_never_sorted_in_place_of_the_real_batches` |
+| A trim released the segment that a fill was continuing | The catalog knows which files are growing | `a_trim_does_not_free_the_segment_that_a_fill_is_continuing` |
+
+## Found by the old stories
+
+| Bug | Fix | Test |
+|---|---|---|
+| A disk that was full when it was opened never said so | What is found during opening is delivered afterwards | `a_full_disk_can_be_opened` |
+| The scrub sized its pass by the batches, but read the journal's padding too, so it overran its period | It counts whole files | `the_scrub_speeds_up_to_end_a_pass_within_its_period_and_says_how_far_it_is` |
+
+## Found by reading
+
+| Bug | Fix | Test |
+|---|---|---|
+| **Lost batches.** Recovery does not know a topic's `segment.bytes`, so it can continue a segment whose file a trim has removed. Sorting made that file again, but fsynced the folder only for a write at position 0. A power loss then took the file, after the journal had been freed | The folder is fsynced whenever the file is empty | `batches_sorted_into_a_segment_whose_file_was_removed_outlast_a_power_loss` |
+| **Lost batches.** After lost writes the journal goes on in a file with a later number. Until the files in between had been removed, a walk read them as part of the log. Their batches have the same offsets as the new ones, which were then reported corrupt | Files outside the chain count as empty | `what_followed_lost_writes_is_never_taken_for_the_batches_that_replace_them` |
+| When sorting looked in vain for a segment's last batches, it left the segment beginning after its own end. The loss was never reported | The beginning cannot pass the end | `batches_that_vanish_with_their_journal_file_become_a_gap_when_sorting_looks_for_them` |
+| A group commit whose header had a newer feature level was taken for a torn tail, and overwritten | The disk is refused | `an_intact_entry_of_a_newer_build_is_refused_and_the_disk_left_untouched` |
+| Corruption passed for a torn tail if the first write in the next file was corrupt too, or the only later header had a flipped bit | Every block of the later files is looked at, and one flipped bit is tolerated | `corruption_is_not_a_torn_tail_while_any_later_group_commit_can_be_found` |
+| A corrupt uncommitted marker is made again from its header. Once committed it became a gap that the broker was never told of | It enters its segment, where a read or the scrub reports it | `a_corrupt_uncommitted_marker_is_served_or_reported_once_it_is_committed` |
+| Writes that waited for a checkpoint which did not fit kept a trim behind them from freeing anything | That counts as being out of space | `a_trim_frees_a_full_disk_although_writes_wait_for_a_checkpoint_that_does_not_fit` |
+
+One more change has no test. An index is now removed before it is written again, since a torn write over an older one could have given
+a replica the runs of another.
+
+## The model test
+
+Its slow disk had never been slow: the file system that interleaves the work queues did not pass the stopwatch on, so no turn ran out and
+the pacer never saw a stall. It also could not have found the first two bugs above, because it drew no topic settings and no corruption wider than a bit.
+
+Its wide runs now add those, and compaction, `Forget`, reads of headers, failed fsyncs, stalls, and deleted and shortened files. Before the fixes
+they failed at seed 1 (batches missing after nothing but crashes) and seed 68 (a disk that never came to rest). After them, 1,500 seeds of each
+of the three passed (`SEEDS=1500`). No record in the model has a key, so it checks how compaction replaces segments, and only stories check what it drops.
+
+## Limits that remain
+
+These were found by reading, and have no test.
+
+- A trim that is stuck on a full disk frees batches only up to the last durable save of the producer state. The old design could free
+  the rest too. The disk asks for a save every file or two, so little is held back.
+- Journal files are freed by a checkpoint, and shared ones only after sorting. If another program takes the last byte of a disk on which
+  nothing is sorted, a delete frees nothing until there is space to sort the oldest file.
+- The scrub goes by a journal file's index. If a file and its index are both lost while the disk is open, only a read, sorting or a restart notices.
+- A survey, which runs on each tick with changes, and the encoding of a checkpoint go through every segment under the state machine's lock.
