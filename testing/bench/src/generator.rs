@@ -42,6 +42,7 @@ pub use self::reader::Overtaken;
 use self::reader::Reader;
 pub use self::replay::{ensure_expired, read_back, replay};
 use self::routes::Routes;
+pub use self::socket::Socket;
 pub use self::straggler::Straggler;
 pub use self::tally::{Second, Tally};
 use self::worker::Worker;

@@ -26,6 +26,7 @@ mod space;
 mod speed;
 mod stalls;
 mod storm;
+mod stub;
 mod table;
 mod team;
 mod tls;
@@ -76,6 +77,8 @@ enum Benchmark {
     Space(space::Space),
     /// Runs beside a broker on another machine, and tells --hosts what Linux counts there.
     Export(host::Export),
+    /// Stands in for a broker, but only forwards and answers, to find what the machines allow.
+    Stub(stub::Stub),
     /// Draws the curves of several speed runs together.
     Plot(plot::Plot),
     /// How soon a large consumer group settles.
@@ -113,6 +116,7 @@ fn main() -> Result<()> {
         Benchmark::History(history) => history.run(&out),
         Benchmark::Space(space) => space.run(&out),
         Benchmark::Export(export) => export.run(),
+        Benchmark::Stub(stub) => stub.run(),
         Benchmark::Plot(plot) => plot.run(&out),
         Benchmark::Group(group) => group.run(&out),
     }

@@ -45,8 +45,30 @@ pub fn encode<R: Spoken>(request: &R, out: &mut BytesMut) {
         .encode(out, R::header_version(R::VERSION))
         .and_then(|()| request.encode(out, R::VERSION))
         .expect("our requests use only what their version has");
-    let length = (out.len() - start - LENGTH_BYTES) as u32;
-    out[start..start + LENGTH_BYTES].copy_from_slice(&length.to_be_bytes());
+    fill_in_length(&mut out[start..]);
+}
+
+pub fn encode_response<R: Spoken>(response: &R::Response) -> Result<BytesMut> {
+    let (header, version) = (ResponseHeader::default(), R::Response::header_version(R::VERSION));
+    let size = LENGTH_BYTES + header.compute_size(version)? + response.compute_size(R::VERSION)?;
+    let mut frame = BytesMut::with_capacity(size);
+    frame.put_u32(0);
+    header.encode(&mut frame, version)?;
+    response.encode(&mut frame, R::VERSION)?;
+    fill_in_length(&mut frame);
+    Ok(frame)
+}
+
+/// The frame must begin with room for its length.
+pub fn fill_in_length(frame: &mut [u8]) {
+    let (length, rest) = frame.split_at_mut(LENGTH_BYTES);
+    length.copy_from_slice(&(rest.len() as u32).to_be_bytes());
+}
+
+/// Decodes a frame whose length has been taken off.
+pub fn decode_request<R: Spoken>(mut frame: Bytes) -> Result<R> {
+    RequestHeader::decode(&mut frame, R::header_version(R::VERSION))?;
+    R::decode(&mut frame, R::VERSION)
 }
 
 /// Decodes a frame whose length has been taken off.

@@ -50,3 +50,25 @@ fn two_generators_share_a_topic_and_their_groups_commit_all_of_it() -> Result<()
     assert_eq!(groups.iter().filter(is_done).count(), 2, "{groups:?}");
     cluster.finish()
 }
+
+#[test]
+fn stubs_hand_every_acknowledged_event_to_the_readers() -> Result<()> {
+    let (ports, out) = (Ports::reserve(3)?, tempfile::tempdir()?);
+    let brokers = [0, 1, 2].map(|nth| format!("127.0.0.1:{}", ports.base() + nth)).join(",");
+    let bench = || {
+        let mut bench = Command::new(env!("CARGO_BIN_EXE_hawser-bench"));
+        bench.current_dir(out.path()).args(["--out", "."]);
+        bench
+    };
+    let stub = |id| bench().args(["stub", "--partitions=100", id, "--brokers", &brokers]).spawn();
+    let stubs = [stub("--id=1")?, stub("--id=2")?, stub("--id=3")?];
+
+    let speed = ["speed", "standard", "--rate=500", "--seconds=1", "--warm-up=0"];
+    let printed = run(bench().args(speed).args(["--bootstrap", &brokers]));
+
+    for mut stub in stubs {
+        stub.kill().and_then(|()| stub.wait())?;
+    }
+    assert!(printed?.lines().last().is_some_and(|line| line.starts_with("outside: ")));
+    Ok(())
+}

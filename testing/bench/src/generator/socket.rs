@@ -1,4 +1,4 @@
-//! A producer's connection, which never blocks.
+//! A connection that never blocks.
 
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::SocketAddr;
@@ -19,15 +19,14 @@ pub struct Socket {
 
 impl Socket {
     pub fn connect(address: SocketAddr, registry: &Registry, token: Token) -> io::Result<Self> {
-        let mut stream = TcpStream::connect(address)?;
+        let plain = Self::plain(TcpStream::connect(address)?, registry, token)?;
+        Ok(Self { tls: Session::with(address)?, ..plain })
+    }
+
+    pub fn plain(mut stream: TcpStream, registry: &Registry, token: Token) -> io::Result<Self> {
         stream.set_nodelay(true)?;
         registry.register(&mut stream, token, Interest::READABLE | Interest::WRITABLE)?;
-        Ok(Self {
-            stream,
-            tls: Session::with(address)?,
-            unwritten: BytesMut::new(),
-            received: BytesMut::new(),
-        })
+        Ok(Self { stream, tls: None, unwritten: BytesMut::new(), received: BytesMut::new() })
     }
 
     /// Copies only what the kernel does not take at once.
