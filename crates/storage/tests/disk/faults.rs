@@ -16,11 +16,15 @@ fn take_fullness(rig: &mut Rig) -> Vec<bool> {
 
 /// Holds 200 batches, has no free space at all, and has writes waiting up to offset `end`.
 fn jammed(place: &str, end: u64) -> Rig {
+    jammed_after(2, place, end)
+}
+
+/// Without a checkpoint, the newest batches are still in the open journal file.
+fn jammed_after(checkpoints: usize, place: &str, end: u64) -> Rig {
     let mut rig = Rig::keeping_in(place, quiet());
     (0..20).for_each(|n| rig.append(10 * n..10 * n + 10));
     rig.save(200, b"state");
-    rig.checkpoint();
-    rig.checkpoint();
+    (0..checkpoints).for_each(|_| rig.checkpoint());
     rig.memory.set_capacity(Some(rig.memory.used_bytes()));
     (20..end / 10).for_each(|n| rig.append(10 * n..10 * n + 10));
     rig.pass(A_MOMENT);
@@ -75,13 +79,13 @@ fn a_full_disk_serves_reads_and_comes_back_by_itself() {
 
 #[test]
 fn a_trim_or_a_delete_frees_a_full_disk_although_writes_are_stuck_ahead_of_it() {
-    for place in PLACES {
+    for (checkpoints, place) in [0, 2].into_iter().flat_map(|count| PLACES.map(|it| (count, it))) {
         for change in [
             Change::Trim { replica_id: REPLICA, start: Offset::new(190) },
             Change::Delete { replica_id: REPLICA },
         ] {
             // The trim frees the space of 182 batches, so the 150 that wait will fit.
-            let mut rig = jammed(place, 350);
+            let mut rig = jammed_after(checkpoints, place, 350);
             rig.write(change);
             rig.pass(A_MOMENT);
             assert!(rig.is_all_durable());

@@ -39,6 +39,7 @@ fn all_that_has_arrived_takes_one_write_and_one_fsync() {
 
 #[test]
 fn the_journal_starts_small_grows_with_traffic_and_stays_bounded() {
+    assert!(Rig::with(Options::default()).bytes_in(".journal") <= 256 << 10);
     let mut rig = Rig::new();
     let file_bytes = rig.options.journal_file_bytes;
     assert!(rig.bytes_in(".journal") <= file_bytes);

@@ -255,6 +255,26 @@ fn sizes_are_reported_when_they_change_and_only_then() {
 }
 
 #[test]
+fn a_size_is_reported_without_waiting_for_its_batches_to_be_sorted() {
+    let mut rig = Rig::keeping_in(".journal", quiet());
+    for range in [0..30, 30..31] {
+        let least = batches(0..range.end).iter().map(|it| it.size() as u64).sum::<u64>();
+        rig.append(range);
+        rig.pass(SECOND);
+
+        let sizes = rig.take(|it| {
+            if let Completion::Usage { replicas, .. } = it {
+                replicas.first().copied()
+            } else {
+                None
+            }
+        });
+        let &(_, bytes) = sizes.last().unwrap();
+        assert!((least..least * 3 / 2).contains(&bytes), "{bytes} for {least} bytes of batches");
+    }
+}
+
+#[test]
 fn a_read_over_many_small_segments_of_a_slow_disk_ends_early() {
     let mut rig = retaining(Retention { segment_age: SECOND, ..FOR_EVER });
     (0..100).for_each(|n| append_at(&mut rig, n, 0, 1000 * n as i64));

@@ -105,13 +105,16 @@ fn a_search_by_time_finds_the_first_match_in_offset_order() {
     for place in PLACES {
         let mut rig = Rig::keeping_in(place, quiet());
         rig.write(append(0, &[1000, 3000, 2000, i64::MAX, i64::MAX]));
-        rig.checkpoint();
-        for range in [0..3, 2..3] {
-            search(&rig, range, TimeQuery::AtOrAfter(Timestamp::new(1500)));
+        // The batches are in the open journal file at first, and then in their place.
+        for _ in 0..2 {
+            for range in [0..3, 2..3] {
+                search(&rig, range, TimeQuery::AtOrAfter(Timestamp::new(1500)));
+                rig.run();
+            }
+            search(&rig, 0..5, TimeQuery::Greatest);
             rig.run();
+            assert_eq!(found(&mut rig), [(1, 3000), (2, 2000), (3, i64::MAX)]);
+            rig.checkpoint();
         }
-        search(&rig, 0..5, TimeQuery::Greatest);
-        rig.run();
-        assert_eq!(found(&mut rig), [(1, 3000), (2, 2000), (3, i64::MAX)]);
     }
 }

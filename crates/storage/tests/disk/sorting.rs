@@ -116,6 +116,39 @@ fn a_quiet_replica_cannot_pin_the_free_space_of_a_deleted_one() {
 }
 
 #[test]
+fn the_space_of_a_deleted_replica_is_freed_even_on_a_device_with_no_bandwidth_to_spare() {
+    const STEP: Duration = Duration::from_millis(50);
+    let mut rig = Rig::keeping_in(".journal", quiet());
+    rig.write(Change::Create { replica_id: NEIGHBOUR, partition: partition(NEIGHBOUR) });
+    for turn in 0..200 {
+        rig.append(turn..turn + 1);
+        let (batches, committed) =
+            (batches(turn * 50..turn * 50 + 50), Offset::new(turn * 50 + 50));
+        rig.write(Change::Append { replica_id: NEIGHBOUR, batches, committed });
+    }
+    let pinned = rig.files(".journal");
+    rig.options.sort_delay = SECOND;
+    rig.restart();
+    rig.write(Change::Delete { replica_id: NEIGHBOUR });
+
+    // Every group commit from now on is large and far slower than the first ones. So the pacer
+    // finds the device at its limit before sorting is due, and leaves optional work next to nothing.
+    rig.memory.set_time_per_operation(Duration::from_millis(5));
+    let end = Offset::new(200);
+    let large = vec![batch(end, &[0], &vec![7; 512 << 10])];
+    for _ in 0..A_WHILE.div_duration_f64(STEP) as u32 {
+        rig.now.instant = rig.now.instant + STEP;
+        let append = Change::Append { replica_id: REPLICA, batches: large.clone(), committed: end };
+        rig.queue(vec![append, Change::Truncate { replica_id: REPLICA, end }]);
+        rig.run();
+    }
+
+    let left = rig.files(".journal").into_iter().filter(|name| pinned.contains(name)).count();
+    assert!(left < pinned.len() / 4, "{left} of {} files are left", pinned.len());
+    assert_eq!(rig.read(0..200), Ok(batches(0..200)));
+}
+
+#[test]
 fn a_truncated_batch_stays_in_the_journal_but_is_never_served() {
     for place in PLACES {
         let mut rig = Rig::keeping_in(place, Options { segment_bytes: 1 << 20, ..quiet() });

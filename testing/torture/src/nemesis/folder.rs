@@ -16,9 +16,15 @@ pub fn all(dir: &Path, brokers: u32) -> Vec<PathBuf> {
     places.map(|(id, disk)| dir.join(format!("node-{id}/disk-{disk}"))).collect()
 }
 
+/// A segment counts only if sorting has written it, which its even number shows. Backfill and
+/// compaction write segments too, with odd numbers, whether the disk sorts or not.
 pub fn has_file(disk: &Path, kind: FileKind) -> bool {
+    let counts =
+        |stem: &str| kind != FileKind::Segment || stem.ends_with(['0', '2', '4', '6', '8']);
     let mut entries = fs::read_dir(disk).into_iter().flatten().flatten();
-    entries.any(|entry| entry.file_name().to_string_lossy().ends_with(kind.suffix()))
+    entries.any(|entry| {
+        entry.file_name().to_string_lossy().strip_suffix(kind.suffix()).is_some_and(counts)
+    })
 }
 
 pub fn backup_of(disk: &Path) -> PathBuf {
