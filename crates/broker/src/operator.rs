@@ -59,3 +59,27 @@ fn authorize(cluster: &Cluster, rights: &Rights, request: &Request) -> Result<()
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::num::NonZeroU32;
+
+    use hawser_model::metadata::{AccessChange, Credential, ScramHash};
+
+    use super::*;
+
+    /// Only the handler of Kafka's request validates a credential. With this one, each login would
+    /// keep a core busy for many minutes.
+    #[test]
+    fn not_even_a_super_user_can_set_a_credential_over_http() {
+        let (salt, stored_key, server_key) = (vec![1], vec![1; 32], vec![1; 32]);
+        let credential = Credential { salt, iterations: NonZeroU32::MAX, stored_key, server_key };
+        let (user, hash) = ("ann".into(), ScramHash::Sha256);
+        let change = AccessChange::Credential { user, hash, credential: Some(credential) };
+
+        let request = Request::ChangeAccess(vec![vec![change]]);
+        let refusal = authorize(&Cluster::default(), &Rights::UNLIMITED, &request).unwrap_err();
+
+        assert!(refusal.message.contains("Kafka's requests only"), "{refusal:?}");
+    }
+}
