@@ -28,19 +28,22 @@ use crate::options::Options;
 use crate::policy::Policy;
 use crate::record::{Entry, LogEntry, Record};
 
+/// The durable [`Contents`], and what is kept about them only in memory.
 pub struct Catalog {
     pub contents: Contents,
     pub options: Options,
     pub policies: BTreeMap<ReplicaId, Policy>,
     /// The replicas that have changed since the last tick of maintenance.
     pub changed: BTreeSet<ReplicaId>,
-    /// For each replica that may have batches beyond its last save, the journal file of the first.
+    /// The replicas that may have batches beyond their last saved producer state, each with the
+    /// journal file that holds the first such batch.
     pub unsaved: BTreeMap<ReplicaId, JournalId>,
     /// The ranges that have been found corrupt, until the broker has been told.
     pub unreported: Vec<(ReplicaId, Range<Offset>)>,
-    /// Files that nothing refers to any more.
+    /// Files that nothing refers to any more, until maintenance has removed them.
     pub garbage: Vec<Name>,
-    /// The files that a fill is adding to. They are not garbage even if what they hold so far is.
+    /// The segment files that a fill is appending to. Such a file must not be removed even if
+    /// retention releases its segment meanwhile.
     pub growing: Vec<Name>,
 }
 
@@ -55,9 +58,14 @@ pub struct Contents {
     /// The disk's *position*: the number of broker writes that it has applied. It leaps ahead when
     /// writes are lost to corruption.
     pub position: u64,
+    /// Identifies the metadata that the last write was decided on.
     pub witness: Option<Witness>,
+    /// Set if the last write was a clean shutdown.
     pub closed_by: Option<BrokerEpoch>,
+    /// Whether recovery has lost durable writes to corruption. The broker's next write clears it.
     pub lossy: bool,
+    /// The replicas whose log recovery has ended at a corrupt uncommitted batch. The broker's next
+    /// write clears it.
     pub lost_tails: Vec<ReplicaId>,
     pub logs: BTreeMap<ReplicaId, Log>,
 }
@@ -80,6 +88,7 @@ pub struct Corruption {
     pub header: Option<BatchHeader>,
 }
 
+/// Where a reader found corrupt batches. They are lost only if the catalog still has them there.
 #[derive(Clone, Copy, Debug)]
 pub enum Site {
     Segment(FileId),
@@ -87,17 +96,19 @@ pub enum Site {
     Journal(JournalPosition, JournalPosition),
 }
 
-/// How the journal is used.
+/// How much of the journal is still needed. It decides when to sort, and which files to free.
 #[derive(Default)]
 pub struct Survey {
     /// The oldest file that holds committed batches.
     pub oldest_unsorted: Option<JournalId>,
+    /// The size of the committed batches that are only in the journal.
     pub unsorted_bytes: u64,
     /// The size of all segments, sorted or not.
     pub stored_bytes: u64,
     /// The sealed files that nothing refers to.
     pub unused: Vec<JournalId>,
-    /// The size of all other files.
+    /// The size of the journal files that are not unused. What this exceeds `unsorted_bytes` by is
+    /// mostly waste: batches that have been deleted or sorted, and padding.
     pub kept_bytes: u64,
 }
 
@@ -119,8 +130,16 @@ impl Catalog {
     pub fn new(contents: Contents, options: Options) -> Self {
         let changed = BTreeSet::from_iter(contents.logs.keys().copied());
         let unsaved = changed.iter().map(|&replica_id| (replica_id, JournalId(0))).collect();
-        let (policies, unreported, garbage, growing) = Default::default();
-        Self { contents, options, policies, changed, unsaved, unreported, garbage, growing }
+        Self {
+            contents,
+            options,
+            policies: BTreeMap::new(),
+            changed,
+            unsaved,
+            unreported: Vec::new(),
+            garbage: Vec::new(),
+            growing: Vec::new(),
+        }
     }
 
     pub fn head(&self) -> JournalPosition {
@@ -189,16 +208,19 @@ impl Catalog {
                 Entry::Writes(writes) => {
                     let contents = &mut self.contents;
                     contents.position += writes.count;
-                    (contents.witness, contents.closed_by) =
-                        (Some(writes.witness), writes.closed_by);
-                    (contents.lossy, contents.lost_tails) = (false, Vec::new());
+                    contents.witness = Some(writes.witness);
+                    contents.closed_by = writes.closed_by;
+                    contents.lossy = false;
+                    contents.lost_tails.clear();
                 }
                 Entry::Continue(next) => next_file = Some(next),
                 Entry::Sorted(..) | Entry::GroupCommit | Entry::Bare => {}
             }
         }
         self.contents.head.byte = layout.end;
-        next_file.into_iter().for_each(|next| self.continue_in(next));
+        if let Some(next) = next_file {
+            self.continue_in(next);
+        }
         Ok(())
     }
 
@@ -231,7 +253,7 @@ impl Catalog {
         Ok(())
     }
 
-    /// Seals the head's file.
+    /// Seals the head's file, and moves the head to the file `next`.
     pub fn continue_in(&mut self, next: JournalId) {
         let sealed = std::mem::replace(&mut self.contents.head, next.at(BLOCK));
         self.contents.sealed.insert(sealed.file, sealed.byte);
@@ -244,7 +266,7 @@ impl Catalog {
         self.unreported.extend(lost.into_iter().map(|range| (replica_id, range)));
     }
 
-    /// Goes through every segment, so it is for rare occasions.
+    /// Goes through every segment of every replica, so it is not for each write or read.
     pub fn survey(&self) -> Survey {
         let (mut survey, mut spans) = (Survey::default(), Vec::new());
         for log in self.logs().values() {
@@ -259,6 +281,8 @@ impl Catalog {
             spans
                 .extend(uncommitted.map(|(first, last)| (first.position.file, last.position.file)));
         }
+        // A file is needed if it lies within a span: the first and last file of a segment's
+        // unsorted batches, or of a replica's uncommitted ones.
         spans.sort_unstable();
         let (mut spans, mut needed_through) = (spans.into_iter().peekable(), None);
         survey.kept_bytes = self.head().byte;

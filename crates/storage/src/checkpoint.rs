@@ -74,7 +74,7 @@ impl CheckpointFiles {
 
     pub fn are_intact(fs: &dyn FileSystem) -> io::Result<bool> {
         for name in CHECKPOINT_FILES {
-            if unwrap(&if_found(fs.read(name))?.unwrap_or_default()).is_none() {
+            if open_envelope(&if_found(fs.read(name))?.unwrap_or_default()).is_none() {
                 return Ok(false);
             }
         }
@@ -111,7 +111,7 @@ impl CheckpointFiles {
     /// Makes both files equal to the one that was loaded, and durable. What was read may have been
     /// only in the page cache, and after a failed fsync not even on its way to the device, so it is
     /// written again.
-    pub fn settle(self, fs: &dyn FileSystem, loaded: &[u8]) -> io::Result<()> {
+    pub fn make_durable(self, fs: &dyn FileSystem, loaded: &[u8]) -> io::Result<()> {
         fs.sync_folder()?;
         unless_full(overwrite(fs, self.intact, loaded))?;
         unless_full(overwrite(fs, 1 - self.intact, loaded))
@@ -138,7 +138,7 @@ fn overwrite(fs: &dyn FileSystem, file_index: usize, bytes: &[u8]) -> io::Result
 }
 
 /// The version and the whole envelope, if its checksum holds.
-fn unwrap(bytes: &[u8]) -> Option<(u32, &[u8])> {
+fn open_envelope(bytes: &[u8]) -> Option<(u32, &[u8])> {
     let mut fields = bytes.get(..ENVELOPE_BYTES)?.strip_prefix(MAGIC)?;
     let (sum, version, size) = (fields.get_u32_le(), fields.get_u32_le(), fields.get_u64_le());
     let whole = bytes.get(..usize::try_from(size).ok()?.checked_add(ENVELOPE_BYTES)?)?;
@@ -146,7 +146,7 @@ fn unwrap(bytes: &[u8]) -> Option<(u32, &[u8])> {
 }
 
 fn decode(file_index: usize, bytes: &[u8]) -> Result<Option<Loaded>, OpenError> {
-    let Some((version, whole)) = unwrap(bytes) else { return Ok(None) };
+    let Some((version, whole)) = open_envelope(bytes) else { return Ok(None) };
     if version != FORMAT_VERSION {
         return Err(OpenError::Refused(format!(
             "it has format {version}, and this program knows only format {FORMAT_VERSION}; \

@@ -21,7 +21,7 @@ use hawser_model::{Compaction, CompactionMarks, ProducerId};
 use hawser_protocol::batch::{Batch, BatchHeader};
 use hawser_protocol::peer::backfill::Chunk;
 
-/// Numbers the writes from 1, each time that a disk is opened.
+/// A write's sequence number. They begin at 1 each time that a disk is opened.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Ticket(pub u64);
 
@@ -33,11 +33,7 @@ pub struct ReadId(pub u64);
 pub enum Command {
     /// Applies the changes in order. `witness` identifies the metadata that they were decided on,
     /// and becomes durable with them.
-    Write {
-        ticket: Ticket,
-        witness: Witness,
-        changes: Vec<Change>,
-    },
+    Write { ticket: Ticket, witness: Witness, changes: Vec<Change> },
     /// Reads from the batch that contains `range.start`: at least that batch, then as many as fit
     /// in `max_bytes` and begin before `range.end`. It may stop early, as at a missing range.
     Read {
@@ -47,25 +43,14 @@ pub enum Command {
         max_bytes: u32,
         priority: Priority,
     },
-    FindTime {
-        id: ReadId,
-        replica_id: ReplicaId,
-        range: Range<Offset>,
-        query: TimeQuery,
-    },
+    /// Searches the range by timestamp, for Kafka's ListOffsets request.
+    FindTime { id: ReadId, replica_id: ReplicaId, range: Range<Offset>, query: TimeQuery },
     /// Verifies the first few megabytes of the range, and returns their batch headers. It skips
     /// gaps, and has lower priority than clients' reads.
-    ReadHeaders {
-        id: ReadId,
-        replica_id: ReplicaId,
-        range: Range<Offset>,
-    },
+    ReadHeaders { id: ReadId, replica_id: ReplicaId, range: Range<Offset> },
     /// Stores a backfilled chunk directly in a segment. Any part of the chunk that is not missing
     /// is ignored. It waits until the writes given before it are durable.
-    Fill {
-        replica_id: ReplicaId,
-        chunk: Chunk,
-    },
+    Fill { replica_id: ReplicaId, chunk: Chunk },
     /// Gives a lower bound on the cluster time, against which segments' ages are measured. The
     /// machine's own wall clock is never used for that. Until this is given, nothing expires by
     /// age.
@@ -81,10 +66,7 @@ pub enum Command {
     /// Starts a pass of compaction once the writes given before it are durable. Batches after the
     /// last saved producer state are left alone. The pass is abandoned if it meets a gap, the disk
     /// is full, or the compaction marks change.
-    Compact {
-        replica_id: ReplicaId,
-        order: CompactionOrder,
-    },
+    Compact { replica_id: ReplicaId, order: CompactionOrder },
 }
 
 #[derive(Clone, Debug, Default)]
@@ -134,7 +116,8 @@ pub enum Change {
     /// Deletes the replica. On a full disk this frees space without waiting for the writes ahead of
     /// it.
     Delete { replica_id: ReplicaId },
-    /// Stores the compaction marks, to be returned by recovery.
+    /// Stores the compaction marks, which say how far the log has been compacted and purged, to be
+    /// returned by recovery.
     Mark { replica_id: ReplicaId, marks: CompactionMarks },
     /// Discards the records before this committed offset, which become a gap until they are
     /// backfilled.
@@ -211,7 +194,8 @@ pub enum Completion {
         id: ReadId,
         result: Result<Option<TimeMatch>, ReadError>,
     },
-    /// A read or a search by time has made progress but is not finished. This shows that reads do not hang.
+    /// A read or a search by time has made progress but is not finished. This shows that reads do
+    /// not hang.
     Searching,
     ReadHeaders {
         id: ReadId,
@@ -264,7 +248,7 @@ pub enum Completion {
         replicas: Vec<(ReplicaId, u64)>,
         total_bytes: u64,
         free_bytes: u64,
-        /// The size of the journal's files, whose batches have not been sorted into segments yet.
+        /// The size of the sealed journal files, which hold the batches that are not sorted yet.
         journal_bytes: u64,
     },
     /// The scrub's progress. It is sent at most once a tick, when it has changed.

@@ -1,5 +1,6 @@
 //! The one write path: decides when the journal takes a group commit, reserves space, or goes on in
-//! a new file.
+//! a new file. Its [`Request`]s are the broker's writes and the results of background work, not
+//! Kafka's requests.
 //!
 //! # Invariant
 //!
@@ -33,26 +34,30 @@ use crate::record::{Entry, Record};
 const USUAL_GROUP_COMMIT_BYTES: u64 = 4 << 20;
 /// Writes wait rather than let recovery have more sealed files to replay than this.
 const MOST_FILES_SINCE_CHECKPOINT: usize = 3;
-/// After each group commit there is a block for naming the next file, and one that stays empty.
+/// Two blocks are kept reserved after each group commit: one for the record that names the next
+/// file, and one that stays empty, by which recovery tells the journal's end from a shortened file.
 const TRAILING_BYTES: u64 = 2 * BLOCK;
 
 pub struct Commits {
     open: OpenFile,
     opened_at: Instant,
     next_file: JournalId,
-    /// Files that nothing refers to any more, each with the time since when, to be written again.
+    /// Freed journal files that can be reused as the next one, each with the time when it was freed.
     pub spares: VecDeque<(JournalId, Instant)>,
-    /// The journal file at which the last checkpoint stands.
+    /// The journal file that was the head's at the last checkpoint. Recovery replays from there.
     pub checkpointed: JournalId,
     waiting: VecDeque<Request>,
+    /// The last request that has been submitted.
     submitted: Serial,
+    /// The last request that is durable, and so has been applied to the catalog.
     applied: Serial,
     space: Space,
     /// Whether the open file holds anything that makes it worth sealing.
     has_changes: bool,
     /// Whether the disk is full, and much of its journal is no longer needed.
     must_free_space: bool,
-    /// Set by a group commit that has changes. Each tick counts it down.
+    /// The ticks until an idle journal is ended with an empty group commit; see [`Self::tick`]. A
+    /// group commit that has changes sets it.
     ticks_to_end_marker: Option<u8>,
     buffer: BytesMut,
 }
@@ -77,10 +82,12 @@ pub struct Job {
 
 enum Kind {
     Commit(Request),
-    /// Reserves the file's first so many bytes.
+    /// Makes sure that the open file has space reserved up to this size, in bytes.
     Reserve(u64),
+    /// Ends the open file, and goes on in the file `next`.
     Seal {
         next: JournalId,
+        /// A freed file to reuse.
         spare: Option<JournalId>,
         headroom_bytes: u64,
         may_use_standby: bool,
@@ -118,7 +125,7 @@ impl Commits {
         self.waiting.push_back(request);
     }
 
-    /// Stands for all the requests so far.
+    /// The last request so far. Once [`Self::has_applied`] holds of it, all of them are durable.
     pub fn submitted(&self) -> Serial {
         self.submitted
     }
@@ -161,6 +168,8 @@ impl Commits {
         Some(Job { open, head, layout: Layout::default(), buffer, kind })
     }
 
+    /// Before any group commit, a file that is due is sealed and the reservation is extended.
+    /// Once either has failed for lack of space, only what the first request needs is reserved.
     fn choose(&mut self, catalog: &Catalog, pacer: &Pacer, now: Instant) -> Option<Kind> {
         let (options, head) = (&catalog.options, catalog.head());
         if self.space == Space::None || self.waits_for_checkpoint(catalog) {
@@ -172,6 +181,7 @@ impl Commits {
         let needed = head.byte + group_commit_bytes(first_bytes) + TRAILING_BYTES;
         if self.space == Space::Enough {
             let is_old = self.has_changes && now - self.opened_at >= options.journal_file_age;
+            // Deleted batches in the open file cannot be freed until it is sealed.
             let is_in_the_way =
                 self.must_free_space && head.byte > BLOCK + options.headroom_bytes(0);
             let is_due = head.byte >= options.journal_file_bytes || is_old || is_in_the_way;
@@ -222,12 +232,15 @@ impl Commits {
             Kind::Seal { next, .. } => {
                 catalog.contents.head.byte = job.layout.end;
                 catalog.continue_in(next);
-                (self.next_file, self.opened_at, self.has_changes) = (next.next(), began_at, false);
+                self.next_file = next.next();
+                self.opened_at = began_at;
+                self.has_changes = false;
             }
             Kind::Commit(group) => {
                 pacer.note_commit(began_at, took, job.layout.end - job.head.byte);
                 if !group.records.is_empty() {
-                    (self.has_changes, self.ticks_to_end_marker) = (true, Some(1));
+                    self.has_changes = true;
+                    self.ticks_to_end_marker = Some(1);
                 }
                 self.applied = group.serial;
                 group.apply(catalog, &job.layout, out);

@@ -151,14 +151,14 @@ impl Disk {
         drop(machine);
 
         let began_at = self.files.folder.fs.stopwatch();
-        let is_done = match job.run(&self.files) {
+        let had_space = match job.run(&self.files) {
             Err(error) if is_full(&error) => false,
             result => result.map(|()| true)?,
         };
         let took = self.files.folder.fs.stopwatch() - began_at;
 
         let mut machine = self.machine(out);
-        machine.finish(job, Outcome { began: now, took, is_done }, out);
+        machine.finish(job, Outcome { began: now, took, had_space }, out);
         let roused = machine.roused_by(queue);
         drop(machine);
         roused.into_iter().for_each(|queue| self.ring(queue));

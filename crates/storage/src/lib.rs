@@ -1,15 +1,41 @@
-//! One disk: a journal that all its replicas are written to, and the segments into which that is
-//! sorted when there is bandwidth to spare.
+//! One disk (a log directory, in Kafka's words): a journal that all its replicas are written to,
+//! and the segment files into which that is sorted when there is bandwidth to spare.
 //!
 //! This is plain blocking code over [`fs::FileSystem`]. It keeps no thread and reads no clock: the
 //! node gives each [`WorkQueue`] a thread, and the simulator runs the queues in any order it likes.
+//! `docs/storage.md` describes the files and the behaviour. This page is a map of the code.
 //!
-//! From the top down: `disk` is the interface, and `recovery` opens it. The state `machine` makes
-//! every decision, in three parts: `commits`, `reads` and `maintenance`, which the `pacer` keeps
-//! within what the device can do. Each part hands out jobs of I/O and takes them back. The `catalog`
-//! says where each `segment` is, and a `walk` reads it. The formats are in `frame`, `record`,
-//! `journal`, `segment_file`, `state_file` and `checkpoint`. An `inspection` recovers a disk without
-//! changing it.
+//! `disk` is the interface, and `recovery` opens it. The state `machine` makes every decision, in
+//! three parts: `commits`, `reads` and `maintenance`, which the `pacer` keeps within what the device
+//! can do. Each part hands out jobs of I/O and takes them back. The formats are in `frame`,
+//! `record`, `journal`, `segment_file`, `state_file` and `checkpoint`. An `inspection` recovers a
+//! disk without changing it.
+//!
+//! # A batch's way through this crate
+//!
+//! 1. The broker submits it as a [`Change::Append`] in a [`Command::Write`] (`disk`).
+//! 2. It becomes a journal `record`, and waits with those of all other replicas (`commits`).
+//! 3. One write and one fsync make them all durable (`journal::group_commit`).
+//! 4. The `catalog` notes where the batch is, and the broker is sent [`Completion::Durable`].
+//! 5. A later write brings a high watermark beyond the batch. It then joins a `segment` in the
+//!    catalog, although its bytes stay where they are (`catalog::log`).
+//! 6. A [`Command::Read`] finds it by the catalog and the journal file's index (`reads`, `walk`).
+//! 7. If there is time, it is copied to its segment's own file (`maintenance::sorter`), and the
+//!    next checkpoint frees the journal file (`maintenance::checkpointer`).
+//!
+//! # Words
+//!
+//! | word | meaning in this crate |
+//! |---|---|
+//! | record | One change as the journal stores it, such as a whole batch or a truncation. Only compaction and searches by time look at Kafka's records |
+//! | `committed` | A replica's high watermark. It has nothing to do with a *group commit*, which is one write and one fsync of the journal |
+//! | head, sealed | The head is where the next group commit goes. The journal files before the head's are sealed: nothing is added to them |
+//! | save | A snapshot of a replica's producer state, or a delta on the last one |
+//! | trim | An advance of the log start offset |
+//! | fill | The storing of batches that backfill has fetched for a gap |
+//! | stretch, run | Consecutive frames of one replica's batches in one file. A run is a stretch that a journal file's index lists |
+//! | extent | A range of offsets that is read from one segment |
+//! | turn, piece | Long work is done as a series of short jobs. Each job is a turn, and the bytes that it handles are a piece |
 
 mod catalog;
 mod checkpoint;

@@ -42,7 +42,7 @@ pub struct Outcome {
     pub began: Now,
     pub took: Duration,
     /// False if it ran out of free space.
-    pub is_done: bool,
+    pub had_space: bool,
 }
 
 impl Machine {
@@ -131,12 +131,12 @@ impl Machine {
     }
 
     pub fn finish(&mut self, job: Job, outcome: Outcome, out: &mut Vec<Completion>) {
-        let Outcome { began, took, is_done } = outcome;
-        if !is_done {
+        let Outcome { began, took, had_space } = outcome;
+        if !had_space {
             self.maintenance.free_space.note_refusal(out);
         }
         match job {
-            Job::Journal(job) if is_done => self.commits.finish(
+            Job::Journal(job) if had_space => self.commits.finish(
                 job,
                 &mut self.catalog,
                 &mut self.pacer,
@@ -145,7 +145,7 @@ impl Machine {
             ),
             Job::Journal(job) => self.commits.put_off(job),
             Job::Maintenance(job) => self.maintain(began, out, |maintenance, pacer, cx| {
-                maintenance.finish(job, is_done, pacer, cx)
+                maintenance.finish(job, had_space, pacer, cx)
             }),
             Job::Read(job) => {
                 if let Some(cost) = self.reads.finish(*job, &mut self.catalog, out) {
@@ -155,7 +155,7 @@ impl Machine {
         }
     }
 
-    /// Another queue that may have been given work by what this one has just done.
+    /// Which other queue to wake, because what this one has just done may have given it work.
     pub fn roused_by(&self, queue: WorkQueue) -> Option<WorkQueue> {
         match queue {
             WorkQueue::Journal => (self.maintenance.follows_journal(&self.catalog, &self.commits))

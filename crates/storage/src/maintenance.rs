@@ -80,8 +80,11 @@ pub struct Job {
 }
 
 enum Work {
-    /// The free space, and whether a rebuilt index is waiting to be stored.
-    Tick(Space, bool),
+    /// Finds out the free space, and whether a rebuilt index is waiting to be stored.
+    Tick {
+        space: Space,
+        has_index: bool,
+    },
     Checkpoint(checkpointer::Job),
     Remove(removal::Job),
     Fill(fill::Job),
@@ -129,7 +132,7 @@ impl Maintenance {
         self.held_until.map_or(self.next_tick, |at| at.min(self.next_tick))
     }
 
-    /// Whether a job of the journal's may have given it work.
+    /// Whether a group commit or the sealing of a file may have given maintenance new work.
     pub fn follows_journal(&self, catalog: &Catalog, commits: &Commits) -> bool {
         let is_waiting = !self.fills.is_empty() || !self.compactor.is_empty();
         is_waiting || !catalog.garbage.is_empty() || commits.checkpointed < catalog.head().file
@@ -147,7 +150,7 @@ impl Maintenance {
             (!is_tick_due || self.was_tick_last).then(|| self.next_in_turn(pacer, cx)).flatten();
         self.was_tick_last = job.is_none() && is_tick_due;
         let tick = Job {
-            work: Work::Tick(self.space, false),
+            work: Work::Tick { space: self.space, has_index: false },
             urgency: Urgency::Needed,
             cost: Cost::default(),
         };
@@ -170,6 +173,7 @@ impl Maintenance {
                 self.held_until = Some(turn);
                 return None;
             }
+            // The task goes to the back of the queue.
             self.turns.sort_by_key(|&other| other == task);
             if let Some(work) = self.plan(task, cx) {
                 return Some(Job { work, urgency, cost: Cost::default() });
@@ -197,7 +201,7 @@ impl Maintenance {
         has_work.then_some(Urgency::Needed)
     }
 
-    /// `None` if the task has got on without I/O.
+    /// `None` if the task has made progress without I/O, so that there is no job to run.
     fn plan(&mut self, task: Task, cx: &mut Context) -> Option<Work> {
         match task {
             Task::Checkpoint => Some(Work::Checkpoint(self.checkpointer.next_job(cx))),
@@ -215,31 +219,31 @@ impl Maintenance {
         }
     }
 
-    /// `is_done` is false if the job ran out of free space.
-    pub fn finish(&mut self, job: Job, is_done: bool, pacer: &mut Pacer, cx: &mut Context) {
+    /// `had_space` is false if the job ran out of free space.
+    pub fn finish(&mut self, job: Job, had_space: bool, pacer: &mut Pacer, cx: &mut Context) {
         pacer.charge(job.cost, job.urgency, cx.now.instant);
-        let mut rest = |task| self.resting.extend((!is_done).then_some(task));
+        let mut rest = |task| self.resting.extend((!had_space).then_some(task));
         match job.work {
-            Work::Tick(space, has_index) => return self.tick(space, has_index, pacer, cx),
+            Work::Tick { space, has_index } => return self.tick(space, has_index, pacer, cx),
             Work::Checkpoint(job) => {
                 if matches!(job, checkpointer::Job::Catalog { .. }) {
                     rest(Task::Checkpoint);
                 }
-                self.checkpointer.finish(job, is_done, cx);
+                self.checkpointer.finish(job, had_space, cx);
             }
             Work::Remove(job) => {
                 rest(Task::Remove);
                 cx.catalog.garbage.extend(job.0);
             }
-            Work::Fill(job) => self.fills.finish(job, is_done, cx),
-            Work::Compact(job) => self.compactor.finish(job, is_done, cx),
+            Work::Fill(job) => self.fills.finish(job, had_space, cx),
+            Work::Compact(job) => self.compactor.finish(job, had_space, cx),
             Work::Scrub(job) => self.checkpointer.is_wanted |= self.scrub.finish(job, cx),
             Work::Sort(job) => {
                 rest(Task::Sort);
-                self.sorter.finish(*job, is_done, cx);
+                self.sorter.finish(*job, had_space, cx);
             }
         }
-        if cx.commits.waits_for_checkpoint(cx.catalog) && is_done {
+        if cx.commits.waits_for_checkpoint(cx.catalog) && had_space {
             cx.out.push(Completion::CatchingUp);
         }
     }
@@ -271,8 +275,8 @@ impl Maintenance {
         self.sorter.review(&survey, self.space.free_bytes, cx);
     }
 
-    /// Keeps the files that one pass of sorting frees, as long as the journal is likely to want them
-    /// and nothing else wants their space.
+    /// Marks spare journal files as garbage. As many as one pass of sorting frees are kept for reuse,
+    /// unless they stay unused for long or free space is short.
     fn drop_spares(&self, cx: &mut Context) {
         let options = &cx.catalog.options;
         let is_tight = cx.is_full || self.space.free_bytes < 4 * options.reserve_bytes;
@@ -289,7 +293,7 @@ impl Maintenance {
 impl Job {
     pub fn run(&mut self, files: &Files) -> io::Result<()> {
         self.cost = match &mut self.work {
-            Work::Tick(space, has_index) => {
+            Work::Tick { space, has_index } => {
                 (*space, *has_index) = (files.folder.inspect()?, files.indexes.has_any_to_store());
                 Cost::default()
             }

@@ -87,7 +87,8 @@ impl Options {
         self.journal_file_bytes / 64
     }
 
-    /// The most that is read in vain to find one batch: usually 128 KiB.
+    /// The most bytes that are read and skipped to find one batch: usually 128 KiB. Bisection of a
+    /// segment's file stops at this size, and so does a run in a journal file's index.
     pub(crate) fn seek_bytes(&self) -> u64 {
         self.piece_bytes() / 8
     }

@@ -12,7 +12,7 @@
 //! # Invariant
 //!
 //! Nothing is held back on a device that has never stalled. A write never waits longer than
-//! [`LONGEST_GAP`] for the pacer, and work that is [needed](Urgency::Needed) always gets
+//! [`LONGEST_SPACING`] for the pacer, and work that is [needed](Urgency::Needed) always gets
 //! [`LEAST_NEEDED_BYTES_PER_S`].
 
 #[cfg(test)]
@@ -29,8 +29,8 @@ const INTERVAL: Duration = Duration::from_millis(100);
 const STALL_MARGIN: Duration = Duration::from_millis(3);
 const QUICK_BYTES_PER_S: f64 = 500e6;
 
-const LONGEST_GAP: Duration = Duration::from_millis(40);
-/// How quickly the gap closes: from 40 ms to 10 in 15 s, but from 2 ms to 1 in 100 s.
+const LONGEST_SPACING: Duration = Duration::from_millis(40);
+/// How quickly the spacing of group commits shrinks: from 40 ms to 10 in 15 s, but from 2 ms to 1 in 100 s.
 const COMMITS_PER_S_REGAINED_PER_S: f64 = 5.0;
 /// Group commits of this size are not spaced further, since their bytes outweigh their operations.
 const AMPLE_COMMIT_BYTES: f64 = 512e3;
@@ -73,7 +73,7 @@ pub struct Pacer {
     last_stall: Option<Instant>,
 
     /// The least time from the start of one group commit to that of the next.
-    gap: Duration,
+    spacing: Duration,
     last_commit_at: Instant,
     next_commit_at: Instant,
 
@@ -97,6 +97,7 @@ struct Interval {
     /// What background work has written and read, with its operations counted as written bytes.
     written_bytes: u64,
     read_bytes: u64,
+    /// Whether background work that may probe for bandwidth has had to wait.
     is_hungry: bool,
 }
 
@@ -118,7 +119,7 @@ impl Pacer {
             interval: Interval { start: now, ..Interval::default() },
             stalls: 0,
             last_stall: None,
-            gap: Duration::ZERO,
+            spacing: Duration::ZERO,
             last_commit_at: now,
             next_commit_at: now,
             ceiling_bytes_per_s: f64::INFINITY,
@@ -144,8 +145,9 @@ impl Pacer {
         self.adjust(began_at + took);
 
         let gathered_in = began_at - std::mem::replace(&mut self.last_commit_at, began_at);
-        let ample_after = gathered_in.min(LONGEST_GAP).mul_f64(AMPLE_COMMIT_BYTES / bytes as f64);
-        self.next_commit_at = began_at + self.gap.min(ample_after);
+        let ample_after =
+            gathered_in.min(LONGEST_SPACING).mul_f64(AMPLE_COMMIT_BYTES / bytes as f64);
+        self.next_commit_at = began_at + self.spacing.min(ample_after);
     }
 
     /// When background work of this urgency may begin.
@@ -220,7 +222,8 @@ impl Pacer {
             self.hungry_intervals = 0;
         } else if self.stalls & 0b111 == 0b111 {
             let sustained = length / past.commits;
-            self.gap = (2 * self.gap.max(sustained.min(LONGEST_GAP / 4))).min(LONGEST_GAP);
+            self.spacing =
+                (2 * self.spacing.max(sustained.min(LONGEST_SPACING / 4))).min(LONGEST_SPACING);
             self.stalls = 0;
         }
     }
@@ -229,7 +232,7 @@ impl Pacer {
     /// after ten seconds, and at twice that after sixteen.
     fn relax(&mut self, past: &Interval, written_bytes_per_s: f64, length: Duration) {
         let more_commits_per_s = COMMITS_PER_S_REGAINED_PER_S * length.as_secs_f64();
-        self.gap = self.gap.div_f64(1.0 + self.gap.as_secs_f64() * more_commits_per_s);
+        self.spacing = self.spacing.div_f64(1.0 + self.spacing.as_secs_f64() * more_commits_per_s);
         self.ceiling_bytes_per_s = self.ceiling_bytes_per_s.max(self.commit_bytes_per_s);
         // Reads prove nothing, since they may be cached, or have a budget of their own.
         if past.is_hungry && written_bytes_per_s > self.ceiling_bytes_per_s / 2.0 {

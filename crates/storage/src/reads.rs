@@ -35,7 +35,8 @@ pub struct Reads {
     bulk_reads: VecDeque<Read>,
     client_reads_in_a_row: u32,
     searches: Searches,
-    /// How many of the reads that waited at the end of the last piece of a search are left.
+    /// How many reads go before the next piece of a search: those that were waiting when the last
+    /// piece ended.
     reads_before_search: usize,
     /// Where earlier reads ended, since that is where the next ones are likely to begin.
     cursors: Map<(ReplicaId, Offset), Cursor>,
@@ -55,21 +56,27 @@ pub enum Wanted {
 }
 
 pub enum Job {
-    Read(Read, Walk, Vec<Batch>),
+    /// `batches` is empty until the job has run.
+    Read {
+        read: Read,
+        walk: Walk,
+        batches: Vec<Batch>,
+    },
     Search(Piece),
 }
 
 impl Reads {
     pub fn add(&mut self, read: Read) {
-        if read.is_for_client() { &mut self.client_reads } else { &mut self.bulk_reads }
-            .push_back(read);
+        let queue =
+            if read.is_for_client() { &mut self.client_reads } else { &mut self.bulk_reads };
+        queue.push_back(read);
     }
 
     pub fn add_search(&mut self, search: Search, out: &mut Vec<Completion>) {
         self.searches.add(search, out);
     }
 
-    /// Answers instead what needs no I/O, such as a read of a gap.
+    /// If the next read needs no I/O, as when it is of a gap, this answers it and returns `None`.
     pub fn next_job(&mut self, catalog: &Catalog, out: &mut Vec<Completion>) -> Option<Job> {
         if self.reads_before_search == 0 && !self.searches.is_empty() {
             return self.searches.next_piece(catalog, out).map(Job::Search);
@@ -101,7 +108,7 @@ impl Reads {
         };
         walk.cursor = self.cursors.remove(&(replica_id, walk.range.start));
         walk.access = if read.is_for_client() { Access::Buffered } else { Access::Direct };
-        Some(Job::Read(read, walk, Vec::new()))
+        Some(Job::Read { read, walk, batches: Vec::new() })
     }
 
     fn next_read(&mut self) -> Option<Read> {
@@ -122,14 +129,14 @@ impl Reads {
         out: &mut Vec<Completion>,
     ) -> Option<Cost> {
         let (read, mut walk, batches) = match job {
-            Job::Read(read, walk, batches) => (read, walk, batches),
+            Job::Read { read, walk, batches } => (read, walk, batches),
             Job::Search(piece) => {
                 self.searches.finish(piece, catalog, out);
                 self.reads_before_search = self.client_reads.len() + self.bulk_reads.len();
                 return None;
             }
         };
-        walk.settle(catalog);
+        walk.report_corruption(catalog);
         if self.cursors.len() >= MOST_CURSORS {
             self.cursors.clear();
         }
@@ -141,6 +148,7 @@ impl Reads {
             Some(log) if walk.range.start > read.range.start => {
                 out.push(read.answer(log, batches, walk.range.start))
             }
+            // The walk's turn ended before its first batch, or that batch has moved or is corrupt.
             Some(_) => {
                 out.push(Completion::Searching);
                 self.add(read);
@@ -194,7 +202,7 @@ pub fn with_corrupt_headers(
 impl Job {
     pub fn run(&mut self, files: &Files) -> io::Result<()> {
         match self {
-            Self::Read(_, walk, batches) => walk.collect(files).map(|found| *batches = found),
+            Self::Read { walk, batches, .. } => walk.collect(files).map(|found| *batches = found),
             Self::Search(piece) => piece.run(files),
         }
     }

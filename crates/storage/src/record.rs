@@ -1,4 +1,5 @@
-//! What a frame can say: a small entry, and perhaps a body.
+//! What a frame can say: a small entry, and perhaps a body. A [`Record`] here is one change as the
+//! journal stores it, such as a whole batch. It is not a Kafka record.
 //!
 //! # Invariant
 //!
@@ -40,6 +41,7 @@ pub enum Entry {
     Bare,
 }
 
+/// Sums up the broker's writes in one group commit.
 #[derive(Clone, Copy, Debug)]
 pub struct Writes {
     pub count: u64,
@@ -49,10 +51,12 @@ pub struct Writes {
     pub closed_by: Option<BrokerEpoch>,
 }
 
+/// A change to a replica other than a batch. Most stand for the [`Change`] of the same name.
 #[derive(Clone, Debug)]
 pub enum LogEntry {
     Create(PartitionId),
     Delete,
+    /// Records the high watermark, when there is no batch to carry it.
     Commit(Offset),
     Truncate(Offset),
     Adopt(LeaderEpoch),
@@ -60,7 +64,7 @@ pub enum LogEntry {
     SaveFull(Offset),
     /// Its body is a delta of the producer state.
     SaveDelta(Offset),
-    /// Moves the end up. A save follows.
+    /// The first part of a jump: moves the end of the log up, leaving a gap. A save follows.
     Skip(Offset),
     Trim(Offset),
     Forget(Offset),

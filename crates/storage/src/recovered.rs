@@ -17,9 +17,11 @@ use hawser_protocol::batch::{Batch, BatchHeader};
 #[derive(Clone, Debug)]
 pub struct Recovered {
     pub disk: DiskId,
+    /// How many writes the disk has applied in its life. See [`crate::Completion::Durable`].
     pub position: u64,
     /// Set if the last write was a clean shutdown.
     pub closed_by: Option<BrokerEpoch>,
+    /// Identifies the metadata that the last durable write was decided on.
     pub witness: Option<Witness>,
     /// Whether durable writes were lost to corruption, without it being known which replicas they
     /// were for. It is reported each time that the disk is opened, until the disk has been written
@@ -32,10 +34,14 @@ pub struct Recovered {
 pub struct RecoveredReplica {
     pub replica_id: ReplicaId,
     pub partition: PartitionId,
+    /// The log start offset.
     pub start: Offset,
+    /// The high watermark, as it was last written to this disk. The true one may be later.
     pub committed: Offset,
+    /// The last leader epoch that the replica has adopted. See [`crate::Change::Adopt`].
     pub adopted: Option<LeaderEpoch>,
     pub marks: CompactionMarks,
+    /// The size of its segments, sorted or not.
     pub bytes: u64,
     /// The gaps: ascending, disjoint, and all within `start..committed`.
     pub missing: Vec<Range<Offset>>,

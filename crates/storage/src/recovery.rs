@@ -32,7 +32,8 @@ use crate::opening::{OpenError, Owner};
 use crate::options::Options;
 use crate::recovered::Recovered;
 
-/// More writes than any journal holds after its checkpoint.
+/// How far a disk that has lost writes advances its count of writes, so that no count is reported
+/// twice. It is more than any journal holds after its checkpoint.
 const POSITION_LEAP: u64 = 1 << 32;
 
 pub struct Opened {
@@ -79,8 +80,8 @@ pub fn open(
     let mut next_file = retire_ids(&listed, &mut catalog);
 
     let (replay, is_lossy) = replay(folder, &mut catalog)?;
-    checkpoint_files.settle(&*folder.fs, &bytes)?;
-    replay.settle()?;
+    checkpoint_files.make_durable(&*folder.fs, &bytes)?;
+    replay.make_durable()?;
     let replayed = catalog.contents.sealed.range(checkpointed..).map(|(&file, &end)| file.at(end));
     for end in replayed.chain([catalog.head()]) {
         let file = folder.open(Name::Journal(end.file), Access::Buffered)?;
@@ -161,7 +162,8 @@ fn retire_ids(listed: &BTreeSet<Name>, catalog: &mut Catalog) -> JournalId {
     next
 }
 
-/// Also returns whether durable writes have been lost.
+/// Applies the journal after the checkpoint to the catalog. The flag that it returns is set if
+/// durable writes have been lost.
 fn replay<'a>(folder: &'a Folder, catalog: &mut Catalog) -> Result<(Replay<'a>, bool), OpenError> {
     let mut replay = Replay::open(folder, catalog.head().file)?;
     while let Some((records, layout)) = replay.read(catalog.head())? {

@@ -1,8 +1,8 @@
 //! A turn is one piece of a work queue's work. This bounds it by time.
 //!
-//! Each run of batches and each file may cost a seek, so bytes do not tell how long work over many of them
-//! takes. The broker judges a disk's health by the work that it finishes, and one that is merely
-//! slow must not seem to hang.
+//! Each run of batches and each file may cost a seek, so bytes do not tell how long work over many
+//! of them takes. The broker judges a disk's health by the work that it finishes, and one that is
+//! merely slow must not seem to hang.
 
 use std::time::Duration;
 

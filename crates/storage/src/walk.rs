@@ -1,13 +1,17 @@
 //! A walk reads the front of a range of one replica's batches, in order, wherever they are.
 //!
-//! It is planned from the catalog, runs without it, and is then settled with it. A batch that has
-//! been moved or deleted meanwhile looks corrupt to the walk, and the catalog knows better.
+//! It is planned from the catalog, and then does its I/O without the catalog's lock. A batch that
+//! has been moved or deleted meanwhile looks corrupt to the walk. So the walk only reports what it
+//! has met, and the catalog opens a gap only if the batch should still be there.
+//!
+//! In each segment it first reads the segment's own file, which it bisects, and then the part that
+//! is still in the journal, which it finds by the journal files' indexes.
 //!
 //! # Invariant
 //!
 //! A batch is returned only once its header and body have passed their checksums, and none is
-//! skipped silently: a walk that meets corruption notes it, and stops there. Each walk gets
-//! somewhere, if only in its search for the first batch, and none takes long.
+//! skipped silently: a walk that meets corruption notes it, and stops there. Each walk makes
+//! progress, if only in its search for the first batch, and none takes long.
 
 use std::io;
 use std::mem::take;
@@ -52,13 +56,15 @@ pub struct Walk {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Purpose {
     Reading,
-    /// Stops before this journal file. The files before it are in the page cache.
+    /// Stops before this journal file. The sorter has read the earlier ones into the page cache.
     Sorting(JournalId),
     /// Reads nothing of the journal but its indexes, to find the batches that those lack.
     FindingGaps,
 }
 
-/// Where in a segment the next batch is: between two bytes of its file, or two files of the journal.
+/// Where in a segment the next batch is, as far as bisection has narrowed that down: from `low` to
+/// `high`. Those are numbers of journal files if `is_in_journal`, and otherwise positions in the
+/// segment's own file.
 #[derive(Clone, Copy, Debug)]
 pub struct Cursor {
     segment: FileId,
@@ -92,7 +98,7 @@ impl Walk {
         })
     }
 
-    /// Afterwards, all before the start of `range` has been gone through.
+    /// Gives `visit` each batch, and advances the start of `range` past all that it has gone through.
     pub fn run(&mut self, files: &Files, visit: &mut dyn FnMut(Batch) -> Flow) -> io::Result<()> {
         let sources = take(&mut self.sources);
         let mut walker = Walker { walk: self, files, turn: Turn::begin(&files.folder), visit };
@@ -119,7 +125,7 @@ impl Walk {
     }
 
     /// Tells the catalog of the corruption that the walk has met.
-    pub fn settle(&mut self, catalog: &mut Catalog) {
+    pub fn report_corruption(&mut self, catalog: &mut Catalog) {
         self.corruption.drain(..).for_each(|corruption| catalog.lose(corruption));
     }
 }
@@ -132,6 +138,7 @@ struct Walker<'a> {
 }
 
 impl Walker<'_> {
+    /// The uncommitted batches end the log, so the walk is always over after them.
     fn walk_memory(&mut self, batches: Vec<Batch>) -> Flow {
         for batch in batches {
             if self.wants(&batch.header, batch.size() as u64)? {
@@ -156,6 +163,7 @@ impl Walker<'_> {
         }
     }
 
+    /// Bisects the segment's own file down to the next batch, and reads on from there up to `end`.
     fn walk_file(&mut self, segment: &Segment, end: Offset) -> io::Result<Flow> {
         let (name, bytes) = (segment.name(self.walk.replica_id), segment.sorted.bytes);
         let mut scanner = Scanner::open(&self.files.folder, name, self.walk.access, bytes)?;
@@ -252,6 +260,7 @@ impl Walker<'_> {
                 return Ok(Flow::Break(()));
             }
         }
+        // The catalog has these offsets in the journal, but no index lists them.
         let site = Site::Journal(unsorted.first, unsorted.last);
         Ok(self.note_corruption(site, cursor.offset..end, None))
     }
@@ -319,7 +328,9 @@ impl Walker<'_> {
         let is_own = |Run { stretch, .. }: &Run| {
             unsorted.overlaps(file.at(stretch.bytes.start), file.at(stretch.bytes.end - 1))
         };
-        runs.iter_mut().for_each(|runs| runs.retain(is_own));
+        if let Some(runs) = &mut runs {
+            runs.retain(is_own);
+        }
         Ok(runs)
     }
 
@@ -382,7 +393,7 @@ impl Walker<'_> {
         self.walk.cursor.filter(is_here).unwrap_or(whole)
     }
 
-    /// Whether to hand over the next batch, to pass over it, or to stop before it.
+    /// Whether to hand over the next batch (true), to skip it (false), or to stop before it (break).
     fn wants(&mut self, header: &BatchHeader, size: u64) -> ControlFlow<(), bool> {
         if header.end() <= self.next() {
             return ControlFlow::Continue(false);
@@ -428,6 +439,7 @@ impl Walker<'_> {
         self.walk.range.start = self.next().max(offset.min(self.walk.range.end));
     }
 
+    /// The first offset that has not been gone through yet.
     fn next(&self) -> Offset {
         self.walk.range.start
     }

@@ -30,11 +30,16 @@ const MOST_SOURCES: usize = 64;
 #[derive(Default)]
 pub struct Log {
     pub partition: PartitionId,
+    /// The log start offset.
     pub start: Offset,
+    /// The high watermark, as far as the journal has recorded it.
     pub committed: Offset,
+    /// The last leader epoch that the replica has adopted.
     pub adopted: Option<LeaderEpoch>,
     pub marks: CompactionMarks,
+    /// The saved producer state.
     pub saved: Saved,
+    /// The segments, which hold the committed batches.
     pub history: History,
     pub uncommitted: VecDeque<Uncommitted>,
     /// Whether batches have been truncated since the last append.
@@ -51,6 +56,7 @@ pub struct Uncommitted {
     pub frame_bytes: u64,
     /// Its size in Kafka's format. `None` if recovery has found its body corrupt.
     pub batch_bytes: Option<u64>,
+    /// Whether it is the first batch after a truncation, and so must begin a new segment.
     pub follows_truncation: bool,
     /// `None` only during recovery.
     pub body: Transient<Option<Bytes>>,
@@ -69,7 +75,7 @@ hawser_format::schema! {
     }
 }
 
-/// When committed batches begin a new segment, and with which id.
+/// What decides whether a committed batch begins a new segment, and the id that it would get.
 pub struct NewSegments {
     pub limits: SegmentLimits,
     /// The most journal files that a segment's unsorted batches may span.
@@ -173,6 +179,8 @@ impl Log {
         Ok(())
     }
 
+    /// Moves the uncommitted batches before `offset` into segments. That changes only the catalog:
+    /// their bytes stay in the journal, as the segment's unsorted part.
     fn commit(&mut self, offset: Offset, new: &mut NewSegments) {
         while let Some(batch) = self.uncommitted.pop_front_if(|it| it.header.end() <= offset) {
             let Uncommitted { header, position, .. } = batch;
@@ -210,6 +218,8 @@ impl Log {
     /// Returns the ranges that have become gaps.
     pub(super) fn lose(&mut self, corruption: Corruption) -> Vec<Range<Offset>> {
         let Corruption { site, offsets, header, .. } = corruption;
+        // If the segment still has its batches at that site: its id, and the first offset lost.
+        // Batches that have been sorted since the reader began are safe from the journal's damage.
         let affected = |segment: &Segment| match site {
             Site::Segment(id) => (segment.id == id).then_some((id, offsets.start)),
             Site::Journal(first, last) => (segment.unsorted?.overlaps(first, last))
@@ -219,7 +229,11 @@ impl Log {
             Vec::from_iter(self.history.extents(offsets.clone()).filter_map(|it| affected(it.1)));
         let cut = |(id, from)| self.history.cut(from..offsets.end, |segment| segment.id == id);
         let lost = Vec::from_iter(hit.into_iter().flat_map(cut));
-        header.into_iter().filter(|_| !lost.is_empty()).for_each(|it| self.note_corrupt(it));
+        if let Some(header) = header
+            && !lost.is_empty()
+        {
+            self.note_corrupt(header);
+        }
         lost
     }
 
@@ -243,13 +257,17 @@ impl Log {
     /// The gaps within the range: committed offsets from the log start on that the disk lacks.
     pub fn missing(&self, range: Range<Offset>) -> Vec<Range<Offset>> {
         let range = range.start.max(self.start)..range.end.min(self.committed);
-        let held = self.history.extents(range.clone()).map(|(extent, _)| extent);
-        let mut next = range.start;
-        let before = |part: Range<Offset>| std::mem::replace(&mut next, part.end)..part.start;
-        held.chain(std::iter::once(range.end..range.end))
-            .map(before)
-            .filter(|gap| !gap.is_empty())
-            .collect()
+        let (mut gaps, mut next) = (Vec::new(), range.start);
+        for (extent, _) in self.history.extents(range.clone()) {
+            if next < extent.start {
+                gaps.push(next..extent.start);
+            }
+            next = extent.end;
+        }
+        if next < range.end {
+            gaps.push(next..range.end);
+        }
+        gaps
     }
 
     /// Splits the range into parts, each with an upper bound on its records' timestamps.

@@ -14,9 +14,12 @@ use crate::state_file::StateFile;
 
 #[derive(Default)]
 pub struct Saved {
+    /// The state reflects every batch before this offset.
     pub at: Offset,
     pub corrupt: bool,
     pub file: Option<StateFile>,
+    /// The pieces that have not been moved to the file: the full state first, if it is among them,
+    /// and then deltas.
     pub inline: Vec<Bytes>,
     /// The file of an earlier state, until it has been marked as garbage.
     pub replaced: Transient<Vec<FileId>>,
@@ -34,6 +37,7 @@ impl Saved {
         self.inline.iter().map(|piece| piece.len() as u64).sum()
     }
 
+    /// Saves a full state. It is `None` if recovery has found it corrupt, as in [`Self::add`].
     pub fn replace(&mut self, at: Offset, state: Option<Bytes>) {
         self.lose();
         self.corrupt = false;
@@ -48,6 +52,7 @@ impl Saved {
         }
     }
 
+    /// Discards the state, which then counts as corrupt until a full one is saved.
     pub fn lose(&mut self) {
         self.corrupt = true;
         self.replaced.0.extend(self.file.take().map(|file| file.id));

@@ -15,11 +15,12 @@ use crate::record::{Entry, Record, Writes};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Serial(pub u64);
 
-/// The default has no effect, but proves that the group commit before it was not torn.
+/// The default request has no records. Writing it proves that the group commit before was not torn.
 #[derive(Default)]
 pub struct Request {
     pub serial: Serial,
     pub records: Vec<Record>,
+    /// An upper bound on the size of the records in the journal.
     pub most_bytes: u64,
     /// The broker's writes among the records, and the ticket of the last.
     writes: Option<(Writes, Ticket)>,
@@ -38,11 +39,13 @@ impl Request {
         Self { writes: Some((writes, ticket)), ..Self::internal(records, None) }
     }
 
+    /// A request from the disk itself: from a fill, from compaction or from recovery.
     pub fn internal(records: Vec<Record>, answer: Option<Answer>) -> Self {
         let (most_bytes, answers) = (group_commit::most_bytes(&records), Vec::from_iter(answer));
         Self { records, most_bytes, answers, ..Self::default() }
     }
 
+    /// Merges the next request into this one, so that they share a group commit.
     pub fn absorb(&mut self, later: Self) {
         self.serial = later.serial;
         self.records.extend(later.records);

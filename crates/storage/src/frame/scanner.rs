@@ -45,9 +45,10 @@ pub struct Stretch {
 }
 
 pub enum Step {
-    /// Its body has not been checked yet.
+    /// A batch whose frame header is intact. Its body has not been checked yet.
     Batch(BatchHeader, Frame),
-    /// The batches with these offsets are corrupt. If only one bit is, the header is still known.
+    /// The batches with these offsets are corrupt. If only one bit is flipped, they are one batch,
+    /// and its header is still known.
     Corrupt(Range<Offset>, Option<BatchHeader>),
     End,
 }

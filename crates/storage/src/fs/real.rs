@@ -32,7 +32,7 @@ impl RealFileSystem {
         if access == Access::Direct {
             bypass_cache(&file);
         }
-        Ok(Arc::new(RealFile(file, access)))
+        Ok(Arc::new(RealFile { file, access }))
     }
 
     /// Each parent is opened first, so that a shortage cannot come between a change and its fsync.
@@ -121,15 +121,18 @@ fn bypass_cache(file: &fs::File) {
 #[cfg(not(target_os = "linux"))]
 fn bypass_cache(_file: &fs::File) {}
 
-struct RealFile(fs::File, Access);
+struct RealFile {
+    file: fs::File,
+    access: Access,
+}
 
 impl File for RealFile {
     fn read_at(&self, position: u64, buffer: &mut [u8]) -> io::Result<usize> {
         let mut filled = 0;
         // Direct I/O cannot go on from within a block, even if the file has grown meanwhile.
-        let can_go_on = |filled| self.1 == Access::Buffered || filled % BLOCK_BYTES == 0;
+        let can_go_on = |filled| self.access == Access::Buffered || filled % BLOCK_BYTES == 0;
         while filled < buffer.len() && can_go_on(filled) {
-            match self.0.read_at(&mut buffer[filled..], position + filled as u64) {
+            match self.file.read_at(&mut buffer[filled..], position + filled as u64) {
                 Ok(0) => break,
                 Ok(read) => filled += read,
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
@@ -140,44 +143,44 @@ impl File for RealFile {
     }
 
     fn write_at(&self, position: u64, bytes: &[u8]) -> io::Result<()> {
-        self.0.write_all_at(bytes, position)
+        self.file.write_all_at(bytes, position)
     }
 
     fn size(&self) -> io::Result<u64> {
-        Ok(self.0.metadata()?.len())
+        Ok(self.file.metadata()?.len())
     }
 
     fn resize(&self, size: u64) -> io::Result<()> {
-        self.0.set_len(size)
+        self.file.set_len(size)
     }
 
     #[cfg(target_os = "linux")]
     fn allocate(&self, size: u64) -> io::Result<()> {
-        match rustix::fs::fallocate(&self.0, rustix::fs::FallocateFlags::empty(), 0, size) {
+        match rustix::fs::fallocate(&self.file, rustix::fs::FallocateFlags::empty(), 0, size) {
             Err(rustix::io::Errno::OPNOTSUPP) => self.resize(size),
             allocated => Ok(allocated?),
         }
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.0.sync_data().map_err(sync_failure)
+        self.file.sync_data().map_err(sync_failure)
     }
 
     /// Linux starts to write the dirty pages, without waiting, and drops the clean ones.
     #[cfg(target_os = "linux")]
     fn release(&self, range: Range<u64>) {
-        advise(&self.0, range, rustix::fs::Advice::DontNeed);
+        advise(&self.file, range, rustix::fs::Advice::DontNeed);
     }
 
     #[cfg(target_os = "linux")]
     fn prefetch(&self, range: Range<u64>) {
-        advise(&self.0, range, rustix::fs::Advice::WillNeed);
+        advise(&self.file, range, rustix::fs::Advice::WillNeed);
     }
 
     #[cfg(target_os = "linux")]
     fn is_cached(&self, position: u64) -> bool {
         let (mut byte, flags) = ([0], rustix::io::ReadWriteFlags::NOWAIT);
-        rustix::io::preadv2(&self.0, &mut [io::IoSliceMut::new(&mut byte)], position, flags)
+        rustix::io::preadv2(&self.file, &mut [io::IoSliceMut::new(&mut byte)], position, flags)
             == Ok(1)
     }
 }

@@ -84,7 +84,7 @@ impl<'a> Replay<'a> {
     /// Repairs the bits that were corrected, and makes the last group commit durable. If its fsync
     /// failed, the page cache may show it although the device lacks it, and no later fsync would
     /// write it. So the same bytes are written again.
-    pub fn settle(self) -> io::Result<()> {
+    pub fn make_durable(self) -> io::Result<()> {
         for (id, found) in self.to_rewrite {
             let name = Name::Journal(id);
             if found.condition == Condition::Corrected {

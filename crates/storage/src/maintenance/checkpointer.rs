@@ -6,9 +6,9 @@
 //!
 //! # Invariant
 //!
-//! A journal file is freed only once both copies of a checkpoint stand beyond it and do not refer
-//! to it. So sorting needs no record in the journal: after a crash, what it did since the last
-//! checkpoint is simply done again.
+//! A journal file is freed only once both copies of a checkpoint were taken after it, and do not
+//! refer to it. So sorting needs no record in the journal: after a crash, what it did since the
+//! last checkpoint is simply done again.
 
 use std::io;
 
@@ -23,13 +23,14 @@ use crate::name::{JournalId, Name};
 use crate::pacer::Cost;
 use crate::state_file::StateFile;
 
-/// A producer state in the checkpoint costs no fsync of its own. The replicas share a megabyte for
-/// that, and each may have at least this much.
+/// A producer state that stays in the checkpoint costs no fsync of its own. Each replica may keep an
+/// equal share of one piece (usually 1 MiB) there, but at least this much.
 const LEAST_INLINE_BYTES: u64 = 2048;
 
 pub struct Checkpointer {
     label: Label,
     files: CheckpointFiles,
+    /// Whether to take a checkpoint although no file has been sealed since the last.
     pub is_wanted: bool,
     step: Option<Step>,
     /// The journal files that the catalog has dropped, until a checkpoint has been written.
@@ -82,7 +83,7 @@ impl Checkpointer {
         Job::Catalog { files: self.files, bytes, head }
     }
 
-    pub fn finish(&mut self, job: Job, is_done: bool, cx: &mut Context) {
+    pub fn finish(&mut self, job: Job, had_space: bool, cx: &mut Context) {
         match job {
             Job::Index { stored: Some(id), .. } => {
                 // A reader may have rebuilt the index of a file that has been freed since.
@@ -97,13 +98,13 @@ impl Checkpointer {
                     .filter(|(_, log)| log.saved.inline_bytes() > share.max(LEAST_INLINE_BYTES));
                 self.step = Some(Step::States(large.map(|(&replica_id, _)| replica_id).collect()));
             }
-            Job::State { replica_id, file, pieces } if is_done => {
+            Job::State { replica_id, file, pieces } if had_space => {
                 cx.catalog.update(replica_id, |log| log.saved.note_written(pieces.len(), file));
             }
             Job::State { .. } => self.step = Some(Step::States(Vec::new())),
             Job::Catalog { files, head, .. } => {
-                (self.files, self.is_wanted) = (files, self.is_wanted || !is_done);
-                if is_done {
+                (self.files, self.is_wanted) = (files, self.is_wanted || !had_space);
+                if had_space {
                     cx.commits.checkpointed = head;
                     cx.catalog.garbage.extend(self.freed.iter().copied().map(Name::Index));
                     cx.commits.spares.extend(self.freed.drain(..).map(|id| (id, cx.now.instant)));

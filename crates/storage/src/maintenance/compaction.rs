@@ -48,6 +48,7 @@ pub struct Compactor {
 struct Order {
     replica_id: ReplicaId,
     order: CompactionOrder,
+    /// The pass begins once the journal has applied this request.
     after: Serial,
     is_cancelled: bool,
 }
@@ -123,19 +124,23 @@ impl Compactor {
         Some(Job { pass: self.pass.take()?, walk })
     }
 
-    pub fn finish(&mut self, Job { pass, walk }: Job, is_done: bool, cx: &mut Context) {
-        walk.into_iter().for_each(|mut walk| walk.settle(cx.catalog));
+    pub fn finish(&mut self, Job { pass, walk }: Job, had_space: bool, cx: &mut Context) {
+        if let Some(mut walk) = walk {
+            walk.report_corruption(cx.catalog);
+        }
         let is_cancelled = self.waiting.front().is_none_or(|first| first.is_cancelled);
         let pass = self.pass.insert(pass);
-        let log = cx.catalog.logs().get(&pass.replica_id).filter(|_| is_done && !is_cancelled);
+        let log = cx.catalog.logs().get(&pass.replica_id).filter(|_| had_space && !is_cancelled);
         let Some(start) = log.map(|log| log.start) else { return drop(self.abandon(cx)) };
         let mut begin_at = |start| {
             Some(Segment::empty(cx.catalog.new_stored_file_id(), Origin::Compaction, start))
         };
         match (pass.output, pass.kept.first()) {
+            // The map of keys is complete, so copying begins, from the log start offset.
             (None, _) if pass.next >= pass.end => {
                 (pass.output, pass.next, pass.cursor) = (begin_at(start), start, None)
             }
+            // The new segment could not take all the kept batches, so another is begun.
             (Some(full), Some(next)) => {
                 let (start, end) = (full.start, next.header.base);
                 cx.commits.submit(Request::internal(
@@ -144,6 +149,7 @@ impl Compactor {
                 ));
                 pass.output = begin_at(end);
             }
+            // All has been copied.
             (Some(last), None) if pass.next >= pass.end => {
                 let done =
                     Compacted { before: pass.end, has_tombstones: pass.sieve.has_tombstones };
@@ -214,6 +220,8 @@ impl Pass {
         grown.sorted =
             segment_file::append(&files.folder, self.replica_id, segment, &self.kept[..count])?;
         self.kept.drain(..count);
-        Ok(grown.sorted.bytes - std::mem::replace(segment, grown).sorted.bytes)
+        let written_bytes = grown.sorted.bytes - segment.sorted.bytes;
+        *segment = grown;
+        Ok(written_bytes)
     }
 }

@@ -33,6 +33,7 @@ pub struct Fills {
 struct Fill {
     replica_id: ReplicaId,
     chunk: Chunk,
+    /// The fill begins once the journal has applied this request.
     after: Serial,
     is_cancelled: bool,
     /// `None` until the fill has begun.
@@ -87,16 +88,17 @@ impl Fills {
         None
     }
 
-    pub fn finish(&mut self, job: Job, is_done: bool, cx: &mut Context) {
+    pub fn finish(&mut self, job: Job, had_space: bool, cx: &mut Context) {
         let parts = self.waiting.front_mut().and_then(|fill| fill.parts.as_mut());
         let parts = parts.expect("a job is of the first fill, which has begun");
         parts[job.part].segment = job.segment;
         parts[job.part].unwritten.drain(..job.batches.len());
-        if !is_done || parts.iter().all(|part| part.unwritten.is_empty()) {
-            self.end_first(is_done, cx);
+        if !had_space || parts.iter().all(|part| part.unwritten.is_empty()) {
+            self.end_first(had_space, cx);
         }
     }
 
+    /// Ends the first fill: submits the record of what it has stored, or else discards its files.
     fn end_first(&mut self, has_space: bool, cx: &mut Context) {
         let Some(Fill { replica_id, chunk, is_cancelled, parts, .. }) = self.waiting.pop_front()
         else {
@@ -124,6 +126,7 @@ impl Fills {
     }
 }
 
+/// Finds the gaps that the chunk covers, and chooses a segment for each.
 fn plan(replica_id: ReplicaId, chunk: &Chunk, cx: &mut Context) -> Vec<Part> {
     let limits = cx.catalog.policy(replica_id).limits(&cx.catalog.options);
     let gaps = cx.catalog.logs().get(&replica_id).map(|log| log.missing(chunk.range.clone()));

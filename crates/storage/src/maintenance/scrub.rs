@@ -40,17 +40,25 @@ pub struct Scrub {
     credit_bytes: u64,
     pause: Duration,
     resting_until: Instant,
-    /// The journal's head and the next file id when the pass began or was resumed.
-    horizon: Option<(JournalId, FileId)>,
-    /// The bytes that the disk held then.
+    /// `None` between passes.
+    horizon: Option<Horizon>,
+    /// The bytes that the disk held when the pass began or was resumed.
     total_bytes: u64,
     bookmark: Bookmark,
-    /// The check that the bookmark stands in, between its turns.
+    /// The file that is partly checked, between two turns.
     unfinished: Option<Target>,
+    /// The bookmark as it was last written to its file.
     stored: Bookmark,
     ticks_since_stored: u32,
     completed_at: Option<Timestamp>,
     reported: ScrubProgress,
+}
+
+/// Where a pass ends. Files that were made after it began or was resumed are left to the next.
+#[derive(Clone, Copy)]
+struct Horizon {
+    head: JournalId,
+    next_file: FileId,
 }
 
 enum Target {
@@ -75,7 +83,7 @@ impl Scrub {
     pub fn new(bookmark: Bookmark, disk: DiskId, options: &Options, now: Instant) -> Self {
         Self {
             credit_bytes: 0,
-            // Between half and all of it, so that disks which were opened together drift apart.
+            // From half to all of the setting, so that disks which were opened together drift apart.
             pause: options.scrub_pause - options.scrub_pause / 512 * u32::from(disk.get() as u8),
             resting_until: now + options.tick,
             horizon: None,
@@ -131,12 +139,12 @@ impl Scrub {
 
     /// The first thing to check at or after the bookmark.
     fn next_target(&mut self, cx: &mut Context) -> Target {
-        let (head, next_file) = *self.horizon.get_or_insert_with(|| {
+        let Horizon { head, next_file } = *self.horizon.get_or_insert_with(|| {
             let segments = cx.catalog.logs().values().flat_map(|it| it.history.segments().values());
             let sealed = cx.catalog.contents.sealed.values().copied();
             let files = segments.map(|it| it.sorted.bytes).chain(sealed);
             self.total_bytes = files.sum::<u64>() + cx.catalog.head().byte;
-            (cx.catalog.head().file, cx.catalog.new_file_id())
+            Horizon { head: cx.catalog.head().file, next_file: cx.catalog.new_file_id() }
         });
         let (from_replica, mut from_segment) = match self.bookmark.place {
             Place::Journal(at) => {

@@ -7,8 +7,8 @@
 //! # Invariant
 //!
 //! Nothing waits for sorting, and nothing is lost if it never runs, so it gets only the bandwidth
-//! that is spare. The one exception is a journal of which much is no longer needed, since only
-//! sorting frees that space.
+//! that is spare. The one exception is a journal with much *waste*: deleted batches in files that
+//! also hold live ones. Only sorting frees that space.
 
 use std::collections::VecDeque;
 use std::io;
@@ -29,17 +29,20 @@ use crate::segment::{Segment, Sorted};
 use crate::segment_file;
 use crate::walk::{Purpose, Walk};
 
-/// The more a pass takes, the fewer fsyncs it needs, and the more page cache and free space.
+/// The more files a pass takes, the fewer fsyncs sorting needs, but the more page cache and free
+/// space.
 pub const FILES_PER_PASS: usize = 4;
-/// Sorting is needed once this share of what the disk stores is waste: one in so many bytes.
+/// Sorting is needed once the waste exceeds what the disk stores divided by this.
 const WASTE_TOLERATED: u64 = 8;
-/// With less than one in so many bytes left to copy, the files are not read through first.
+/// If the batches to copy are less than the journal's size divided by this, a pass does not read
+/// its files through first.
 const SPARSE: u64 = 16;
 
 pub struct Sorter {
     /// The files that were the head recently, each with the time when it stopped being that.
     sealed_at: VecDeque<(JournalId, Instant)>,
     head: JournalId,
+    /// The oldest file with batches to sort, as of the last survey.
     oldest: Option<JournalId>,
     pub is_wasteful: bool,
     is_sparse: bool,
@@ -51,13 +54,17 @@ pub struct Sorter {
 struct Pass {
     /// It sorts the files before this one.
     before: JournalId,
+    /// The bytes of each file that have yet to be read into the page cache.
     to_read: VecDeque<(JournalId, Range<u64>)>,
+    /// The segments that have batches in those files, the next one last.
     to_copy: Vec<(ReplicaId, FileId)>,
 }
 
 pub enum Job {
-    Read(JournalId, Range<u64>),
-    Copy(Segment, Box<Walk>, Sorted),
+    /// Brings a piece of a journal file into the page cache.
+    Read { file: JournalId, bytes: Range<u64> },
+    /// Appends the walk's batches to the segment's file. Afterwards `sorted` describes that file.
+    Copy { segment: Segment, walk: Box<Walk>, sorted: Sorted },
 }
 
 impl Sorter {
@@ -81,6 +88,7 @@ impl Sorter {
         sealed.is_some()
     }
 
+    /// Decides from a new survey of the journal how urgent sorting is, and how large a pass may be.
     pub fn review(&mut self, survey: &Survey, free_bytes: u64, cx: &Context) {
         let options = &cx.catalog.options;
         while self
@@ -102,9 +110,11 @@ impl Sorter {
         self.affordable_bytes = free_bytes.saturating_sub(options.reserve_bytes) / 2;
     }
 
-    /// Asks for the saves without which recovery would have to read far back in the journal, one
-    /// run at a time. A save also records the high watermark, so that an idle replica's last batch
-    /// counts as committed and can be sorted.
+    /// Asks the broker to save the producer state of each replica whose unsaved batches lie far back
+    /// in the journal, since recovery would have to read those one run at a time.
+    ///
+    /// A save also records the high watermark, so that an idle replica's last batch counts as
+    /// committed and can be sorted.
     pub fn ask_for_saves(&self, cx: &mut Context) {
         let Catalog { contents, unsaved, options, .. } = &mut *cx.catalog;
         let previous = contents.sealed.keys().next_back().copied().unwrap_or_default();
@@ -143,23 +153,24 @@ impl Sorter {
         job
     }
 
-    pub fn finish(&mut self, job: Job, is_done: bool, cx: &mut Context) {
-        let Job::Copy(segment, mut walk, sorted) = job else { return };
-        if !is_done {
+    pub fn finish(&mut self, job: Job, had_space: bool, cx: &mut Context) {
+        let Job::Copy { segment, mut walk, sorted } = job else { return };
+        if !had_space {
             // The next pass knows that space is short, and takes fewer files.
             (self.pass, self.affordable_bytes) = (None, 0);
             return;
         }
+        // The walk's cursor has come to the first journal file that may have more of this segment.
         let rest = JournalId(walk.cursor.map_or(0, |cursor| cursor.low));
         cx.catalog.update(walk.replica_id, |log| {
-            log.history
-                .segment_mut(segment.id)
-                .into_iter()
-                .for_each(|it| it.note_sorted(sorted, rest))
+            if let Some(segment) = log.history.segment_mut(segment.id) {
+                segment.note_sorted(sorted, rest);
+            }
         });
-        walk.settle(cx.catalog);
+        walk.report_corruption(cx.catalog);
     }
 
+    /// The first file that was sealed less than `age` ago, or else the head's.
     fn first_younger_than(&self, age: Duration, now: Instant) -> JournalId {
         self.sealed_at.iter().find(|(_, at)| now - *at < age).map_or(self.head, |&(file, _)| file)
     }
@@ -181,7 +192,9 @@ impl Sorter {
             let due = segments.filter(|it| it.unsorted.is_some_and(|it| it.first.file < before));
             to_copy.extend(due.map(|segment| (replica_id, segment.id)));
         }
-        to_read.retain(|_| !self.is_sparse);
+        if self.is_sparse {
+            to_read.clear();
+        }
         Some(Pass { before, to_read, to_copy })
     }
 }
@@ -190,7 +203,7 @@ impl Pass {
     fn next_read(&mut self, piece_bytes: u64) -> Option<Job> {
         let (file, rest) = self.to_read.front_mut()?;
         let piece = rest.start..rest.end.min(rest.start + piece_bytes);
-        let job = Job::Read(*file, piece.clone());
+        let job = Job::Read { file: *file, bytes: piece.clone() };
         rest.start = piece.end;
         self.to_read.pop_front_if(|(_, rest)| rest.is_empty());
         Some(job)
@@ -214,14 +227,14 @@ impl Pass {
                 own.and_then(|own| Walk::plan(log, replica_id, own, cx.piece_bytes))
             {
                 walk.purpose = Purpose::Sorting(self.before);
-                return Some(Job::Copy(segment, Box::new(walk), segment.sorted));
+                return Some(Job::Copy { segment, walk: Box::new(walk), sorted: segment.sorted });
             }
+            // Nothing of the segment is left to copy.
             let sorted = Sorted { end: segment.end, ..segment.sorted };
             cx.catalog.update(replica_id, |log| {
-                log.history
-                    .segment_mut(id)
-                    .into_iter()
-                    .for_each(|it| it.note_sorted(sorted, self.before))
+                if let Some(segment) = log.history.segment_mut(id) {
+                    segment.note_sorted(sorted, self.before);
+                }
             });
         }
     }
@@ -230,7 +243,7 @@ impl Pass {
 impl Job {
     pub fn run(&mut self, files: &Files) -> io::Result<Cost> {
         match self {
-            Self::Read(id, bytes) => {
+            Self::Read { file: id, bytes } => {
                 let mut scanner =
                     Scanner::open(&files.folder, Name::Journal(*id), Access::Buffered, bytes.end)?;
                 if scanner.file.as_ref().is_some_and(|file| file.is_cached(bytes.end - 1)) {
@@ -238,7 +251,7 @@ impl Job {
                 }
                 Ok(Cost::of_read(scanner.bytes(bytes.clone())?.len() as u64))
             }
-            Self::Copy(segment, walk, sorted) => {
+            Self::Copy { segment, walk, sorted } => {
                 let batches = walk.collect(files)?;
                 let grown =
                     segment_file::append(&files.folder, walk.replica_id, segment, &batches)?;

@@ -60,9 +60,16 @@ pub struct Piece {
     first: Option<TimeMatch>,
 }
 
+/// What a search does next.
+enum Next {
+    Scan(Scan, Box<Walk>),
+    Answer(Found),
+}
+
 #[derive(Clone, Copy)]
 enum Goal {
-    /// Looks for the first record that is at least this late, which the index speeds up.
+    /// Looks for the first record that is at least this late. It can skip earlier segments and
+    /// runs, and bisect a segment's file.
     FirstAtOrAfter(Timestamp),
     /// Looks at every batch that may hold a later record than the greatest so far.
     Greatest,
@@ -93,20 +100,22 @@ impl Searches {
             self.waiting.insert(replica_id, queue);
             self.turns.push_back(replica_id);
         }
-        let planned = match catalog.logs().get(&replica_id) {
+        let next = match catalog.logs().get(&replica_id) {
             Some(log) => search.plan(log, 8 * catalog.options.piece_bytes()),
-            None => Err(Err(ReadError::Gone)),
+            None => Next::Answer(Err(ReadError::Gone)),
         };
-        match planned {
-            Ok((scan, walk)) => return Some(Piece { search, scan, walk, first: None }),
-            Err(found) => out.push(search.answer(found)),
+        match next {
+            Next::Scan(scan, walk) => {
+                return Some(Piece { search, scan, walk: *walk, first: None });
+            }
+            Next::Answer(found) => out.push(search.answer(found)),
         }
         None
     }
 
     pub fn finish(&mut self, piece: Piece, catalog: &mut Catalog, out: &mut Vec<Completion>) {
         let Piece { mut search, mut scan, mut walk, first } = piece;
-        walk.settle(catalog);
+        walk.report_corruption(catalog);
         (scan.rest.start, scan.cursor) = (walk.range.start, walk.cursor);
         let mut scans = search.scans.take().unwrap_or_default();
         match (first, search.query) {
@@ -150,23 +159,23 @@ impl Search {
     /// The next scan and the walk for a piece of it, or else the search's answer. The log start
     /// offset may move between pieces, and if it passes the greatest record so far, the search
     /// begins again.
-    fn plan(&mut self, log: &Log, max_bytes: u64) -> Result<(Scan, Walk), Found> {
+    fn plan(&mut self, log: &Log, max_bytes: u64) -> Next {
         self.range.start = self.range.start.max(log.start);
         if self.greatest.take_if(|found| found.offset < log.start).is_some() {
             self.scans = None;
         }
         let mut scans = self.scans.take().unwrap_or_else(|| self.all_scans(log));
         self.drop_needless(&mut scans);
-        let scan = scans.pop().ok_or(Ok(self.greatest))?;
+        let Some(scan) = scans.pop() else { return Next::Answer(Ok(self.greatest)) };
         self.scans = Some(scans);
         let walk = Walk::plan(log, self.replica_id, scan.rest.clone(), max_bytes);
-        let mut walk = walk.ok_or(Err(ReadError::Missing))?;
+        let Some(mut walk) = walk else { return Next::Answer(Err(ReadError::Missing)) };
         walk.cursor = scan.cursor;
         walk.earliest = match scan.goal {
             Goal::FirstAtOrAfter(time) => time,
             Goal::Greatest => self.least_of_interest(),
         };
-        Ok((scan, walk))
+        Next::Scan(scan, Box::new(walk))
     }
 
     fn all_scans(&self, log: &Log) -> Vec<Scan> {

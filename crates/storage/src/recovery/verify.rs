@@ -109,7 +109,7 @@ pub fn walk_past_gaps(
             visit(batch);
             Flow::Continue(())
         })?;
-        walk.settle(catalog);
+        walk.report_corruption(catalog);
         (range.start, cursor) = (walk.range.start, walk.cursor);
     }
 }

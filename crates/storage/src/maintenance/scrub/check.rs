@@ -11,7 +11,8 @@ use crate::fs::Access;
 use crate::name::{JournalId, JournalPosition, Name};
 use crate::segment::Segment;
 
-/// Goes by the file's index, so it checks that too, and knows whose batches are corrupt.
+/// Checks a journal file run by run, as its index lists them. That checks the index too, and tells
+/// which replica a corrupt batch belongs to.
 pub struct JournalCheck {
     pub at: JournalPosition,
     /// The runs that are left, the next one last. `None` until the index has been read.
