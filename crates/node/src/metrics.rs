@@ -74,7 +74,7 @@ metrics! {
     /// someone is guessing passwords.
     logins_refused: Counter,
     /// Connections on the peer port that were refused. If it rises, some caller has the wrong
-    /// cluster name, protocol version, node secret or certificate.
+    /// cluster name, node secret or certificate, or shares no feature level with this node.
     peer_links_refused: Counter,
     /// Kafka requests read from clients, of every type.
     client_requests: Counter,

@@ -56,6 +56,7 @@ pub struct Log {
     /// The last epoch in which this replica, as leader, has committed anything.
     committed_in: Option<LeaderEpoch>,
     adopted: Option<LeaderEpoch>,
+    /// The batches that are in memory: all uncommitted ones, and the latest committed ones.
     tail: Tail,
     gaps: Gaps,
     pub(crate) compaction: Compaction,
@@ -71,7 +72,7 @@ pub struct Log {
     uncommitted: Uncommitted,
     /// The memory size in bytes of all batches committed since this log was opened.
     committed_weight: u64,
-    last_save: (Offset, u64),
+    last_save: LastSave,
     /// Whether the disk has asked for a save.
     is_save_wanted: bool,
     /// How many pieces of an unfinished jump have been saved to disk, in place of this log's own
@@ -79,8 +80,17 @@ pub struct Log {
     pieces_saved: usize,
     /// The high watermark that was last queued for the disk.
     noted: Offset,
+    /// The edits that have not been handed to the disk yet.
     changes: Vec<Change>,
+    /// How far the writes that have been handed to the disk are fsynced.
     durability: Durability,
+}
+
+/// Where the log stood when its producer state was last saved.
+#[derive(Clone, Copy, Debug)]
+struct LastSave {
+    at: Offset,
+    committed_weight: u64,
 }
 
 impl Log {
@@ -125,7 +135,10 @@ impl Log {
             scanned: start,
             // Any replay makes a save due, or repeated restarts would replay more and more.
             committed_weight: if replay.is_empty() { 0 } else { limits.replay_bytes },
-            last_save: (replay.first().map_or(committed, |first| first.base), 0),
+            last_save: LastSave {
+                at: replay.first().map_or(committed, |first| first.base),
+                committed_weight: 0,
+            },
             is_save_wanted: false,
             pieces_saved: 0,
             noted: committed,

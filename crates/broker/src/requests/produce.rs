@@ -57,6 +57,7 @@ enum Stage {
     Joining(Submitted),
     /// Waits for the leader to be confirmed, in order to return this final error.
     Rejecting(ErrorCode),
+    /// Is in the log, and waits for the high watermark to pass it.
     Committing {
         replica_id: ReplicaId,
         base: Offset,
@@ -145,6 +146,8 @@ impl Producers {
         cx.complete(request, Produce::into_response)
     }
 
+    /// Appends a batch or finds its original, and begins the wait for its commit. `place` is the
+    /// batch's position in the request.
     fn write(
         &mut self,
         cx: &mut Context,
@@ -165,7 +168,7 @@ impl Producers {
                     self.counters.bytes_appended += batch.size() as u64;
                     (replica_id, cx.append(replica_id, batch, now), time)
                 }
-                Decision::AlreadyThere { replica_id, base } => {
+                Decision::Duplicate { replica_id, base } => {
                     self.counters.batches_duplicate += 1;
                     (replica_id, base, None)
                 }
@@ -176,7 +179,7 @@ impl Producers {
                     return Ok(Stage::Rejecting(code));
                 }
                 Decision::TryAgain(code) => {
-                    self.refusals.record_heir(origin);
+                    self.refusals.record_inherited(origin);
                     return Ok(self.fail(code.into()));
                 }
             };

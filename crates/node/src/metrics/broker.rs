@@ -32,8 +32,8 @@ impl Reading {
             ),
             (
                 "bytes_appended",
-                "Bytes of the record batches that this broker appended as leader, as compressed \
-                 by their producers. Replication is not counted.",
+                "Bytes of producers' record batches that this broker appended as leader, as \
+                 compressed by their producers. Replication is not counted.",
                 counters.bytes_appended,
             ),
             (
@@ -59,9 +59,10 @@ impl Reading {
             metric.encode_counter::<NoLabelSet, _, u64>(&count, None)?;
         }
         let name = "commit_wait_seconds";
-        let help = "Seconds from the leader's append of a batch to the response to its producer, \
-                    which covers replication and the fsync on every replica in the ISR. High \
-                    values point to a slow disk or a slow link between brokers.";
+        let help = "Seconds from the leader's append of a batch until it commits or its wait fails, \
+                    which covers replication and the fsync on every replica in the ISR. The \
+                    coordinators' writes count too. High values point to a slow disk or a slow \
+                    link between brokers.";
         histogram(
             out.encode_descriptor(name, help, None, MetricType::Histogram)?,
             &self.0.commit_waits,
@@ -160,7 +161,8 @@ impl Reading {
                 "disk_journal_bytes",
                 "Size of the disk's sealed journal files, in bytes. Their batches are durable, and \
                  are sorted into segments when the device has bandwidth to spare. Until then they \
-                 are slower to read from the device.",
+                 are slower to read from the device. If it keeps growing, the device has none to \
+                 spare.",
                 |disk| Some(disk.journal_bytes as f64),
             ),
             (
@@ -177,7 +179,8 @@ impl Reading {
             (
                 "disk_scrub_completed_timestamp_seconds",
                 "Unix time, in seconds, at which the scrub last finished a pass over the disk. If \
-                 that is longer ago than storage.scrub_period, corruption may lie undetected.",
+                 that is longer ago than storage.scrub_period, corruption may lie undetected. It is \
+                 absent until a pass has ended since the disk was opened.",
                 |disk| Some(disk.scrub.completed_at?.get() as f64 / 1000.0),
             ),
             (
@@ -200,8 +203,8 @@ impl Reading {
         }
         let name = "disk_fsync_wait_seconds";
         let help = "Seconds from submitting a write to this disk until it has been fsynced, \
-                    queueing included. A disk that stands out here slows every partition that has \
-                    a replica on it.";
+                    queueing included. Each group commit counts once, with its oldest write. A disk \
+                    that stands out here slows every partition that has a replica on it.";
         let mut family = out.encode_descriptor(name, help, None, MetricType::Histogram)?;
         disks.iter().try_for_each(|(label, disk)| {
             histogram(family.encode_family(label)?, &disk.fsync_waits)

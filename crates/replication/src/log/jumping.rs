@@ -11,7 +11,7 @@ use hawser_model::Offset;
 use hawser_protocol::peer::pull::ProducerSnapshot;
 use hawser_storage::{Change, SavedState};
 
-use super::Log;
+use super::{LastSave, Log};
 use crate::producer_state::{Incoming, Transfer};
 use crate::tail::Tail;
 
@@ -61,7 +61,8 @@ impl Log {
         self.gaps.add(self.end()..at);
         self.gaps.remove(Offset::ZERO..self.start);
         self.tail = Tail::empty_at(at);
-        (self.committed, self.noted, self.last_save) = (at, at, (at, self.committed_weight));
+        (self.committed, self.noted) = (at, at);
+        self.last_save = LastSave { at, committed_weight: self.committed_weight };
         self.refold_uncommitted();
         self.changes.push(Change::Jump { replica_id: self.replica_id, at, start, state });
         // The pieces go to the disk in one write, so a crash leaves all of them or none.
@@ -99,7 +100,7 @@ impl Log {
             }
             ProducerSnapshot::Since(..) => {
                 pieces.iter().try_for_each(|changes| self.producer_state.catch_up(changes))?;
-                Some((self.producer_state.save(self.last_save.0), Vec::new()))
+                Some((self.producer_state.save(self.last_save.at), Vec::new()))
             }
         }
     }

@@ -3,7 +3,7 @@
 use hawser_model::{ClusterNow, Offset};
 use hawser_storage::{Change, SavedState};
 
-use super::Log;
+use super::{LastSave, Log};
 use crate::producer_state::Producer;
 
 /// More changed producers than this do not postpone a save further, since a larger save would stall
@@ -17,7 +17,7 @@ impl Log {
         // saves.
         let changed = self.producer_state.producers.changed_count().min(MOST_CHANGED_PRODUCERS);
         let delta_bytes = changed * size_of::<Producer>();
-        let unsaved = self.committed_weight - self.last_save.1;
+        let unsaved = self.committed_weight - self.last_save.committed_weight;
         !self.producer_state_is_lost()
             && (self.is_save_wanted
                 || unsaved >= self.limits.replay_bytes.max(4 * delta_bytes as u64))
@@ -25,7 +25,7 @@ impl Log {
 
     /// Makes a save due if anything has been committed since the last.
     pub fn save_soon(&mut self) {
-        self.is_save_wanted = self.committed > self.last_save.0;
+        self.is_save_wanted = self.committed > self.last_save.at;
     }
 
     /// Saves the producer state, so that recovery replays nothing that is committed now. Returns
@@ -35,11 +35,11 @@ impl Log {
         if self.producer_state_is_lost() {
             return 0;
         }
-        let state = self.producer_state.save(self.last_save.0);
+        let state = self.producer_state.save(self.last_save.at);
         let (SavedState::Full(bytes) | SavedState::Delta(bytes)) = &state;
         let cost = bytes.len();
         self.changes.push(Change::Save { replica_id: self.replica_id, at: self.committed, state });
-        self.last_save = (self.committed, self.committed_weight);
+        self.last_save = LastSave { at: self.committed, committed_weight: self.committed_weight };
         self.noted = self.committed;
         cost
     }
@@ -47,7 +47,7 @@ impl Log {
     /// Saves the producer state if the last save was before `offset`. Recovery replays the batches
     /// since the last save, so those must not be compacted or deleted.
     pub(super) fn save_beyond(&mut self, offset: Offset) {
-        if self.last_save.0 < offset {
+        if self.last_save.at < offset {
             self.save();
         }
     }

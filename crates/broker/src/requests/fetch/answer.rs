@@ -54,8 +54,9 @@ impl Share {
 }
 
 impl Answer {
-    /// Answers a session's open request. With `in_doubt`, a partition is reported to have no new
-    /// records only once its leader is confirmed.
+    /// Answers a session's open request. `in_doubt` says that this broker cannot reach the
+    /// controller, and may have been deposed. A partition is then reported to have no new records
+    /// only once its leader is confirmed.
     pub fn begin(
         cx: &mut Context,
         fetches: &mut Fetches,

@@ -186,6 +186,7 @@ impl Fetches {
         sessions.find(|(_, session)| id != 0 && session.id == id).map(|(&key, _)| key)
     }
 
+    /// Opens a session, which is temporary unless the client asks for one that lasts.
     pub fn open(&mut self, connection: ConnectionId, to_last: bool) -> SessionKey {
         self.last_serial += 1;
         let key = SessionKey { connection, serial: self.last_serial };

@@ -24,7 +24,8 @@ pub enum Decision {
         replica_id: ReplicaId,
         timestamps: TimestampKind,
     },
-    AlreadyThere {
+    /// The batch is a retry of the one that is in the log at `base`.
+    Duplicate {
         replica_id: ReplicaId,
         base: Offset,
     },
@@ -60,7 +61,7 @@ pub fn decide(
         return Ok(Decision::TryAgain(code));
     }
     Ok(match verdict {
-        Verdict::Duplicate(base) => Decision::AlreadyThere { replica_id, base },
+        Verdict::Duplicate(base) => Decision::Duplicate { replica_id, base },
         Verdict::Fenced => Decision::Reject { replica_id, code: ErrorCode::InvalidProducerEpoch },
         _ if leading.leader.is_cut_off() => {
             cx.note_unconfirmed_leader();

@@ -64,11 +64,11 @@ impl Refusals {
     }
 
     /// Notes that the batch is refused with the error that it has inherited.
-    pub fn record_heir(&mut self, origin: &Origin) {
+    pub fn record_inherited(&mut self, origin: &Origin) {
         if let Some((errors, (writer, sequence))) =
             self.by_connection.get_mut(&origin.connection).zip(origin.writer())
         {
-            errors.record_heir(writer, sequence);
+            errors.record_inherited(writer, sequence);
         }
     }
 

@@ -68,7 +68,7 @@ impl RetriableErrors {
         error.last_heir.is_none_or(|last| sequence.is_after(last)).then_some(error.code)
     }
 
-    pub fn record_heir(&mut self, writer: Writer, sequence: Sequence) {
+    pub fn record_inherited(&mut self, writer: Writer, sequence: Sequence) {
         if let Some(error) = self.by_writer.get_mut(&writer) {
             error.last_heir = Some(sequence);
         }
