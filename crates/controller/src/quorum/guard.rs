@@ -62,8 +62,9 @@ pub fn has_lost_its_majority(members: &Membership, reports: &BTreeMap<NodeId, &R
 pub struct Guard {
     id: NodeId,
     stage: Stage,
-    /// A survey has ended, so we are past every term that we may have voted in before this start.
-    has_safe_term: bool,
+    /// One skip takes us past every term that we may have voted in before this start. More would
+    /// only put the term of a waiting candidate out of date.
+    has_skipped_terms: bool,
     /// How far each history is known to have been committed.
     proofs: BTreeMap<MetadataLogId, Witness>,
     reported_at: BTreeMap<NodeId, Instant>,
@@ -83,7 +84,7 @@ enum Stage {
 impl Guard {
     pub fn new(id: NodeId) -> Self {
         let (proofs, reported_at) = Default::default();
-        Self { id, stage: Stage::fresh(), has_safe_term: false, proofs, reported_at }
+        Self { id, stage: Stage::fresh(), has_skipped_terms: false, proofs, reported_at }
     }
 
     pub fn is_surveying(&self) -> bool {
@@ -180,11 +181,11 @@ impl Guard {
             if is_too_soon || !self.has_enough_witnesses(now, waited, &Vec::from_iter(witnesses)) {
                 return None;
             }
-            if !self.has_safe_term {
+            if !std::mem::replace(&mut self.has_skipped_terms, true) {
                 term += rng.random_range(TERMS_SKIPPED);
             }
         }
-        (self.stage, self.has_safe_term) = (Stage::Voting { floor }, true);
+        self.stage = Stage::Voting { floor };
         Some(term)
     }
 
@@ -281,6 +282,29 @@ mod tests {
 
         assert!(guard.is_surveying());
         assert_eq!(conclude(&mut guard, &report(term)), Some(term));
+    }
+
+    /// The voter that was never heard may still be counting a vote that we have forgotten. With the
+    /// vote of the one that has since gone missing, it may have won the next term.
+    #[test]
+    fn terms_are_skipped_in_a_second_survey_if_the_first_skipped_none() {
+        let mut guard = Guard::new(NodeId::new(1000));
+        let own = Report { members: Membership::of((1000..1005).map(NodeId::new)), ..report(4) };
+        let ahead = Report { last: Position { term: 1, index: 2 }, ..own.clone() };
+        let conclude = |guard: &mut Guard, voters: Range<u32>| {
+            (0..100).find_map(|second| {
+                let now = Instant::default() + Duration::from_secs(second);
+                voters.clone().for_each(|id| guard.report(now, NodeId::new(id), ahead.clone()));
+                BROKERS.iter().for_each(|&broker| guard.take_witness_report(now, broker, None));
+                guard.conclude(now, &own, &mut StdRng::seed_from_u64(0))
+            })
+        };
+        assert_eq!(conclude(&mut guard, 1001..1004), Some(4));
+
+        guard.reconsider(own.last);
+
+        let term = conclude(&mut guard, 1001..1003).unwrap();
+        assert!(TERMS_SKIPPED.contains(&(term - 4)), "it may vote again in term {}", term + 1);
     }
 
     #[test]
