@@ -252,7 +252,16 @@ surveyed anew every four seconds, as a voter does whose log is short of its floo
 as much as 3.2 s, so by its next try the term that it had learnt was out of date. Terms are skipped for votes that a restart may have made us forget, so once in a process is enough.
 Test: `a_second_survey_skips_no_more_terms`. No story plays the whole sequence.
 
-**Not mended: an old disk was discredited twice for one restore** (seed 78301017 on `dd495af`). A disk was restored at 6.7 s. One replica on it was short, and stayed doubtful, as
-`discredit_old_disks` leaves it. Another caught up and joined the ISR at 14.6 s. Then every node lost power, and that partition's other disk was wiped. When the disk reopened, both replicas
-were doubtful, the short one counted as evidence against the whole disk again, and the sound one was marked as behind. The partition has no holder left, and stays offline.
-A cure must use such evidence only against replicas that have been doubtful since the same opening, which the metadata does not record.
+A review found that this cure counted any finished survey as a skip. Of five voters, a restored one can finish its first survey without skipping, although the voter that it did not hear may still
+be counting a forgotten vote. If a second voter then goes missing, the next survey must skip, as it did before the cure. Now only a skip counts.
+Test: `terms_are_skipped_in_a_second_survey_if_the_first_skipped_none`.
+
+**An old disk was discredited twice for one restore** (seed 78301017 on `dd495af`). A disk was restored at 6.7 s. One replica on it was short, and stayed doubtful, as
+`discredit_old_disks` then left it. Another caught up and joined the ISR at 14.6 s. Then every node lost power, and that partition's other disk was wiped. When the disk reopened, both replicas
+were doubtful, the short one counted as evidence against the whole disk again, and the sound one was marked as behind. The partition had no holder left, and stayed offline.
+
+The short replica now stops being a holder too, since it is proved to have lost records. That uses the evidence up, so it is applied to all the disk's doubtful replicas at once,
+and no longer only to those whose partitions are offline. Our first plan was to record since which opening each replica is doubtful, and to spare those that became so after the short one.
+It is unsafe: a replica can be doubtful from a harmless crash, go on following, and be made short by a restore at the next opening. For the same reason a replica that is *first* found short
+after a further crash still discredits those that had caught up before it. The controller cannot tell which opening followed the restore, and `docs/guarantees.md` says so.
+Tests: `a_replica_that_has_caught_up_since_a_restore_is_not_discredited_again_after_a_crash` and `a_replica_that_has_not_caught_up_since_a_restore_does_not_lead_after_a_crash`.

@@ -45,8 +45,9 @@ A sound holder has every commit, so no witness can bar it. That is why the floor
 
 The price is that followers hear of a commit up to 50 ms after the producer. We first thought that too short to matter. But with many
 partitions, some quiet one has its only lost write in that moment. A disk goes back as a whole, so one doubtful copy that is short
-of its floor now discredits the other doubtful copies on its disk (`crates/controller/src/decider/old_disks.rs`). One that was
-already let go proves nothing, since it may simply have fallen behind.
+of its floor now discredits every doubtful copy on its disk (`crates/controller/src/state_machine/old_disks.rs`). One that was
+already let go proves nothing, since it may simply have fallen behind. The short copy is let go with the rest, so
+[its evidence is used once](bugs-simulator.md).
 
 Only reasoned about: keeping the testimony in the controller's memory, as candidacies are (lost if the witness restarts, and a new
 controller could elect before it is repeated); and telling followers of a commit before the producer (a round trip on every write).

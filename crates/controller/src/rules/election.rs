@@ -80,22 +80,23 @@ pub fn compare(partition: &Partition, environment: &impl Environment) -> Compari
         match (replica.state.is_holder(), environment.health(replica), report) {
             // A replica that is not a holder is only a witness, and is waited for only if it is
             // running.
-            (_, Health::Gone, _) | (false, Health::Away, _) | (false, _, Some(_)) => {}
+            (_, Health::Gone, _) | (false, Health::Away, _) => {}
             (true, Health::Away, _) | (_, _, None) => awaited.push(*replica),
-            (true, health, Some(it)) => {
-                reported.push(((it.position, it.complete, health), replica))
+            (is_holder, health, Some(it)) => {
+                reported.push(((is_holder, it.position, it.complete, health), replica))
             }
         }
     }
+    let holders = reported.iter().filter(|(_, it)| it.state.is_holder()).count();
     let is_enough =
-        awaited.is_empty() || (reported.len() >= 2 && environment.has_comparison_wait_expired());
+        awaited.is_empty() || (holders >= 2 && environment.has_comparison_wait_expired());
     let best =
         reported.iter().min_by_key(|(claim, it)| (Reverse(*claim), environment.leader_count(it)));
-    match best.map(|&((position, ..), &best)| (position, best)) {
-        Some((position, best)) if is_enough && position >= known_committed => {
+    match best.map(|&((is_holder, position, ..), &best)| (is_holder, position, best)) {
+        Some((true, position, best)) if is_enough && position >= known_committed => {
             Comparison::Winner(best.id)
         }
-        Some((position, best)) if awaited.is_empty() => {
+        Some((_, position, best)) if awaited.is_empty() && position < known_committed => {
             Comparison::Short { best, end: position.end, committed: known_committed.end }
         }
         _ => Comparison::Awaiting(awaited),

@@ -6,47 +6,54 @@
 //!
 //! # Invariant
 //!
-//! Once a doubtful replica is found to end before its partition's known committed position, the
-//! other doubtful replicas on that disk stop being holders, just as if the disk's write counter had
-//! gone back.
+//! Once a doubtful replica is found to end before its partition's known committed position, every
+//! doubtful replica on that disk stops being a holder, just as if the disk's write counter had gone
+//! back. That includes the short replica itself, so the evidence is used exactly once: a replica
+//! that catches up afterwards is not discredited again when the disk is next reopened.
 
 use std::collections::BTreeSet;
 
-use hawser_model::metadata::{DiskState, ReplicaState};
+use hawser_model::metadata::{DiskState, Replica, ReplicaState};
 use hawser_model::{DiskId, NodeId};
+use hawser_protocol::peer::admin::Place;
 use hawser_protocol::peer::control::Candidate;
 
+use super::index::place;
 use super::pending::PendingImage;
 use super::reporter::EventText;
 use crate::rules::{self, Reopening};
 
-/// The replicas that were found short stay doubtful. They cannot win an election, and the
-/// status says what they lack.
 pub fn discredit_old_disks(pending: &mut PendingImage, broker: NodeId, candidates: &[Candidate]) {
-    let doubtful =
-        candidates.iter().filter_map(|it| Some((doubted_disk(pending, broker, it)?, it)));
-    let (short, others): (Vec<_>, Vec<_>) =
-        doubtful.partition(|(_, it)| it.position < pending.partition(it.partition).known_committed);
-    let old: BTreeSet<DiskId> = short.into_iter().map(|(disk, _)| disk).collect();
-    let mut discredited = BTreeSet::new();
-    for (disk, candidate) in others.into_iter().filter(|(disk, _)| old.contains(disk)) {
-        discredited.insert(disk);
-        pending.revise(candidate.partition, |partition, _| {
-            rules::reopen(partition, candidate.replica_id, Reopening::Lossy);
-        });
-    }
-    for disk in discredited {
-        let path = pending.broker(broker).disks[&disk].path.as_str();
-        pending.open_event(EventText::disks_changed(broker, &[(path, DiskState::Online, true)]));
-    }
+    let old: BTreeSet<DiskId> =
+        candidates.iter().filter_map(|it| disk_shown_to_be_old(pending, broker, it)).collect();
+    old.into_iter().for_each(|disk| discredit(pending, Place { broker, disk }));
 }
 
-/// The candidate's disk, if the replica is doubtful and its report is for the current leader
-/// epoch.
-fn doubted_disk(pending: &PendingImage, broker: NodeId, candidate: &Candidate) -> Option<DiskId> {
+/// The candidate's disk, if the replica is doubtful and, in the current leader epoch, lacks records
+/// that are known to have been committed.
+fn disk_shown_to_be_old(
+    pending: &PendingImage,
+    broker: NodeId,
+    candidate: &Candidate,
+) -> Option<DiskId> {
     let partition = pending.cluster().partition(candidate.partition)?;
     let replica =
         partition.replica(candidate.replica_id).filter(|replica| replica.node == broker)?;
-    (replica.state == ReplicaState::Doubtful && candidate.epoch == partition.epoch)
-        .then_some(replica.disk)
+    let is_short =
+        candidate.epoch == partition.epoch && candidate.position < partition.known_committed;
+    (replica.state == ReplicaState::Doubtful && is_short).then_some(replica.disk)
+}
+
+/// Partitions that have a leader are included, since they may lose it before the replica has caught
+/// up.
+fn discredit(pending: &mut PendingImage, disk: Place) {
+    let path = pending.broker(disk.broker).disks[&disk.disk].path.as_str();
+    pending.open_event(EventText::disks_changed(disk.broker, &[(path, DiskState::Online, true)]));
+    let is_doubtful = |it: &&Replica| place(it) == disk && it.state == ReplicaState::Doubtful;
+    let doubtful = pending.index().disk(disk).partitions.iter().flat_map(|&id| {
+        pending.partition(id).replicas.iter().filter(is_doubtful).map(move |it| (id, it.id))
+    });
+    for (id, replica_id) in Vec::from_iter(doubtful) {
+        pending.revise(id, |partition, _| rules::reopen(partition, replica_id, Reopening::Lossy));
+    }
 }

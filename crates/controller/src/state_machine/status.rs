@@ -176,8 +176,8 @@ impl StatusSources<'_> {
             Comparison::Awaiting(holders) => holders.iter().map(describe).collect(),
             Comparison::Short { best, end, committed } => vec![format!(
                 "a lost disk to be brought back, or {election}: all before offset \
-                 {committed} was acknowledged, but the best replica left, on broker {}, is an older \
-                 state that ends at {end}",
+                 {committed} was acknowledged, but the best replica left, on broker {}, ends at \
+                 {end}",
                 best.node
             )],
             Comparison::Winner(_) => vec!["an election, which is due".to_owned()],

@@ -50,7 +50,7 @@ fn left_with_an_old_replica(old: NodeId, others: [NodeId; 2]) -> (Sim, Partition
     let failed = fail_disks(&mut sim, scans, others);
     restore_image(&mut sim, scans, old, &backup);
     sim.run_for(seconds(60));
-    assert_eq!((sim.leader(scans), sim.state(scans, old)), (None, Some(Doubtful)));
+    assert_eq!((sim.leader(scans), sim.state(scans, old)), (None, Some(Behind)));
     (sim, scans, failed)
 }
 
@@ -111,6 +111,52 @@ fn one_replica_that_is_shown_to_be_old_discredits_the_others_on_its_disk() {
     mend(&mut sim, failed);
     assert_eq!(sim.consume(quiet), ["kept"]);
     sim.audit();
+}
+
+/// A's only disk is restored, which its replica of another partition shows. The partition that is
+/// returned is shared with D, which has a record that A has lost, and which A cannot fetch from yet.
+fn restored_beside_a_leader() -> (Sim, PartitionId, ObstacleId) {
+    let mut sim = Sim::with(Setup { brokers: 4, disks_per_broker: 1, ..Setup::default() });
+    let (witnessed, shared) = (sim.create_partition([A, B, C]), sim.create_partition([D, A]));
+    let backup = back_up_unnoticed(&mut sim, witnessed, A);
+    sim.write(&Parcel::plain(witnessed, "witnessed"));
+    sim.write(&Parcel::plain(shared, "kept"));
+    fail_disks(&mut sim, witnessed, [B, C]);
+    restore_image(&mut sim, witnessed, A, &backup);
+    let unfollowed = sim.lose(is_pull);
+    sim.run_for(seconds(2));
+    assert_eq!((sim.leader(witnessed), sim.leader(shared)), (None, Some(D)));
+    (sim, shared, unfollowed)
+}
+
+fn crash_a_and_wipe_d(sim: &mut Sim, partition: PartitionId) {
+    let lost = sim.disk_holding(partition, D);
+    [A, D].into_iter().for_each(|node| sim.kill(node, PowerLoss));
+    sim.wipe(lost);
+    [A, D].into_iter().for_each(|node| sim.start(node));
+    sim.run_for(seconds(60));
+}
+
+/// The simulator found this as seed 78301017.
+#[test]
+fn a_replica_that_has_caught_up_since_a_restore_is_not_discredited_again_after_a_crash() {
+    let (mut sim, shared, unfollowed) = restored_beside_a_leader();
+    sim.clear(unfollowed);
+    sim.run_until(|sim| sim.state(shared, A) == Some(InSync));
+
+    crash_a_and_wipe_d(&mut sim, shared);
+
+    assert!(sim.leader(shared).is_some(), "A has every record, and may lead");
+    assert_eq!(sim.consume(shared), ["kept"]);
+}
+
+#[test]
+fn a_replica_that_has_not_caught_up_since_a_restore_does_not_lead_after_a_crash() {
+    let (mut sim, shared, _) = restored_beside_a_leader();
+
+    crash_a_and_wipe_d(&mut sim, shared);
+
+    assert_eq!(sim.leader(shared), None);
 }
 
 #[test]
