@@ -1,6 +1,6 @@
 # Failure detection
 
-Date: 2027-01-04. Status: current. First written with the code of commit 600f618.
+Date: 2027-01-04. Status: current, but followers are now judged as [admission.md](admission.md) says. First written with the code of commit 600f618.
 The command lines behind its figures were not recorded.
 
 **Problem.** Writes should resume within a second of a kill and three of a pause, and a busy cluster

@@ -1,6 +1,6 @@
 # Overload must not look like failure
 
-Date: 2027-01-04. Status: current. First written with the code of commit 47493d4.
+Date: 2027-01-04. Status: partly superseded by [admission.md](admission.md), which has no excuse for followers. First written with the code of commit 47493d4.
 The command lines behind its figures were not recorded.
 
 ## The problem

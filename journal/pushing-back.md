@@ -1,6 +1,6 @@
 # Pushing back on clients
 
-Date: 2027-01-04. Status: current. First written with the code of commit 6e77eda.
+Date: 2027-01-04. Status: the window and the turns are superseded by [admission.md](admission.md). First written with the code of commit 6e77eda.
 The command lines behind its figures were not recorded.
 
 ## The problem

@@ -1,6 +1,6 @@
 # A retry storm, and taking turns on the link
 
-Date: 2027-01-04. Status: current. First written with the code of commit ab17c54.
+Date: 2027-01-04. Status: the cure is superseded by [admission.md](admission.md). First written with the code of commit ab17c54.
 Measured with `hawser-bench storm`.
 
 **The problem.** 150 machines were restarted under the full load, and [one broker never came to rest](full-rate.md#a-retry-storm-that-did-not-end).

@@ -55,11 +55,8 @@ impl Security {
 pub struct Settings {
     pub auto_create_topics: bool,
     pub heartbeat_interval: Duration,
-    /// The minimum time by which a follower must trail its leader's own disk before it is removed
-    /// from the ISR.
-    pub replica_lag_time: Duration,
-    /// The minimum time for which a disk must complete no work before it counts as stalled.
-    pub disk_timeout: Duration,
+    /// How far a disk or a follower may be behind with its work before it counts as failed.
+    pub stall_timeout: Duration,
     /// How much committed data is kept in memory for followers and consumers.
     pub tail_bytes: usize,
     /// How long the state of an idle producer is kept.
@@ -89,8 +86,7 @@ impl Default for Settings {
         Self {
             auto_create_topics: true,
             heartbeat_interval: Duration::from_millis(200),
-            replica_lag_time: Duration::from_millis(1200),
-            disk_timeout: Duration::from_millis(1200),
+            stall_timeout: Duration::from_millis(1200),
             tail_bytes: 64 << 20,
             producer_expiry: Duration::from_secs(24 * 3600),
             replay_bytes: 1 << 20,

@@ -104,12 +104,8 @@ impl Disks {
 
     /// The worst backlog and group commit time among the disks.
     pub fn backlog_report(&self, now: Instant) -> BacklogReport {
-        let mut worst = BacklogReport::default();
-        for report in self.all().filter_map(|disk| disk.backlog_report(now)) {
-            worst.backlog = worst.backlog.max(report.backlog);
-            worst.group_commit_time = worst.group_commit_time.max(report.group_commit_time);
-        }
-        worst
+        let slowest = self.all().filter_map(|disk| disk.group_commit_time(now)).max();
+        BacklogReport { group_commit_time: slowest.unwrap_or_default() }
     }
 
     pub fn add_to_heartbeat(&mut self, view: &View, heartbeat: &mut Heartbeat) {
@@ -223,14 +219,14 @@ impl Disks {
 
     /// Watches for stalls, and sends the disks the cluster time, by which they measure the age of
     /// segments.
-    pub fn tick(&mut self, env: &mut Env, elapsed: Duration, allowance: Duration) {
+    pub fn tick(&mut self, env: &mut Env, elapsed: Duration) {
         let now = env.view.clock.cluster_now();
         let tells_time = self.time_telling.is_due(TELL_TIME_EVERY, now.instant);
         for (&slot, disk) in &mut self.disks {
             if tells_time && disk.working().is_some() {
                 self.commands.push((slot, Command::SetTime(now.earliest)));
             }
-            disk.tick(env, elapsed, allowance);
+            disk.tick(env, elapsed);
         }
     }
 

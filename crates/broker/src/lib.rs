@@ -6,6 +6,7 @@
 //!
 //! | layer | modules | in Kafka |
 //! |---|---|---|
+//! | in front of the step | `admission` | `RequestChannel` |
 //! | the step | `broker`, `lifecycle`, `metadata`, `operator`, `group_lag` | `BrokerServer` |
 //! | client requests | `requests` | `KafkaApis`, and the purgatories |
 //! | groups and transactions | `coordinators`, `producer_ids` | the coordinator runtime |
@@ -15,6 +16,7 @@
 //! | lent to all | `env`: the `view`, the `outbox` and the `controller_link` | `MetadataCache`, `BrokerLifecycleManager` |
 //! | plain data | `waiter`, `event`, `config`, `metrics` | |
 
+pub mod admission;
 mod backfills;
 mod broker;
 mod clock;

@@ -181,9 +181,7 @@ impl ReplicaManager {
     }
 
     pub fn take_backlog_report(&mut self, view: &View, from: NodeId, report: BacklogReport) {
-        let unanswered_for = self.feeds.unanswered_for(from, view.now());
-        let is_receiving = unanswered_for < view.config.settings.replica_lag_time / 4;
-        self.overload_detector.take_report(from, report, is_receiving, view.now());
+        self.overload_detector.take_report(from, report, view.now());
     }
 
     pub fn take_range_request(&mut self, view: &View, from: NodeId, request: RangeRequest) {
@@ -247,17 +245,17 @@ impl ReplicaManager {
     }
 
     pub fn tick_disks(&mut self, env: &mut Env) {
-        let (view, timeout) = (env.view, env.view.config.settings.disk_timeout);
+        let (view, timeout) = (env.view, env.view.config.settings.stall_timeout);
         self.agenda.tick(&mut self.replicas, view.now());
         let peers = || peers(view, &self.feeds, &self.pulls);
         let elapsed = self.overload_detector.advance(peers, timeout, view.now());
-        self.disks.tick(env, elapsed, self.overload_detector.allowance(timeout));
+        self.disks.tick(env, elapsed);
     }
 
     pub fn tick_peers(&mut self, env: &mut Env) {
         let (view, now) = (env.view, env.view.now());
         let report = self.disks.backlog_report(now);
-        if self.overload_detector.is_report_due(view.config.id, report, now) {
+        if self.overload_detector.is_report_due(report, now) {
             for peer in peers(view, &self.feeds, &self.pulls) {
                 env.out.send(peer, Message::BacklogReport(report));
             }

@@ -64,7 +64,7 @@ impl BrokerLoop {
             self.lifecycle.set_impaired(!broker.can_serve());
             self.pace.end_round(&effects);
             effects.drain(..).for_each(|effect| self.carry_out(effect));
-            self.answers.end_step(took);
+            let next = self.answers.end_step(took).map_or(next, |due| due.min(next));
             self.inspector.admit(&broker);
             if has_exited {
                 return;

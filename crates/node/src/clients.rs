@@ -6,15 +6,13 @@
 //! answered in order. Whatever one client sends, or fails to send or to read, the other clients are
 //! still served.
 
-mod admin_turns;
-mod admission;
 mod answers;
 mod budget;
-mod bulk_limiter;
 mod connection;
+mod connection_limits;
 mod decode;
 mod frames;
-mod intake;
+mod gate;
 mod login;
 mod new_producers;
 mod pipeline;
@@ -29,14 +27,12 @@ use hawser_model::Map;
 use parking_lot::{Mutex, RwLock};
 use tokio::net::TcpListener;
 
-use self::admin_turns::AdminTurns;
-use self::admission::{Admission, ConnectionPermit};
 pub use self::answers::Outbox;
 use self::budget::Budget;
-use self::bulk_limiter::BulkLimiter;
 use self::connection::Connection;
+use self::connection_limits::{ConnectionLimits, ConnectionPermit};
 use self::decode::Decoder;
-use self::intake::Intake;
+use self::gate::Gate;
 use self::new_producers::NewProducerLimiter;
 use self::pipeline::Pipeline;
 use self::quotas::Limiter;
@@ -48,7 +44,7 @@ use crate::io_threads::IoThreads;
 use crate::log::LogThrottle;
 use crate::mailbox::Mailbox;
 use crate::metrics::Metrics;
-use crate::socket::{self, Socket};
+use crate::socket::{self, FirstWindow, Socket};
 use crate::tls::Tls;
 
 /// What all of a broker's connections share.
@@ -56,9 +52,7 @@ pub struct Clients {
     limits: ClientLimits,
     io_threads: Arc<IoThreads>,
     budget: Budget,
-    intake: Intake,
-    bulk_limiter: BulkLimiter,
-    admin_turns: AdminTurns,
+    gate: Arc<Gate>,
     limiter: Limiter,
     new_producers: NewProducerLimiter,
     unread: Unread,
@@ -82,17 +76,15 @@ impl Clients {
         authenticator: Option<Arc<Authenticator>>,
         metrics: Arc<Metrics>,
     ) -> anyhow::Result<Arc<Self>> {
-        let (budget, decoder) = (Budget::new(&limits), Decoder::new()?);
+        let (budget, decoder) = (Budget::new(limits.request_memory_bytes), Decoder::new()?);
         let (pipelines, complaints) = Default::default();
         Ok(Arc::new(Self {
             new_producers: NewProducerLimiter::new(limits.new_producers_per_second),
             unread: Unread::new(limits.response_memory_bytes as usize),
+            gate: Gate::new(&limits, Arc::clone(&metrics)),
             limits,
             io_threads,
             budget,
-            intake: Intake::default(),
-            bulk_limiter: BulkLimiter::default(),
-            admin_turns: AdminTurns::default(),
             limiter: Limiter::default(),
             decoder,
             tls,
@@ -107,22 +99,20 @@ impl Clients {
     /// Accepts connections for ever. `spare_files` says how many file descriptors they may use at
     /// the moment.
     pub async fn accept(self: Arc<Self>, listener: TcpListener, spare_files: impl Fn() -> u64) {
-        let watching = self.intake.watch(&listener, &self.metrics);
-        tokio::join!(self.accept_all(&listener, spare_files), watching);
-    }
-
-    async fn accept_all(self: &Arc<Self>, listener: &TcpListener, spare_files: impl Fn() -> u64) {
-        let admission = Admission::new(&self.limits, Arc::clone(&self.metrics));
+        let limits = ConnectionLimits::new(&self.limits, Arc::clone(&self.metrics));
+        let mut first_window = FirstWindow::of(&listener);
         let eviction_pool = Arc::new(EvictionPool::default());
         for id in (0..).map(ConnectionId) {
-            let (stream, from) = socket::accept(listener, &eviction_pool).await;
+            let (stream, from) = socket::accept(&listener, &eviction_pool).await;
+            // What a new connection sends before its turn would fill the link in a retry storm.
+            first_window.narrow(self.gate.writes_wait());
             let client = from.ip().to_canonical();
-            let Some(permit) = admission.admit(client, spare_files(), &eviction_pool).await else {
+            let Some(permit) = limits.admit(client, spare_files(), &eviction_pool).await else {
                 continue;
             };
             self.io_threads.spawn(
                 id.0,
-                Arc::clone(self).serve(id, stream, permit, eviction_pool.enter(client)),
+                Arc::clone(&self).serve(id, stream, permit, eviction_pool.enter(client)),
             );
         }
     }

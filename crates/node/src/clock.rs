@@ -15,7 +15,11 @@ static ORIGIN: LazyLock<std::time::Instant> = LazyLock::new(std::time::Instant::
 pub fn now() -> Now {
     let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
     let wall = Timestamp::new(wall.as_millis().try_into().unwrap_or(i64::MAX));
-    Now { instant: Instant::default() + ORIGIN.elapsed(), wall }
+    Now { instant: instant(), wall }
+}
+
+pub fn instant() -> Instant {
+    Instant::default() + ORIGIN.elapsed()
 }
 
 /// A timer that fires no later than it was asked to, and perhaps earlier.

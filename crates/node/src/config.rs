@@ -84,7 +84,7 @@ pub struct ClientLimits {
     /// The most requests on one connection that have been read and not yet answered.
     pub max_requests_in_flight: u32,
     /// The size of each of three memory budgets: for unanswered Produce requests, for other
-    /// requests, and for requests that are still arriving.
+    /// requests, and for large requests that have not been admitted yet.
     pub request_memory_bytes: u32,
     /// While writes take longer than this, no more are admitted than can be answered in this time.
     pub write_queue_time: Duration,
@@ -176,7 +176,7 @@ impl Default for ClientLimits {
             max_request_bytes: 32 << 20,
             max_requests_in_flight: 32,
             request_memory_bytes: 32 << 20,
-            write_queue_time: Duration::from_millis(250),
+            write_queue_time: Duration::from_millis(125),
             response_memory_bytes: 256 << 20,
             max_connections: 100_000,
             max_connections_per_address: None,

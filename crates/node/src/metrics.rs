@@ -81,14 +81,15 @@ metrics! {
     /// Requests that were decoded on a background thread, because their size or compression would
     /// have delayed other clients. This is normal with large batches.
     client_requests_offloaded: Counter,
-    /// Requests that had to wait at their socket for request memory. A steady rise means that
+    /// Requests that had to wait at their socket for their turn. A steady rise means that
     /// clients send faster than the broker can answer.
     client_requests_delayed: Counter,
     /// Requests that were held back because their client had exceeded a quota.
     client_requests_throttled: Counter,
-    /// 1 while the broker admits large Produce requests only a few at a time, because they were
-    /// timing out on a saturated network link. Otherwise 0.
-    client_link_saturated: Gauge,
+    /// How many bytes of Produce requests may be unanswered at once. Below
+    /// `clients.request_memory_bytes`, writes have lately taken longer than
+    /// `clients.write_queue_time`.
+    client_write_window_bytes: Gauge,
     /// Bytes of Kafka requests received from clients.
     client_received_bytes: Counter,
     /// Bytes of Kafka responses sent to clients.

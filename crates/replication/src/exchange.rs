@@ -56,7 +56,7 @@ impl Exchange {
     }
 
     /// How long the other end has owed an acknowledgement without sending any.
-    pub fn unanswered_for(&self, now: Instant) -> Duration {
+    fn unanswered_for(&self, now: Instant) -> Duration {
         if self.acknowledged < self.last_to_acknowledge {
             now - self.waiting_since
         } else {

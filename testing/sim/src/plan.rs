@@ -11,7 +11,7 @@ use crate::agenda::{micros, millis, seconds};
 use crate::clients::{CONFIG_BYTES, TOPIC_SETTINGS, TopicPlan};
 use crate::dice::Dice;
 use crate::faults::{Fault, Forecast};
-use crate::setup::Setup;
+use crate::setup::{ClientLimits, Setup};
 use crate::world::Weather;
 
 #[derive(Clone, Debug)]
@@ -73,12 +73,23 @@ fn setup(dice: &mut Dice) -> Setup {
         spare_controllers: dice.one_of([0, 0, 0, 0, 2, 4]),
         combined: controllers <= brokers && dice.chance(0.25),
         racks: dice.one_of([0, 0, 2, 3]),
+        clients: client_limits(dice),
         broker: broker_settings(dice),
         controller: controller_settings(dice),
         storage: storage_options(dice),
         wire_time: wire_time..wire_time * 4,
         disk_time: disk_time / 4..disk_time * 4,
     }
+}
+
+/// In a third of the runs, the limits are so low that a few requests fill the admission queue.
+fn client_limits(dice: &mut Dice) -> ClientLimits {
+    let cramped = ClientLimits {
+        memory_bytes: dice.number(2_000..=20_000),
+        write_queue_time: dice.time(millis(2)..millis(100)),
+        large_write_bytes: 300,
+    };
+    dice.one_of([cramped, ClientLimits::default(), ClientLimits::default()])
 }
 
 fn broker_settings(dice: &mut Dice) -> hawser_broker::Settings {
@@ -90,8 +101,7 @@ fn broker_settings(dice: &mut Dice) -> hawser_broker::Settings {
     settings.coordinator.partitions = dice.number(1..=2);
     settings.coordinator.tombstone_batch_bytes = dice.size(1..=1 << 16) as usize;
     if dice.chance(0.3) {
-        settings.replica_lag_time = dice.time(millis(300)..seconds(2));
-        settings.disk_timeout = dice.time(millis(400)..seconds(2));
+        settings.stall_timeout = dice.time(millis(300)..seconds(2));
     }
     let coordinator = &mut settings.coordinator;
     let expiries = [

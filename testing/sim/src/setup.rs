@@ -24,12 +24,28 @@ pub struct Setup {
     pub combined: bool,
     /// 0 leaves the brokers without racks.
     pub racks: u32,
+    pub clients: ClientLimits,
     pub broker: hawser_broker::Settings,
     pub controller: hawser_controller::Settings,
     pub storage: hawser_storage::Options,
     pub wire_time: Range<Duration>,
     /// For one piece of a disk's work.
     pub disk_time: Range<Duration>,
+}
+
+/// What the admission queue is given.
+#[derive(Clone, Copy, Debug)]
+pub struct ClientLimits {
+    pub memory_bytes: u64,
+    pub write_queue_time: Duration,
+    /// A write above this size asks for its turn before it has arrived.
+    pub large_write_bytes: usize,
+}
+
+impl Default for ClientLimits {
+    fn default() -> Self {
+        Self { memory_bytes: 32 << 20, write_queue_time: millis(125), large_write_bytes: 32 << 10 }
+    }
 }
 
 impl Default for Setup {
@@ -41,6 +57,7 @@ impl Default for Setup {
             spare_controllers: 0,
             combined: false,
             racks: 0,
+            clients: ClientLimits::default(),
             broker: hawser_broker::Settings { auto_create_topics: false, ..Default::default() },
             controller: hawser_controller::Settings {
                 auto_balance: false,

@@ -5,7 +5,6 @@ use std::time::Duration;
 use hawser_model::metadata::DiskState;
 use hawser_model::{DiskId, Instant, Nonce, ReplicaId};
 use hawser_protocol::peer::control::{DiskReport, FinalCommit};
-use hawser_protocol::peer::pull::BacklogReport;
 use hawser_replication::Log;
 use hawser_storage::{Completion, ReadError, ReadId, Ticket};
 
@@ -22,7 +21,7 @@ use crate::waiter::{Outcome, Waiter};
 /// For this long after a shortage of file descriptors or memory, a stall is attributed to the
 /// shortage. This covers the time that the disk takes to recover.
 const SHORTAGE_AFTERMATH: Duration = Duration::from_secs(10);
-/// Reads come in bursts and queue behind one another, so they are given twice the disk timeout.
+/// Reads come in bursts and queue behind one another, so they are given twice the stall timeout.
 const TIMEOUTS_PER_READ: u32 = 2;
 /// A read takes a few dozen I/O operations, where a write takes two. So a disk that is still
 /// completing writes is given this many timeouts, after which the read must be hung and not merely
@@ -39,8 +38,6 @@ pub struct Disk {
     writes: Writes,
     reads: Reads,
     health: Health,
-    /// How much of its debt the disk pays off for each piece of work that it completes.
-    allowance: Duration,
     /// When the disk last had to wait for a file descriptor or for memory, if that was recent.
     last_shortage: Option<Instant>,
     /// The committed position of each replica that was dropped from this disk, which is reported to
@@ -134,10 +131,9 @@ impl Disk {
     }
 
     /// `None` if the disk is stalled or full, since its backlog then says nothing about the load.
-    pub fn backlog_report(&self, now: Instant) -> Option<BacklogReport> {
-        let backlog = self.writes.backlog(now);
-        let group_commit_time = self.health.commit_time(backlog, now);
-        (self.is_serving() && !self.is_full).then_some(BacklogReport { backlog, group_commit_time })
+    pub fn group_commit_time(&self, now: Instant) -> Option<Duration> {
+        let commit_time = self.health.commit_time(self.writes.backlog(now), now);
+        (self.is_serving() && !self.is_full).then_some(commit_time)
     }
 
     pub fn metrics(&self, now: Instant) -> DiskMetrics {
@@ -200,7 +196,7 @@ impl Disk {
     }
 
     pub fn are_reads_hung(&self, view: &View) -> bool {
-        let timeout = view.config.settings.disk_timeout;
+        let timeout = view.config.settings.stall_timeout;
         let long = TIMEOUTS_PER_READ_WHILE_WRITING * timeout;
         let is_writing = self.health.has_written_within(long, view.now());
         self.reads.silence() > if is_writing { long } else { TIMEOUTS_PER_READ * timeout }
@@ -216,7 +212,7 @@ impl Disk {
     ) -> Duration {
         let waited = self.writes.backlog(now);
         let bytes = self.writes.take_durable(ticket, now, fsynced);
-        self.health.finished(bytes, waited, self.allowance, now);
+        self.health.finished(bytes, waited, now);
         waited
     }
 
@@ -239,7 +235,7 @@ impl Disk {
             Completion::Durable { position, .. } => self.position = position,
             Completion::CatchingUp => {
                 let now = env.view.now();
-                self.health.finished(0, self.writes.backlog(now), self.allowance, now);
+                self.health.finished(0, self.writes.backlog(now), now);
             }
             Completion::Usage { total_bytes, free_bytes, journal_bytes, .. } => {
                 self.journal_bytes = journal_bytes;
@@ -260,13 +256,12 @@ impl Disk {
 
     /// Watches for a stall, `elapsed` later on the overload detector's clock. A full disk is not
     /// watched, since it waits for free space.
-    pub fn tick(&mut self, env: &mut Env, elapsed: Duration, allowance: Duration) {
-        self.allowance = allowance;
+    pub fn tick(&mut self, env: &mut Env, elapsed: Duration) {
         self.reads.tick(elapsed);
         if self.working().is_none() || self.is_full {
             return;
         }
-        let (now, timeout) = (env.view.now(), env.view.config.settings.disk_timeout);
+        let (now, timeout) = (env.view.now(), env.view.config.settings.stall_timeout);
         self.last_shortage.take_if(|at| now - *at > SHORTAGE_AFTERMATH);
         let (backlog, reads_hang) = (self.writes.backlog(now), self.are_reads_hung(env.view));
         let writes_hang = self.health.spend(elapsed, backlog, timeout);

@@ -4,7 +4,7 @@
 //!
 //! A disk is measured by the work that it completes, never by the length of its queue. While it has
 //! writes to do, time adds to its *debt*, and each fsync pays some of that off. A disk whose debt
-//! reaches the disk timeout is stalled. The time is taken from the [overload
+//! reaches the stall timeout is stalled. The time is taken from the [overload
 //! detector's](crate::overload_detector) clock, so slowness that other brokers share does not
 //! count. A disk stops being stalled once it has been healthy for a few seconds, so a false alarm
 //! never takes it offline for good.
@@ -13,6 +13,8 @@ use std::time::Duration;
 
 use hawser_model::Instant;
 
+/// A disk that completes work less often than this builds up debt.
+const FINISHES_PER_TIMEOUT: u32 = 4;
 /// An fsync also pays off the time that its bytes would take at this rate.
 const SLOW_BYTES_PER_S: f64 = 8e6;
 const STALL_CLEARS_AFTER: Duration = Duration::from_secs(3);
@@ -20,6 +22,8 @@ const STALL_CLEARS_AFTER: Duration = Duration::from_secs(3);
 #[derive(Default)]
 pub struct Health {
     debt: Duration,
+    /// How much of its debt the disk pays off for each piece of work that it completes.
+    allowance: Duration,
     last_finish: Instant,
     /// How long a group commit has taken recently, not counting the wait for earlier ones.
     usual_commit_time: Duration,
@@ -38,14 +42,14 @@ impl Health {
 
     /// Records that the disk has fsynced `bytes`, or has done a piece of the maintenance that its
     /// writes are waiting for.
-    pub fn finished(&mut self, bytes: usize, backlog: Duration, allowance: Duration, now: Instant) {
+    pub fn finished(&mut self, bytes: usize, backlog: Duration, now: Instant) {
         // The estimate rises at once and falls slowly, so that peers learn of an overload as it
         // begins.
         let commit_time = self.silence(backlog, now);
         self.usual_commit_time = commit_time.max((self.usual_commit_time * 3 + commit_time) / 4);
         self.last_finish = now;
         let for_bytes = Duration::from_secs_f64(bytes as f64 / SLOW_BYTES_PER_S);
-        self.debt = self.debt.saturating_sub(allowance + for_bytes);
+        self.debt = self.debt.saturating_sub(self.allowance + for_bytes);
     }
 
     /// How long the disk has had writes to fsync without completing anything.
@@ -61,6 +65,7 @@ impl Health {
     /// Adds elapsed time to the debt, or subtracts it if the disk is idle. Returns true if the debt
     /// has reached `timeout`.
     pub fn spend(&mut self, time: Duration, backlog: Duration, timeout: Duration) -> bool {
+        self.allowance = timeout / FINISHES_PER_TIMEOUT;
         self.debt = match backlog {
             Duration::ZERO => self.debt.saturating_sub(time),
             _ => timeout.min(self.debt + time.min(backlog)),
@@ -92,7 +97,7 @@ mod tests {
         (1..1000).map(|ticks| TICK * ticks).find(|&time| {
             let now = Instant::default() + time;
             if now - health.last_finish > Duration::from_millis(commit_ms) {
-                health.finished(bytes, LONG_QUEUE, TIMEOUT / 4, now);
+                health.finished(bytes, LONG_QUEUE, now);
             }
             health.spend(TICK, LONG_QUEUE, TIMEOUT)
         })

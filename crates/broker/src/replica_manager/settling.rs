@@ -90,10 +90,9 @@ impl ReplicaManager {
             }
             return false;
         };
-        leader.excuse_followers(|node| self.overload_detector.excused_at(node));
         leader.advance_commit(log);
-        let timeout = view.config.settings.replica_lag_time;
-        if let Some(proposal) = leader.review(partition, log, &view.cluster, timeout, view.now()) {
+        let (timeout, now) = (view.config.settings.stall_timeout, self.overload_detector.time());
+        if let Some(proposal) = leader.review(partition, log, &view.cluster, timeout, now) {
             self.reports.propose(env, replica_id, proposal.clone());
         }
         // The review may have dropped a follower that was joining the ISR, and that commits waited

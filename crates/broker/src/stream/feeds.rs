@@ -9,7 +9,6 @@
 //! while the others wait for their jumps.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
 
 use hawser_model::metadata::Cluster;
 use hawser_model::{Instant, Map, NodeId, ReplicaId};
@@ -80,10 +79,6 @@ impl Feeds {
 
     pub fn followers(&self) -> impl Iterator<Item = NodeId> {
         self.streams.keys().copied()
-    }
-
-    pub fn unanswered_for(&self, node: NodeId, now: Instant) -> Duration {
-        self.streams.get(&node).map_or(Duration::MAX, |it| it.exchange.unanswered_for(now))
     }
 
     pub fn probe(&mut self, node: NodeId) -> Option<Probe> {

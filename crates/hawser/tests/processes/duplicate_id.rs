@@ -63,8 +63,7 @@ fn run_duplicate(cluster: &Cluster, id: u32, disks: Disks, addresses: Addresses)
 fn a_second_process_with_a_live_nodes_id_is_refused_and_disturbs_nothing() -> Result<()> {
     // On a busy machine, nothing but the second process may move a leader.
     let shape = Cluster::builder().set("controller.broker_session_timeout", "10s");
-    let cluster =
-        shape.set("broker.replica_lag_time", "10s").set("broker.disk_timeout", "10s").start()?;
+    let cluster = shape.set("broker.stall_timeout", "10s").start()?;
     client::write(cluster.bootstrap(), "before")?;
     let leader = client::leader(cluster.bootstrap())?;
 

@@ -76,9 +76,9 @@ fn in_the_foreground_it_says_where_to_connect_and_stops_on_ctrl_c() -> Result<()
 #[test]
 fn a_bad_setting_is_refused_before_anything_is_written() -> Result<()> {
     let dir = tempfile::tempdir()?;
-    let arguments = ["cluster", "up", "--set", "broker.disk_timout=1s", "--dir"];
+    let arguments = ["cluster", "up", "--set", "broker.stall_timout=1s", "--dir"];
     let complaint = complaint_of(hawser().args(arguments).arg(dir.path()));
-    assert!(complaint.contains("did you mean `broker.disk_timeout`"), "{complaint}");
+    assert!(complaint.contains("did you mean `broker.stall_timeout`"), "{complaint}");
     assert_eq!(fs::read_dir(dir.path())?.count(), 0);
     Ok(())
 }

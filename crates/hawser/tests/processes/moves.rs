@@ -13,8 +13,7 @@ use crate::shell::{command, feed, numbers, say};
 /// the machine, nothing is suspected.
 fn with_records() -> Result<Cluster> {
     let shape = Cluster::builder().brokers(4).controllers(1).set("testing.fault_injection", true);
-    let timeouts =
-        ["controller.broker_session_timeout", "broker.disk_timeout", "broker.replica_lag_time"];
+    let timeouts = ["controller.broker_session_timeout", "broker.stall_timeout"];
     let cluster = timeouts.into_iter().fold(shape, |shape, key| shape.set(key, "1h")).start()?;
     say(&cluster, "topic create scans --partitions 12")?;
     feed(&mut command(&cluster, "produce scans --partition 0"), numbers(0..1000))?;

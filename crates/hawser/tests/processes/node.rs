@@ -68,7 +68,7 @@ fn one_node_can_hold_both_roles() -> Result<()> {
 #[test]
 fn a_leader_that_stops_or_dies_is_replaced_without_waiting_for_silence() -> Result<()> {
     let shape = Cluster::builder().controllers(1).set("controller.broker_session_timeout", "1h");
-    let mut cluster = shape.set("broker.replica_lag_time", "1h").start()?;
+    let mut cluster = shape.set("broker.stall_timeout", "1h").start()?;
     let bootstrap = cluster.bootstrap().to_owned();
     client::write(&bootstrap, "first")?;
 

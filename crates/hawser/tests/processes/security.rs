@@ -70,7 +70,7 @@ pub fn password(user: &str) -> String {
 /// These tests expect each request to be served at once, however slow the machine's disk is.
 fn one_broker() -> Builder {
     let shape = crate::one_broker().set("testing.memory_disks", "1ms");
-    shape.set("controller.broker_session_timeout", "60s").set("broker.disk_timeout", "60s")
+    shape.set("controller.broker_session_timeout", "60s").set("broker.stall_timeout", "60s")
 }
 
 /// A cluster with every mechanism, and the super user `admin`.

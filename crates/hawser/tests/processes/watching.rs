@@ -16,9 +16,8 @@ const GROUP: &str = r#"<i>"billing"\"#;
 
 /// Ten records, of which the group has read three. Only a death moves a leader.
 fn cluster_with_a_lagging_group(shape: Builder, assigned: &[u32]) -> Result<Cluster> {
-    let shape =
-        shape.set("controller.broker_session_timeout", "1h").set("broker.replica_lag_time", "1h");
-    let shape = shape.set("broker.disk_timeout", "1h").set("broker.coordinator.partitions", 1);
+    let shape = shape.set("controller.broker_session_timeout", "1h");
+    let shape = shape.set("broker.stall_timeout", "1h").set("broker.coordinator.partitions", 1);
     let cluster = shape.start()?;
     let topic = json!({ "name": "scans", "layout": { "Assigned": [assigned] }, "settings": {} });
     let creation = json!({ "CreateTopics": { "topics": [topic], "validate_only": false } });

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hawser_broker::RequestId;
+use hawser_model::Instant;
 use hawser_model::metadata::Quotas;
 use hawser_protocol::kafka::Response;
 
@@ -43,8 +44,8 @@ impl Outbox {
         self.clients.limiter.set(quotas);
     }
 
-    pub fn end_step(&mut self, took: Duration) {
-        self.clients.bulk_limiter.reopen(took);
+    /// Returns the time by which the admission queue needs another step, if it does.
+    pub fn end_step(&mut self, took: Duration) -> Option<Instant> {
         for (index, answers) in self.crossing.iter_mut().enumerate() {
             if !answers.is_empty() {
                 let (clients, answers) = (Arc::clone(&self.clients), std::mem::take(answers));
@@ -52,6 +53,7 @@ impl Outbox {
                 thread.spawn(async move { clients.hand_out(answers) });
             }
         }
+        self.clients.gate.end_step(took)
     }
 }
 

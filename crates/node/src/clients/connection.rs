@@ -4,7 +4,6 @@ use std::convert::Infallible;
 use std::fmt::Display;
 use std::io;
 use std::net::IpAddr;
-use std::time::Duration;
 
 use bytes::BytesMut;
 use hawser_access::User;
@@ -16,9 +15,7 @@ use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::time::{sleep, timeout};
 
 use super::Clients;
-use super::budget::Charge;
-use super::bulk_limiter::Kind;
-use super::frames::{End, Frames};
+use super::frames::{End, Frames, LINGER};
 use super::login::{self, Failure};
 use super::pipeline::Pipeline;
 use super::quotas::Meter;
@@ -30,8 +27,6 @@ use crate::tls::{self, Tls};
 const WRITE_BYTES: usize = 64 << 10;
 /// Enough for most Produce responses.
 const USUAL_ANSWER_BYTES: usize = 256;
-/// How long a connection stays open for its pending responses after the client has stopped sending.
-const LINGER: Duration = Duration::from_millis(500);
 /// A connection is closed once it has been found idle this many times in a row.
 const IDLE_CHECKS: u32 = 4;
 
@@ -136,8 +131,7 @@ impl Connection<'_> {
         mut frames: Frames<'_, impl AsyncRead + Unpin>,
         meter: &Meter<'_>,
     ) -> Result<Infallible, End> {
-        let Clients { limits, decoder, metrics, bulk_limiter, new_producers, unread, .. } =
-            self.clients;
+        let Clients { limits, decoder, metrics, new_producers, unread, .. } = self.clients;
         let mut usual_producer = None;
         loop {
             frames.begun().await?;
@@ -147,16 +141,12 @@ impl Connection<'_> {
             // The client decides how long this wait is, so the frame must hold no memory yet.
             let (key, _) = frames.heading().await?;
             let room = self.pipeline.room_for(key, limits.max_requests_in_flight as usize);
-            unless_closed(&mut frames, room).await?;
+            frames.unless_closed(room).await?;
             let frame = frames.next().await?;
             self.pool_entry.lock().take();
             metrics.client_requests.inc();
             metrics.client_received_bytes.inc_by(frame.bytes.len() as u64);
-            let kind = Kind::of(&frame, self.pipeline);
-            let (bytes, charge) = match kind {
-                Kind::Ordinary => (frame.bytes, Charge::Nothing),
-                Kind::Write | Kind::Bulky => frames.charge(frame).await,
-            };
+            let (bytes, pass) = frames.admit(frame, self.pipeline.is_empty()).await?;
             let frame_bytes = bytes.len();
             let mut request = decoder.decode(bytes, metrics).await?;
             if !new_producers.admit(self.client, &request, &mut usual_producer) {
@@ -167,15 +157,8 @@ impl Connection<'_> {
             if meter.is_on() {
                 meter.charge_request(&mut request, frame_bytes);
             }
-            let turn = match self.clients.admin_turns.next_for(request.header.key) {
-                Some(turn) => Some(Box::pin(unless_closed(&mut frames, turn)).await?),
-                None => None,
-            };
-            if kind == Kind::Bulky {
-                Box::pin(bulk_limiter.enter(frame_bytes)).await;
-            }
-            let charge = charge.while_with_broker(&mut request, frame_bytes);
-            let serial = self.pipeline.ask(&request.header, charge, turn);
+            let pass = pass.and_then(|pass| pass.deliver(&mut request));
+            let serial = self.pipeline.ask(&request.header, pass);
             let id = RequestId { connection: self.id, serial };
             self.clients.events.send(Event::Request { id, request });
             tokio::task::consume_budget().await;
@@ -192,7 +175,7 @@ impl Connection<'_> {
             let (key, client_id) = frames.heading().await?;
             let Some(delay) = meter.delay(key, client_id) else { return Ok(()) };
             self.clients.metrics.client_requests_throttled.inc();
-            unless_closed(frames, delay).await?;
+            frames.unless_closed(delay).await?;
         }
     }
 
@@ -259,17 +242,5 @@ impl Connection<'_> {
             let is_idle = before == progress && !self.pipeline.awaits_broker();
             checks = if is_idle { checks + 1 } else { 0 };
         }
-    }
-}
-
-/// Awaits `wait`, but fails if the client closes the connection first.
-async fn unless_closed<T>(
-    frames: &mut Frames<'_, impl AsyncRead + Unpin>,
-    wait: impl Future<Output = T>,
-) -> io::Result<T> {
-    tokio::select! {
-        biased;
-        outcome = wait => Ok(outcome),
-        error = frames.closed_for(LINGER) => Err(error),
     }
 }

@@ -10,14 +10,15 @@ use std::io;
 use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
+use hawser_broker::admission::{Account, Demand};
 use hawser_protocol::kafka::messages::ApiKey;
 use hawser_protocol::kafka::{self, Malformed, WRITE_HEADING_BYTES};
 use tokio::io::{AsyncRead, AsyncReadExt};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use super::Clients;
-use super::budget::{Account, Advance, Charge};
-use super::intake::Write;
+use super::budget::Advance;
+use super::gate::Pass;
 use crate::socket;
 
 const LENGTH_BYTES: usize = 4;
@@ -28,6 +29,11 @@ const GROWTH_FACTOR: usize = 4;
 /// MB/s), and may fall behind that rate by at most `PACE_SLACK`.
 const SLOWEST_BYTE: Duration = Duration::from_micros(1);
 const PACE_SLACK: Duration = Duration::from_secs(2);
+/// A shorter timeout in a write is not believed. Some clients put a tiny one there, and in fact wait
+/// much longer.
+const LEAST_BELIEVED_TIMEOUT: Duration = Duration::from_millis(100);
+/// How long a connection stays open for its pending responses after the client has stopped sending.
+pub const LINGER: Duration = Duration::from_millis(500);
 
 /// Why no more requests are read from a connection.
 #[derive(Debug, thiserror::Error)]
@@ -40,7 +46,9 @@ pub enum End {
     TooLarge(usize),
     #[error("its request was arriving too slowly, and others needed the memory")]
     TooSlow,
-    #[error("its Produce request timed out while it was arriving over a congested link")]
+    #[error(
+        "its Produce request timed out before it could be read, because the broker is overloaded"
+    )]
     Overdue,
     #[error("its address is over clients.new_producers_per_second; do its clients reuse theirs?")]
     TooManyProducers,
@@ -58,6 +66,8 @@ pub struct Frames<'a, R> {
 pub struct Frame {
     pub bytes: Bytes,
     _advance: Advance,
+    /// A large write may have been admitted before it arrived.
+    pass: Option<Pass>,
 }
 
 impl Frame {
@@ -109,7 +119,11 @@ impl<'a, R: AsyncRead + Unpin> Frames<'a, R> {
         loop {
             match self.next_size()? {
                 Some(size) if LENGTH_BYTES + size <= self.unread.len() => {
-                    return Ok(Frame { bytes: self.cut(size), _advance: Advance::default() });
+                    return Ok(Frame {
+                        bytes: self.cut(size),
+                        _advance: Advance::default(),
+                        pass: None,
+                    });
                 }
                 // Boxed, like every rare wait, so that idle connections stay small.
                 Some(size) if size > CHUNK_BYTES && self.unread.len() >= WRITE_HEADING_BYTES => {
@@ -130,56 +144,93 @@ impl<'a, R: AsyncRead + Unpin> Frames<'a, R> {
         frame
     }
 
-    /// Waits until the memory budget can hold this frame until it is answered. Meanwhile nothing
-    /// more is read from the socket.
-    pub async fn charge(&mut self, frame: Frame) -> (Bytes, Charge) {
-        let Clients { budget, metrics, .. } = self.clients;
-        let (key, size) = (frame.key(), frame.bytes.len() as u32);
-        if let Some(charge) = budget.try_charge(key, size) {
-            return (frame.bytes, charge);
+    /// Waits until the frame is admitted. `is_alone` says that the connection has no request in
+    /// flight.
+    pub async fn admit(
+        &mut self,
+        frame: Frame,
+        is_alone: bool,
+    ) -> io::Result<(Bytes, Option<Pass>)> {
+        let (gate, key) = (&self.clients.gate, frame.key());
+        let Some(demand) = Demand::of(key, frame.bytes.len(), is_alone) else {
+            return Ok((frame.bytes, None));
+        };
+        if let Some(pass) = frame.pass.or_else(|| gate.try_enter(demand, &mut self.account)) {
+            return Ok((frame.bytes, Some(pass)));
         }
-        metrics.client_requests_delayed.inc();
         socket::shrink(&mut self.unread);
-        let charge = Box::pin(budget.charge(key, size, &mut self.account)).await;
-        (frame.bytes, charge)
+        let mut account = self.account;
+        let entering = Box::pin(gate.enter(demand, &mut account));
+        // A producer with `acks=0` may close its connection as soon as it has sent.
+        let pass = match key {
+            Some(ApiKey::Produce) => entering.await,
+            _ => Box::pin(self.unless_closed(entering)).await?,
+        };
+        self.account = account;
+        Ok((frame.bytes, Some(pass)))
+    }
+
+    /// Awaits `wait`, but fails if the client closes the connection first.
+    pub async fn unless_closed<T>(&mut self, wait: impl Future<Output = T>) -> io::Result<T> {
+        tokio::select! {
+            biased;
+            outcome = wait => Ok(outcome),
+            error = self.closed_for(LINGER) => Err(error),
+        }
     }
 
     /// Reads a little ahead to notice a closed connection. Returns `linger` after the client has
     /// closed it, and otherwise never.
-    pub async fn closed_for(&mut self, linger: Duration) -> io::Error {
+    async fn closed_for(&mut self, linger: Duration) -> io::Error {
         while self.unread.len() < CHUNK_BYTES {
             let read = socket::read_little(&mut self.socket, &mut self.unread).await;
             if let Err(error) = read {
-                Box::pin(tokio::time::sleep(linger)).await;
+                Box::pin(sleep(linger)).await;
                 return error;
             }
         }
         std::future::pending().await
     }
 
+    /// Reads the rest of a large frame. A connection's first large write waits for its turn to arrive.
     async fn finish_in_turn(&mut self, size: usize) -> Result<Frame, End> {
-        let Some(timeout) = kafka::write_timeout(&self.unread) else {
-            return self.finish_large(size, |_| {}).await;
+        let timeout = kafka::write_timeout(&self.unread).filter(|it| *it >= LEAST_BELIEVED_TIMEOUT);
+        let Some(timeout) = timeout.filter(|_| !self.has_sent_large_write) else {
+            return self.finish_large(size).await;
         };
-        let missing_bytes = LENGTH_BYTES + size - self.unread.len();
-        let is_first = !std::mem::replace(&mut self.has_sent_large_write, true);
-        let write = Write { missing_bytes, timeout, is_first };
-        let arrival = self.clients.intake.admit(write).await.ok_or(End::Overdue)?;
-        tokio::select! {
+        self.has_sent_large_write = true;
+        let (gate, demand) = (&self.clients.gate, Demand::arriving_write(size, timeout));
+        let deadline = Instant::now() + timeout;
+        let claim = match gate.try_enter(demand, &mut self.account) {
+            Some(claim) => Ok(claim),
+            None => timeout_at(deadline - timeout / 2, gate.enter(demand, &mut self.account)).await,
+        };
+        let Ok(claim) = claim else {
+            // To read it now would waste the link, since its client will give up before it is
+            // answered. To close the connection any sooner would only hasten the next attempt.
+            sleep_until(deadline).await;
+            return Err(End::Overdue);
+        };
+        let overdue = async {
+            sleep_until(deadline).await;
+            while !gate.writes_wait() {
+                sleep(timeout / 4).await;
+            }
+        };
+        let frame = tokio::select! {
             biased;
-            frame = self.finish_large(size, |bytes| arrival.note(bytes)) => frame,
-            () = arrival.overdue() => Err(End::Overdue),
-        }
+            frame = self.finish_large(size) => frame?,
+            () = overdue => return Err(End::Overdue),
+        };
+        Ok(Frame { pass: Some(claim.arrived(&mut self.account).await), ..frame })
     }
 
-    async fn finish_large(&mut self, size: usize, on_read: impl Fn(usize)) -> Result<Frame, End> {
+    async fn finish_large(&mut self, size: usize) -> Result<Frame, End> {
         while self.unread.len() < CHUNK_BYTES {
-            let before = self.unread.len();
             socket::read_little(&mut self.socket, &mut self.unread).await?;
-            on_read(self.unread.len() - before);
         }
         if LENGTH_BYTES + size <= self.unread.len() {
-            return Ok(Frame { bytes: self.cut(size), _advance: Advance::default() });
+            return Ok(Frame { bytes: self.cut(size), _advance: Advance::default(), pass: None });
         }
         let budget = &self.clients.budget;
         let mut bytes = std::mem::take(&mut self.unread)[LENGTH_BYTES..].to_vec();
@@ -204,9 +255,8 @@ impl<'a, R: AsyncRead + Unpin> Frames<'a, R> {
             if read == 0 {
                 return Err(End::Closed(io::ErrorKind::UnexpectedEof.into()));
             }
-            on_read(read);
             deadline = (deadline + SLOWEST_BYTE * read as u32).min(Instant::now() + PACE_SLACK);
         }
-        Ok(Frame { bytes: bytes.into(), _advance: advance })
+        Ok(Frame { bytes: bytes.into(), _advance: advance, pass: None })
     }
 }

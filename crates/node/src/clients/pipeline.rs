@@ -3,7 +3,7 @@
 //!
 //! # Invariant
 //!
-//! Responses leave in the order of their requests. A request is charged to the memory budget for
+//! Responses leave in the order of their requests. A request keeps its admission ticket for
 //! exactly as long as the broker has it, whether or not its connection is still open.
 
 use std::collections::VecDeque;
@@ -14,8 +14,7 @@ use hawser_protocol::kafka::messages::ApiKey;
 use hawser_protocol::kafka::{Header, Response};
 use parking_lot::Mutex;
 
-use super::admin_turns::AdminTurn;
-use super::budget::Charge;
+use super::gate::Pass;
 use super::unread::Held;
 use crate::listings::is_listing;
 
@@ -43,7 +42,7 @@ struct Slot {
 }
 
 enum Stage {
-    Asked { _charge: Charge, _turn: Option<AdminTurn> },
+    Asked { _pass: Option<Pass> },
     Answered(Response),
 }
 
@@ -64,12 +63,10 @@ impl Pipeline {
     }
 
     /// Records a request that is being sent to the broker, and returns its serial number.
-    pub fn ask(&self, header: &Header, charge: Charge, turn: Option<AdminTurn>) -> u64 {
+    pub fn ask(&self, header: &Header, pass: Option<Pass>) -> u64 {
         let header = Header { client_id: None, ..*header };
         let mut state = self.0.lock();
-        state
-            .slots
-            .push_back(Slot { header, stage: Stage::Asked { _charge: charge, _turn: turn } });
+        state.slots.push_back(Slot { header, stage: Stage::Asked { _pass: pass } });
         state.first + state.slots.len() as u64 - 1
     }
 

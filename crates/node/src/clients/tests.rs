@@ -47,11 +47,12 @@ impl Rig {
         Self { address, events, unseen: VecDeque::new(), clients, metrics }
     }
 
-    /// A rig whose memory budget holds only two large requests.
+    /// A rig whose memory budget holds only two large requests, however slowly the test answers them.
     async fn cramped() -> Self {
         Self::new(|limits| {
             limits.max_request_bytes = 2 * MIB as u32;
             limits.request_memory_bytes = 4 * MIB as u32;
+            limits.write_queue_time = TEST_TIMEOUT;
         })
         .await
     }

@@ -34,9 +34,9 @@ fn check_refusal(overrides: &[&str], key: &str, advice: &str) {
 #[test]
 fn a_file_is_read_with_its_units_and_overridden_without_quotes() {
     let config =
-        with(&["broker.disk_timeout=1s 500ms", "rack=12", "topic.retention.ms=5"]).unwrap();
+        with(&["broker.stall_timeout=1s 500ms", "rack=12", "topic.retention.ms=5"]).unwrap();
     assert_eq!(config.broker.tail_bytes, 3 << 20);
-    assert_eq!(config.broker.disk_timeout, Duration::from_millis(1500));
+    assert_eq!(config.broker.stall_timeout, Duration::from_millis(1500));
     assert_eq!(config.rack.as_deref(), Some("12"));
     assert_eq!(config.disks, [Path::new("/mnt/a"), Path::new("/etc/hawser/b")]);
     assert_eq!(config.controllers[0].address.host, "::1");
@@ -55,8 +55,8 @@ fn a_bad_setting_names_its_key_and_says_how_to_correct_it() {
     check_refusal(&["broker.tail_byte=1"], "broker.tail_byte", "mean `broker.tail_bytes`");
     check_refusal(&["self_heal=false"], "self_heal", "mean `controller.self_heal`");
     check_refusal(&["zookeeper.connect=x"], "zookeeper.connect", "docs/configuration.md");
-    check_refusal(&["broker.disk_timeout=5"], "broker.disk_timeout", "with its unit");
-    check_refusal(&["broker.disk_timeout=0s"], "broker.disk_timeout", "from a millisecond");
+    check_refusal(&["broker.stall_timeout=5"], "broker.stall_timeout", "with its unit");
+    check_refusal(&["broker.stall_timeout=0s"], "broker.stall_timeout", "from a millisecond");
     check_refusal(&["broker.tail_bytes=-1"], "broker.tail_bytes", "4 MiB");
     check_refusal(&["roles=broker,witness"], "roles", "\"controller\"");
     check_refusal(&["listen.kafka=0.0.0.0:9092"], "advertise.kafka", "wildcard");

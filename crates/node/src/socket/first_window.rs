@@ -26,19 +26,28 @@ setsockopt_impl!(BufferLocks, libc::SOL_SOCKET, libc::SO_BUF_LOCK, usize, SetUsi
 pub struct FirstWindow<'a> {
     listener: &'a TcpListener,
     usual_buffer_bytes: usize,
+    is_narrow: bool,
 }
 
 impl<'a> FirstWindow<'a> {
     pub fn of(listener: &'a TcpListener) -> Self {
         Self {
             listener,
+            is_narrow: false,
             usual_buffer_bytes: SockRef::from(listener)
                 .recv_buffer_size()
                 .unwrap_or(USUAL_BUFFER_BYTES),
         }
     }
 
-    pub fn narrow(&self, is_narrow: bool) -> io::Result<()> {
+    /// Does nothing on a kernel older than 5.14.
+    pub fn narrow(&mut self, is_narrow: bool) {
+        if std::mem::replace(&mut self.is_narrow, is_narrow) != is_narrow {
+            let _ = self.resize(is_narrow);
+        }
+    }
+
+    fn resize(&self, is_narrow: bool) -> io::Result<()> {
         let buffer_bytes = if is_narrow { NARROW_BUFFER_BYTES } else { self.usual_buffer_bytes };
         let unlock = || setsockopt(self.listener, BufferLocks, &0);
         // Setting a size also locks it. Unlock first, so that a kernel without this option fails
@@ -67,9 +76,9 @@ mod tests {
         let (window, usual) =
             (FirstWindow::of(&listener), buffer_of_a_new_connection(&listener).await);
         // An old kernel refuses, and then nothing may change.
-        let expected = window.narrow(true).map_or(usual, |()| NARROW_BUFFER_BYTES);
+        let expected = window.resize(true).map_or(usual, |()| NARROW_BUFFER_BYTES);
         assert_eq!(buffer_of_a_new_connection(&listener).await, expected);
-        let _ = window.narrow(false);
+        let _ = window.resize(false);
         assert!(buffer_of_a_new_connection(&listener).await > NARROW_BUFFER_BYTES);
     }
 }

@@ -159,8 +159,6 @@ pub enum Step {
 /// overloaded cluster from one failing broker.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct BacklogReport {
-    /// How long the broker's oldest write has been waiting for an fsync.
-    pub backlog: Duration,
     /// How long one group commit takes on the broker's slowest disk.
     pub group_commit_time: Duration,
 }
@@ -221,5 +219,5 @@ hawser_format::schema! {
     struct CompactionTargets { 0 goal: Offset, 1 horizon: Offset }
     enum ProducerSnapshot { 0 Whole(encoded: Bytes), 1 Since(offset: Offset, encoded: Bytes) }
 
-    struct BacklogReport { 0 backlog: Duration, 1 group_commit_time: Duration }
+    struct BacklogReport { 1 group_commit_time: Duration }
 }

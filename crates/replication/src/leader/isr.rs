@@ -9,30 +9,22 @@
 use std::time::Duration;
 
 use hawser_model::metadata::Cluster;
-use hawser_model::{Instant, NodeId, PartitionId};
+use hawser_model::{Instant, PartitionId};
 use hawser_protocol::peer::control::{Joiner, Proposal};
 
-use super::{Leader, Peer, Subscription};
+use super::{Leader, Peer};
 use crate::Log;
 
-/// Commits begin to wait for a joining follower once its lag is below the replica lag time divided
+/// Commits begin to wait for a joining follower once its lag is below the stall timeout divided
 /// by this.
 const NEAR_SHARE: u32 = 4;
 
-/// A follower that was removed for lagging stays out of the ISR for this multiple of the replica
-/// lag time, unless the partition is under min ISR.
+/// A follower that was removed for lagging stays out of the ISR for this multiple of the stall
+/// timeout, unless the partition is under min ISR.
 const BARRED_TIMEOUTS: u32 = 4;
 
 impl Leader {
-    /// Excuses followers whose brokers are overloaded rather than faulty: their lag counts only
-    /// from `excused_at`. This applies only to followers that are being sent records.
-    pub fn excuse_followers(&mut self, excused_at: impl Fn(NodeId) -> Instant) {
-        for peer in self.peers.iter_mut().filter(|peer| peer.is_fed()) {
-            peer.lag.excuse(excused_at(peer.replica.node));
-        }
-    }
-
-    /// Measures each follower's lag against `timeout`, the replica lag time. Returns a proposal if
+    /// Measures each follower's lag against `timeout`, the stall timeout, on the clock of `now`. Returns a proposal if
     /// it makes a new one.
     pub fn review(
         &mut self,
@@ -122,10 +114,6 @@ impl Leader {
 }
 
 impl Peer {
-    fn is_fed(&self) -> bool {
-        self.subscription.as_ref().is_some_and(Subscription::is_streaming)
-    }
-
     fn stays(&self, timeout: Duration, now: Instant) -> bool {
         self.is_in_sync() && !self.lag.is_late(timeout, now)
     }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use hawser_broker::admission::Admission;
 use hawser_broker::{Broker, Effect};
 use hawser_model::{Instant, NodeId, Nonce, Now};
 use tracing::info;
@@ -12,8 +13,10 @@ use super::{Bay, Sim};
 impl Sim {
     pub(super) fn start_broker(&mut self, id: NodeId) {
         let config = self.setup.broker_config(id, Nonce::new(self.dice.seed()));
+        let clients = self.setup.clients;
         self.process(id).broker = Some(BrokerRole {
             machine: Broker::new(config, self.clocks(id)),
+            admission: Admission::new(clients.memory_bytes, clients.write_queue_time),
             inbox: Vec::new(),
             ready: false,
             exited: false,
@@ -33,12 +36,13 @@ impl Sim {
         for effect in effects {
             self.carry_out(node, effect);
         }
-        Some(deadline)
+        self.broker_if_running(node)?;
+        Some(self.admit_waiting(node).map_or(deadline, |due| due.min(deadline)))
     }
 
     fn carry_out(&mut self, node: NodeId, effect: Effect) {
         match effect {
-            Effect::Respond { id, response } => self.respond(id, response),
+            Effect::Respond { id, response } => self.respond(node, id, response),
             Effect::Answer { id, reply } => self.hear_answer(id, reply),
             Effect::Send { to, message } => self.send_message(node, to, message),
             Effect::Locate { node: peer, .. } => {

@@ -5,21 +5,28 @@
 //! Every call ends in exactly one [`Reply`], in the order of its connection. Requests that were
 //! on their way when a client gave up may still reach the broker, long after.
 
+mod unread;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use hawser_access::User;
+use hawser_broker::admission::{Demand, Ticket};
 use hawser_broker::{ConnectionId, Event, RequestId};
-use hawser_model::NodeId;
+use hawser_model::{Instant, NodeId};
 use hawser_protocol::kafka::client::{self, Call};
-use hawser_protocol::kafka::{self, Header, Request, Response};
+use hawser_protocol::kafka::{self, Header, Request, RequestBody, Response};
 use tracing::debug;
 
+use self::unread::{Progress, Unread};
 use super::Sim;
 use crate::agenda::{Time, millis, seconds};
 use crate::checks::Question;
+
+/// How long the admission queue is told that each step took.
+const STEP_TIME: Duration = Duration::from_micros(100);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct CallId(i32);
@@ -69,6 +76,7 @@ struct Session {
     node: NodeId,
     life: u64,
     closed: bool,
+    unread: Unread,
     admitted: u64,
     /// The latest of the requests admitted, back to the oldest whose answer has not been sent.
     exchanges: VecDeque<Exchange>,
@@ -76,10 +84,21 @@ struct Session {
 }
 
 enum Exchange {
-    Open(Box<(Header, Question)>),
+    Open(Box<(Header, Question, Option<Ticket>)>),
     Answered(Bytes),
     Silence,
     HangUp,
+}
+
+impl Connections {
+    /// `None` once the connection is closed.
+    fn unread(&mut self, id: ConnectionId) -> Option<&mut Unread> {
+        self.sessions.get_mut(&id).filter(|it| !it.closed).map(|session| &mut session.unread)
+    }
+
+    fn is_owed_nothing(&self, id: ConnectionId) -> bool {
+        self.sessions.get(&id).is_none_or(|session| session.exchanges.is_empty())
+    }
 }
 
 /// The clients' side.
@@ -103,7 +122,7 @@ impl Sim {
         let socket = self.connections.sockets.get_mut(&(client, node)).expect("just connected");
         socket.awaited.push_back((call, version));
         let id = socket.id;
-        self.send_to_broker(client, node, move |sim| sim.admit(id, bytes));
+        self.send_to_broker(client, node, move |sim| sim.receive_request(node, id, bytes));
         self.after(timeout, move |sim| {
             let socket = sim.connections.sockets.get(&(client, node));
             if socket.is_some_and(|socket| socket.awaited.contains(&(call, version))) {
@@ -131,9 +150,17 @@ impl Sim {
             return;
         }
         self.send_to_broker(client, node, move |sim| {
-            let (exchanges, last_arrival) = Default::default();
-            let session =
-                Session { client, node, life, closed: false, admitted: 0, exchanges, last_arrival };
+            let (unread, exchanges, last_arrival) = Default::default();
+            let session = Session {
+                client,
+                node,
+                life,
+                closed: false,
+                unread,
+                admitted: 0,
+                exchanges,
+                last_arrival,
+            };
             sim.connections.sessions.insert(id, session);
             let client = Ipv4Addr::LOCALHOST.into();
             sim.tell_broker(
@@ -200,39 +227,58 @@ impl Sim {
             self.is_ready(session.node) && self.nodes[&session.node].life == session.life
         };
         let sessions = self.connections.sessions.values().filter(is_alive);
+        let oldest = sessions.clone().filter_map(|it| Some((it.node, it.unread.oldest()?)));
+        let unread = oldest.filter(|(_, (since, _))| *since < time);
         let exchanges = sessions.flat_map(|it| it.exchanges.iter().map(|open| (it.node, open)));
         let overdue = exchanges.filter_map(|(node, exchange)| match exchange {
             Exchange::Open(open) if open.1.asked_at < time => Some((node, open.0.clone())),
             _ => None,
         });
-        overdue.collect()
+        overdue.chain(unread.map(|(node, (_, header))| (node, header.clone()))).collect()
     }
 
-    fn admit(&mut self, connection: ConnectionId, mut bytes: BytesMut) {
+    fn receive_request(&mut self, node: NodeId, connection: ConnectionId, mut bytes: BytesMut) {
         let now = self.now();
-        let session = self.connections.sessions.get_mut(&connection);
-        let Some(session) = session.filter(|session| !session.closed) else { return };
+        let Some(unread) = self.connections.unread(connection) else { return };
         let frame = kafka::split_request(&mut bytes).ok().flatten().expect("a whole frame");
         let request = match Request::decode(frame.clone()) {
             // No simulated client exceeds a limit with a frame that Kafka's longest string would fit.
-            Err(kafka::Malformed::TooLarge { .. }) if frame.len() > i16::MAX as usize => {
-                session.admitted += 1;
-                session.exchanges.push_back(Exchange::HangUp);
-                self.coverage().count("client: sent a request that is too large");
-                return self.send_answers(connection);
-            }
-            decoded => decoded.expect("a broker decodes a valid request"),
+            Err(kafka::Malformed::TooLarge { .. }) if frame.len() > i16::MAX as usize => None,
+            decoded => Some(decoded.expect("a broker decodes a valid request")),
+        };
+        unread.push(now, frame, request);
+        self.read_requests(node, connection);
+    }
+
+    fn give_to_broker(
+        &mut self,
+        connection: ConnectionId,
+        frame: Bytes,
+        request: Option<Request>,
+        ticket: Option<Ticket>,
+    ) {
+        let now = self.now();
+        let session = self.connections.sessions.get_mut(&connection).expect("it is open");
+        let Some(request) = request else {
+            session.admitted += 1;
+            session.exchanges.push_back(Exchange::HangUp);
+            self.coverage().count("client: sent a request that is too large");
+            return self.send_answers(connection);
         };
         let id = RequestId { connection, serial: session.admitted };
         debug!("{id:?} from client {}: {request:?}", session.client.0);
         let question = self.checks.request_admitted(session.node, &request.header, frame, now);
         session.admitted += 1;
-        session.exchanges.push_back(Exchange::Open(Box::new((request.header.clone(), question))));
+        session.exchanges.push_back(Exchange::Open(Box::new((
+            request.header.clone(),
+            question,
+            ticket,
+        ))));
         let node = session.node;
         self.tell_broker(node, Event::Request { id, request });
     }
 
-    pub(super) fn respond(&mut self, id: RequestId, response: Response) {
+    pub(super) fn respond(&mut self, node: NodeId, id: RequestId, response: Response) {
         debug!("{id:?} gets {response:?}");
         let exchange = self.connections.sessions.get_mut(&id.connection).and_then(|session| {
             let first = session.admitted - session.exchanges.len() as u64;
@@ -242,7 +288,7 @@ impl Sim {
             panic!("{id:?} was answered twice, or never asked");
         };
         let Exchange::Open(open) = std::mem::replace(exchange, Exchange::Silence) else { return };
-        let (header, question) = *open;
+        let (header, question, ticket) = *open;
         let mut bytes = BytesMut::new();
         response.encode(&header, &mut bytes).expect("an answer fits its request's version");
         if let Some(frame) = client::split_response(&mut bytes) {
@@ -251,6 +297,7 @@ impl Sim {
         } else if matches!(response, Response::HangUp) {
             *exchange = Exchange::HangUp;
         }
+        ticket.into_iter().for_each(|ticket| self.return_ticket(node, ticket));
         self.send_answers(id.connection);
     }
 
@@ -280,11 +327,113 @@ impl Sim {
     }
 
     fn close_session(&mut self, id: ConnectionId) {
-        if let Some(session) = self.connections.sessions.get_mut(&id).filter(|it| !it.closed) {
-            session.closed = true;
+        if let Some(session) = self.connections.sessions.get(&id).filter(|it| !it.closed) {
             let node = session.node;
+            self.drop_unread(node, id);
+            self.connections.sessions.get_mut(&id).expect("just seen").closed = true;
             self.tell_broker(node, Event::Disconnected(id));
             self.send_answers(id);
         }
+    }
+}
+
+/// Takes each connection's requests through its broker's admission queue, one at a time, as the I/O
+/// layer does.
+impl Sim {
+    /// Passes a connection's requests on, until one has to wait.
+    fn read_requests(&mut self, node: NodeId, id: ConnectionId) {
+        let (now, large_bytes) = (self.clocks(node).instant, self.setup.clients.large_write_bytes);
+        loop {
+            let is_alone = self.connections.is_owed_nothing(id);
+            let Some(Unread { requests, first, .. }) = self.connections.unread(id) else { return };
+            let Some((_, frame, request)) = requests.front() else { return };
+            let demand = match (&first, request) {
+                (Progress::Waiting(_) | Progress::Arriving(_), _) => return,
+                (_, None) => None,
+                (Progress::NotAsked, Some(Request { body: RequestBody::Produce(write), .. }))
+                    if frame.len() > large_bytes =>
+                {
+                    Some(Demand::arriving_write(frame.len(), write.timeout))
+                }
+                (_, Some(request)) => Demand::of(Some(request.header.key), frame.len(), is_alone),
+            };
+            let Some(demand) = demand else {
+                self.pass_on(id, None);
+                continue;
+            };
+            let mut account = self.unread(id).account;
+            if let Some(ticket) = self.broker(node).admission.try_admit(demand, &mut account, now) {
+                self.unread(id).account = account;
+                self.take_ticket(node, id, ticket);
+                continue;
+            }
+            self.coverage().count("admission: a request waited");
+            let place = self.broker(node).admission.wait(demand, &mut account, id);
+            (self.unread(id).account, self.unread(id).first) = (account, Progress::Waiting(place));
+            return self.wake(node);
+        }
+    }
+
+    /// Admits the requests that may go after a step. Returns the time by which another step is due,
+    /// if the queue needs one.
+    pub(super) fn admit_waiting(&mut self, node: NodeId) -> Option<Instant> {
+        let now = self.clocks(node).instant;
+        let due = self.broker(node).admission.end_step(STEP_TIME, now);
+        while let Some((id, ticket)) = self.broker(node).admission.admit_next(now) {
+            self.take_ticket(node, id, ticket);
+            self.read_requests(node, id);
+        }
+        due
+    }
+
+    fn return_ticket(&mut self, node: NodeId, ticket: Ticket) {
+        let now = self.clocks(node).instant;
+        self.broker(node).admission.finish(ticket, now);
+    }
+
+    /// Forgets what a closing connection has sent.
+    fn drop_unread(&mut self, node: NodeId, id: ConnectionId) {
+        match std::mem::take(self.unread(id)).first {
+            Progress::Waiting(place) => self.broker(node).admission.give_up(place),
+            Progress::Arriving(claim) => self.return_ticket(node, claim),
+            Progress::NotAsked => {}
+        }
+    }
+
+    fn take_ticket(&mut self, node: NodeId, id: ConnectionId, ticket: Ticket) {
+        if !ticket.is_claim() {
+            let mut request =
+                self.unread(id).requests[0].2.take().expect("only a valid request asks");
+            let ticket = self.broker(node).admission.deliver(ticket, &mut request);
+            self.unread(id).requests[0].2 = Some(request);
+            return self.pass_on(id, ticket);
+        }
+        self.unread(id).first = Progress::Arriving(ticket);
+        let delay = self.arrival_time() - self.now();
+        self.in_process(node, delay, move |sim| sim.finish_arriving(node, id));
+    }
+
+    fn finish_arriving(&mut self, node: NodeId, id: ConnectionId) {
+        let now = self.clocks(node).instant;
+        let Some(unread) = self.connections.unread(id) else { return };
+        let Progress::Arriving(claim) = std::mem::take(&mut unread.first) else {
+            unreachable!("it stays arriving until its connection closes");
+        };
+        let mut account = unread.account;
+        let place = self.broker(node).admission.arrived(claim, &mut account, id, now);
+        (self.unread(id).account, self.unread(id).first) = (account, Progress::Waiting(place));
+        self.coverage().count("admission: a write arrived on a claim");
+        self.wake(node);
+    }
+
+    fn pass_on(&mut self, id: ConnectionId, ticket: Option<Ticket>) {
+        let unread = self.unread(id);
+        unread.first = Progress::NotAsked;
+        let (_, frame, request) = unread.requests.pop_front().expect("it asked");
+        self.give_to_broker(id, frame, request, ticket);
+    }
+
+    fn unread(&mut self, id: ConnectionId) -> &mut Unread {
+        self.connections.unread(id).expect("the connection is open")
     }
 }

@@ -7,7 +7,8 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use hawser_broker::{Broker, DiskSlot, Event};
+use hawser_broker::admission::Admission;
+use hawser_broker::{Broker, ConnectionId, DiskSlot, Event};
 use hawser_controller::{Controller, Store, Write};
 use hawser_model::{DiskId, Instant, NodeId, Now, Set, Timestamp};
 
@@ -51,6 +52,7 @@ pub struct Process {
 }
 
 pub struct BrokerRole {
+    pub admission: Admission<ConnectionId>,
     pub machine: Broker,
     pub inbox: Vec<Event>,
     /// Clients are let in.

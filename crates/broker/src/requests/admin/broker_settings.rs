@@ -42,7 +42,7 @@ pub fn fixed(view: &View, disks: &Disks) -> Vec<(&'static str, String)> {
         ("log.dirs", paths.join(",")),
         ("node.id", config.id.to_string()),
         ("producer.id.expiration.ms", settings.producer_expiry.as_millis().to_string()),
-        ("replica.lag.time.max.ms", settings.replica_lag_time.as_millis().to_string()),
+        ("replica.lag.time.max.ms", settings.stall_timeout.as_millis().to_string()),
         ("unclean.leader.election.enable", false.to_string()),
     ]
 }

@@ -214,7 +214,7 @@ async fn only_a_few_requests_wait_for_the_controller_at_once_and_changes_hold_up
     let mut rig = Rig::new(|_| {}).await;
     rig.send_meanwhile(frame(&ElectLeadersRequest::default(), 2, 0).repeat(20));
     let (first, _) = rig.request().await;
-    for _ in 1..admin_turns::AT_ONCE {
+    for _ in 1..hawser_broker::admission::ADMIN_AT_ONCE {
         rig.request().await;
     }
     rig.expect_no_request().await;

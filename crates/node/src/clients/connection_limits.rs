@@ -21,7 +21,7 @@ use crate::metrics::Metrics;
 const RESERVE_ONE_IN: u64 = 100;
 const FEW: u32 = 16;
 
-pub struct Admission {
+pub struct ConnectionLimits {
     max_total: u64,
     max_per_address: u32,
     taken: Mutex<Taken>,
@@ -43,10 +43,10 @@ enum Limit {
 /// Counts one connection against the limits, until it is dropped.
 pub struct ConnectionPermit {
     pub client: IpAddr,
-    admission: Arc<Admission>,
+    limits: Arc<ConnectionLimits>,
 }
 
-impl Admission {
+impl ConnectionLimits {
     pub fn new(limits: &ClientLimits, metrics: Arc<Metrics>) -> Arc<Self> {
         let max_total = limits.max_connections.into();
         let max_per_address = limits.max_connections_per_address.unwrap_or(u32::MAX);
@@ -101,19 +101,19 @@ impl Admission {
         taken.total += 1;
         taken.by_address.insert(client, own + 1);
         self.metrics.client_connections.inc();
-        Ok(ConnectionPermit { client, admission: Arc::clone(self) })
+        Ok(ConnectionPermit { client, limits: Arc::clone(self) })
     }
 }
 
 impl Drop for ConnectionPermit {
     fn drop(&mut self) {
-        let mut taken = self.admission.taken.lock();
+        let mut taken = self.limits.taken.lock();
         taken.total -= 1;
         match taken.by_address.get_mut(&self.client) {
             Some(count @ 2..) => *count -= 1,
             _ => drop(taken.by_address.remove(&self.client)),
         }
-        self.admission.metrics.client_connections.dec();
+        self.limits.metrics.client_connections.dec();
     }
 }
 
@@ -123,8 +123,8 @@ mod tests {
 
     #[test]
     fn by_default_one_address_may_connect_a_whole_fleet_but_cannot_lock_others_out() {
-        let admission = Admission::new(&ClientLimits::default(), Arc::default());
-        let admit = |address: [u8; 4]| admission.try_admit(address.into(), u64::MAX).ok();
+        let limits = ConnectionLimits::new(&ClientLimits::default(), Arc::default());
+        let admit = |address: [u8; 4]| limits.try_admit(address.into(), u64::MAX).ok();
         let seats = Vec::from_iter(std::iter::from_fn(|| admit([127, 0, 0, 1])));
         assert_eq!(seats.len(), 99_000);
         assert!(admit([127, 0, 0, 2]).is_some());

@@ -1,0 +1,370 @@
+//! The admission queue: decides when each client request may go on to the broker.
+//!
+//! It stands in front of [`Broker::step`](crate::Broker::step), and like it does no I/O. A
+//! connection asks once for each request, and reads nothing more until it has a [`Ticket`]. So under
+//! overload the queue forms here, where connections take turns, and the rest of the load
+//! stays with its clients instead of in front of the disks or on the network.
+//!
+//! | a request in the lane | is admitted while |
+//! |---|---|
+//! | `Write`: Produce | the unanswered writes fit the window |
+//! | `AdminRead` and `AdminChange`: those that wait for the controller | fewer than [`ADMIN_AT_ONCE`] of its lane are unanswered |
+//! | `Bulk`: any other that is large or pipelined | the unanswered ones fit the request memory |
+//!
+//! Any other request is not queued at all. A write takes several steps to commit, so steps must stay
+//! short: the last three lanes take turns to fill a step, which is full at `BYTES_PER_STEP`.
+//!
+//! A connection's first large write asks as soon as it begins to arrive, and holds a *claim* on the
+//! window until the rest has come. A socket that is not read stops its sender. So in a retry storm,
+//! reconnecting producers send their backlogs a few at a time and leave room on the link for
+//! replication, where they would otherwise all time out together and start again.
+//!
+//! # Invariant
+//!
+//! Every request that waits is admitted in the end. The broker answers every request, one that waits
+//! for other clients keeps no ticket, and a claim lapses by itself. No lane waits for another lane's
+//! answers, so consumers and groups never queue behind producers.
+
+mod turns;
+mod window;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use hawser_model::Instant;
+use hawser_protocol::kafka::messages::ApiKey;
+use hawser_protocol::kafka::{Request, RequestBody};
+
+pub use self::turns::Account;
+use self::turns::Turns;
+use self::window::{Mark, Window};
+
+/// The memory that even the smallest request takes once it is decoded and waiting.
+const REQUEST_OVERHEAD_BYTES: u64 = 512;
+/// Requests of this total size cost a few milliseconds of work, at worst.
+const BYTES_PER_STEP: u64 = 256 << 10;
+/// A request up to this size is small. None counts as less toward [`BYTES_PER_STEP`].
+const SMALL_BYTES: u64 = 2 << 10;
+/// After a request that fills a step by itself, none but writes is admitted for this many times as
+/// long as that step took.
+const REST_PER_WORK: u32 = 3;
+pub const ADMIN_AT_ONCE: u64 = 4;
+/// A Fetch request larger than this keeps its ticket while it waits for records, and so may wait
+/// only for [`SHORT_POLL_MS`].
+const LONG_POLL_BYTES: u64 = 32 << 10;
+const SHORT_POLL_MS: i32 = 500;
+/// A write's size is only its client's word, so a claim is for at most this many bytes, and lapses
+/// after this time.
+const MOST_CLAIMED_BYTES: u64 = 1 << 20;
+const CLAIM_LAPSES_AFTER: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Lane {
+    Write,
+    /// Apart from the changes, which wait for as long as their clients like while no controller is up.
+    AdminRead,
+    AdminChange,
+    Bulk,
+}
+
+const LANES: usize = 4;
+
+/// What a request asks for.
+#[derive(Clone, Copy, Debug)]
+pub struct Demand {
+    lane: Lane,
+    bytes: u64,
+    /// For a write that is still arriving: an arrival that takes longer shows a saturated link.
+    arrive_within: Option<Duration>,
+}
+
+/// An admitted request's share of its lane. It must be given back to [`Admission::finish`].
+#[derive(Debug)]
+pub struct Ticket {
+    demand: Demand,
+    since: Mark,
+    stage: Stage,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+enum Stage {
+    /// A claim, with its number.
+    Arriving(u64),
+    Admitted,
+    Delivered,
+}
+
+/// Identifies a waiting request.
+#[derive(Clone, Copy)]
+pub struct Place(Lane, u64);
+
+/// `W` stands for a waiting request, and is handed back with its ticket.
+pub struct Admission<W> {
+    waiting: [Turns<(Demand, W)>; LANES],
+    /// The sum of [`Demand::cost`] over each lane's tickets, claims aside.
+    taken: [u64; LANES],
+    memory_bytes: u64,
+    window: Window,
+    /// When each claim lapses, and its size, by its number.
+    claims: BTreeMap<u64, (Instant, u64)>,
+    claims_made: u64,
+    claimed_bytes: u64,
+    step: Step,
+}
+
+/// The use of [`BYTES_PER_STEP`].
+#[derive(Default)]
+struct Step {
+    admitted_bytes: u64,
+    /// Of those, the bytes of requests that have been sent to the broker.
+    delivered_bytes: u64,
+    /// Lanes take turns at the step, starting after this one.
+    last_lane: usize,
+    was_filled_by_one: bool,
+    rests_until: Instant,
+}
+
+impl Demand {
+    /// `None` if the request need not be queued. `is_alone` says that its connection has no other
+    /// request in flight.
+    pub fn of(key: Option<ApiKey>, frame_bytes: usize, is_alone: bool) -> Option<Self> {
+        use ApiKey::*;
+        let lane = match key {
+            Some(Produce) => Lane::Write,
+            Some(
+                DescribeConfigs
+                | DescribeAcls
+                | DescribeClientQuotas
+                | DescribeUserScramCredentials
+                | ListPartitionReassignments,
+            ) => Lane::AdminRead,
+            Some(
+                CreateTopics
+                | DeleteTopics
+                | CreatePartitions
+                | AlterConfigs
+                | IncrementalAlterConfigs
+                | AlterReplicaLogDirs
+                | AlterPartitionReassignments
+                | ElectLeaders
+                | CreateAcls
+                | DeleteAcls
+                | AlterClientQuotas
+                | AlterUserScramCredentials,
+            ) => Lane::AdminChange,
+            _ if is_alone && frame_bytes as u64 <= SMALL_BYTES => return None,
+            _ => Lane::Bulk,
+        };
+        Some(Self { lane, bytes: frame_bytes as u64, arrive_within: None })
+    }
+
+    /// A write of which only the first bytes have come, and whose client waits for `timeout`.
+    pub fn arriving_write(frame_bytes: usize, timeout: Duration) -> Self {
+        Self { lane: Lane::Write, bytes: frame_bytes as u64, arrive_within: Some(timeout / 4) }
+    }
+
+    fn cost(self) -> u64 {
+        match self.lane {
+            Lane::AdminRead | Lane::AdminChange => 1,
+            Lane::Write | Lane::Bulk => self.bytes + REQUEST_OVERHEAD_BYTES,
+        }
+    }
+
+    fn step_bytes(self) -> u64 {
+        if self.lane == Lane::Write { 0 } else { self.bytes.clamp(SMALL_BYTES, BYTES_PER_STEP) }
+    }
+}
+
+impl Ticket {
+    /// Whether it is only a claim, which must go to [`Admission::arrived`].
+    pub fn is_claim(&self) -> bool {
+        matches!(self.stage, Stage::Arriving(_))
+    }
+}
+
+impl<W> Admission<W> {
+    /// Writes may take `memory_bytes`, and bulk requests as much again. Under overload, the
+    /// window aims to answer a write `write_queue_time` after it is admitted.
+    pub fn new(memory_bytes: u64, write_queue_time: Duration) -> Self {
+        Self {
+            waiting: Default::default(),
+            taken: [0; LANES],
+            memory_bytes,
+            window: Window::new(memory_bytes, write_queue_time),
+            claims: BTreeMap::new(),
+            claims_made: 0,
+            claimed_bytes: 0,
+            step: Step::default(),
+        }
+    }
+
+    /// Admits a request at once, if it fits and none waits in its lane. A light connection's write
+    /// need not wait for its turn either, and may overfill the window. `account` is the connection's.
+    pub fn try_admit(
+        &mut self,
+        demand: Demand,
+        account: &mut Account,
+        now: Instant,
+    ) -> Option<Ticket> {
+        let turns = &self.waiting[demand.lane as usize];
+        let overfull_bytes = self.memory_bytes.min(2 * self.window.bytes());
+        // Claims cost a liar nothing, so they take turns only once real writes have been late.
+        let may_go = (demand.arrive_within.is_some() && !self.window.is_narrow())
+            || (turns.is_empty() && self.fits(demand, now))
+            || (demand.lane == Lane::Write
+                && self.taken[Lane::Write as usize] + demand.cost() <= overfull_bytes
+                && turns.let_pass(demand.bytes, account));
+        may_go.then(|| self.admit(demand, now))
+    }
+
+    /// Queues a request that [`Self::try_admit`] has refused.
+    pub fn wait(&mut self, demand: Demand, account: &mut Account, waiter: W) -> Place {
+        let turns = &mut self.waiting[demand.lane as usize];
+        Place(demand.lane, turns.push((demand, waiter), demand.bytes, account))
+    }
+
+    /// Takes a request out of the queue, if it is still there.
+    pub fn give_up(&mut self, Place(lane, number): Place) {
+        self.waiting[lane as usize].remove(number);
+    }
+
+    /// Admits the next waiting request that may go. After any other call, call it until it returns
+    /// `None`.
+    pub fn admit_next(&mut self, now: Instant) -> Option<(W, Ticket)> {
+        let (lane, number) = (1..=LANES).find_map(|later| {
+            let lane = (self.step.last_lane + later) % LANES;
+            let turns = &self.waiting[lane];
+            let next @ (_, &(demand, _)) = turns.next()?;
+            // A claim is only a client's word, so it holds up no write that has already arrived.
+            let waits_for_claims =
+                !self.fits(demand, now) && self.fits(Demand { arrive_within: None, ..demand }, now);
+            let (number, &(demand, _)) =
+                if waits_for_claims { turns.least_served()? } else { next };
+            self.fits(demand, now).then_some((lane, number))
+        })?;
+        let (demand, waiter) = self.waiting[lane].serve(number);
+        Some((waiter, self.admit(demand, now)))
+    }
+
+    /// Ends the claim of a write that has now arrived, and queues the write. If claims are taking
+    /// turns it has had its own, and waits only for room in the window, ahead of all others.
+    pub fn arrived(
+        &mut self,
+        claim: Ticket,
+        account: &mut Account,
+        waiter: W,
+        now: Instant,
+    ) -> Place {
+        let (Stage::Arriving(number), Some(within)) = (claim.stage, claim.demand.arrive_within)
+        else {
+            panic!("only a claim arrives");
+        };
+        self.end_claim(number);
+        if now - claim.since.time > within {
+            self.window.narrow(claim.demand.cost(), claim.since, now);
+        }
+        let demand = Demand { arrive_within: None, ..claim.demand };
+        if !self.window.is_narrow() {
+            return self.wait(demand, account, waiter);
+        }
+        Place(Lane::Write, self.waiting[Lane::Write as usize].push_front((demand, waiter)))
+    }
+
+    /// Notes that a request is being sent to the broker, which a write need not do. One that may
+    /// wait for other clients loses its ticket: a group's members wait for one another, and a long
+    /// poll waits for a producer, so what they held could shut out the requests that they wait for.
+    pub fn deliver(&mut self, ticket: Ticket, request: &mut Request) -> Option<Ticket> {
+        let demand = ticket.demand;
+        self.step.delivered_bytes += demand.step_bytes();
+        self.step.was_filled_by_one |= demand.step_bytes() == BYTES_PER_STEP;
+        match &mut request.body {
+            RequestBody::Fetch(fetch) if demand.bytes > LONG_POLL_BYTES => {
+                fetch.max_wait_ms = fetch.max_wait_ms.min(SHORT_POLL_MS);
+            }
+            RequestBody::Fetch(_) | RequestBody::JoinGroup(_) | RequestBody::SyncGroup(_) => {
+                self.taken[demand.lane as usize] -= demand.cost();
+                return None;
+            }
+            _ => {}
+        }
+        Some(Ticket { stage: Stage::Delivered, ..ticket })
+    }
+
+    /// Takes a ticket back, because its request has been answered or will never reach the broker.
+    pub fn finish(&mut self, ticket: Ticket, now: Instant) {
+        let demand = ticket.demand;
+        match ticket.stage {
+            Stage::Arriving(number) => return self.end_claim(number),
+            _ if demand.lane == Lane::Write => {
+                self.window.answered(demand.cost(), ticket.since, now)
+            }
+            Stage::Admitted => self.step.admitted_bytes -= demand.step_bytes(),
+            Stage::Delivered => {}
+        }
+        self.taken[demand.lane as usize] -= demand.cost();
+    }
+
+    /// Call it after each of the broker's steps. Returns the time by which another is due, if a rest
+    /// ends then.
+    pub fn end_step(&mut self, took: Duration, now: Instant) -> Option<Instant> {
+        while let Some(claim) = self.claims.first_entry().filter(|claim| claim.get().0 <= now) {
+            self.claimed_bytes -= claim.remove().1;
+        }
+        let step = &mut self.step;
+        step.admitted_bytes -= std::mem::take(&mut step.delivered_bytes);
+        if std::mem::take(&mut step.was_filled_by_one) {
+            step.rests_until = now + took * REST_PER_WORK;
+        }
+        (step.rests_until > now).then_some(step.rests_until)
+    }
+
+    pub fn writes_wait(&self) -> bool {
+        !self.waiting[Lane::Write as usize].is_empty()
+    }
+
+    pub fn window_bytes(&self) -> u64 {
+        self.window.bytes()
+    }
+
+    fn fits(&self, demand: Demand, now: Instant) -> bool {
+        let (taken, cost) = (self.taken[demand.lane as usize], demand.cost());
+        let limit = match demand.lane {
+            Lane::Write => {
+                let claimed = if demand.arrive_within.is_some() { self.claimed_bytes } else { 0 };
+                // A large write need not wait until the window is empty, which would idle the disks.
+                let window = self.window.bytes();
+                return taken + claimed + cost.min(window / 2) <= window;
+            }
+            Lane::AdminRead | Lane::AdminChange => ADMIN_AT_ONCE,
+            Lane::Bulk => self.memory_bytes,
+        };
+        taken + cost.min(limit) <= limit
+            && self.step.admitted_bytes < BYTES_PER_STEP
+            && self.step.rests_until <= now
+    }
+
+    fn admit(&mut self, demand: Demand, now: Instant) -> Ticket {
+        let stage = if demand.arrive_within.is_some() {
+            let bytes = demand.cost().min(MOST_CLAIMED_BYTES);
+            self.claims_made += 1;
+            self.claims.insert(self.claims_made, (now + CLAIM_LAPSES_AFTER, bytes));
+            self.claimed_bytes += bytes;
+            Stage::Arriving(self.claims_made)
+        } else {
+            self.taken[demand.lane as usize] += demand.cost();
+            if demand.lane != Lane::Write {
+                self.step.admitted_bytes += demand.step_bytes();
+                self.step.last_lane = demand.lane as usize;
+            }
+            Stage::Admitted
+        };
+        Ticket { demand, since: self.window.mark(now), stage }
+    }
+
+    fn end_claim(&mut self, number: u64) {
+        self.claimed_bytes -= self.claims.remove(&number).map_or(0, |(_, bytes)| bytes);
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,239 @@
+//! The test plays the connections, and a cluster that answers writes in order at a fixed rate.
+
+use std::collections::VecDeque;
+
+use hawser_protocol::kafka::Header;
+
+use super::*;
+
+const MIB: usize = 1 << 20;
+const MEMORY_BYTES: u64 = 32 << 20;
+const QUEUE_TIME: Duration = Duration::from_millis(125);
+const MS: Duration = Duration::from_millis(1);
+const TIMEOUT: Duration = Duration::from_secs(1);
+
+fn write(bytes: usize) -> Demand {
+    Demand::of(Some(ApiKey::Produce), bytes, true).unwrap()
+}
+
+/// Connections are numbered, and each asks again as soon as it has been admitted.
+struct Rig {
+    queue: Admission<usize>,
+    now: Instant,
+    accounts: Vec<Account>,
+    /// The admitted writes, each with the time at which it will be answered.
+    unanswered: VecDeque<(Instant, Ticket)>,
+    busy_until: Instant,
+    bytes_per_s: f64,
+    /// What a write takes on an idle cluster.
+    latency: Duration,
+    answered_bytes: u64,
+}
+
+impl Rig {
+    const GREEDY_BYTES: usize = 100_000;
+
+    fn flooded(bytes_per_s: f64, latency: Duration) -> Self {
+        let (now, unanswered, busy_until, answered_bytes) = Default::default();
+        let queue = Admission::new(MEMORY_BYTES, QUEUE_TIME);
+        let accounts = vec![Account::default(); 100];
+        let mut rig = Self {
+            queue,
+            now,
+            accounts,
+            unanswered,
+            busy_until,
+            bytes_per_s,
+            latency,
+            answered_bytes,
+        };
+        (0..rig.accounts.len()).for_each(|connection| rig.ask(connection));
+        rig.run_for(Duration::from_secs(20));
+        rig
+    }
+
+    fn ask(&mut self, connection: usize) {
+        self.queue.wait(write(Self::GREEDY_BYTES), &mut self.accounts[connection], connection);
+    }
+
+    /// Returns how long the write will take.
+    fn begin(&mut self, ticket: Ticket) -> Duration {
+        let work = Duration::from_secs_f64(ticket.demand.bytes as f64 / self.bytes_per_s);
+        self.busy_until = self.busy_until.max(self.now) + work;
+        self.unanswered.push_back((self.busy_until + self.latency, ticket));
+        self.busy_until + self.latency - self.now
+    }
+
+    /// Returns the share of the cluster's rate that was used.
+    fn run_for(&mut self, time: Duration) -> f64 {
+        let (end, before) = (self.now + time, self.answered_bytes);
+        while self.now < end {
+            self.now = self.now + MS;
+            while let Some((_, ticket)) = self.unanswered.pop_front_if(|it| it.0 <= self.now) {
+                self.answered_bytes += ticket.demand.bytes;
+                self.queue.finish(ticket, self.now);
+            }
+            while let Some((connection, ticket)) = self.queue.admit_next(self.now) {
+                self.begin(ticket);
+                self.ask(connection);
+            }
+        }
+        (self.answered_bytes - before) as f64 / time.as_secs_f64() / self.bytes_per_s
+    }
+}
+
+#[test]
+fn under_overload_the_cluster_stays_busy_and_a_light_connection_does_not_wait() {
+    for bytes_per_s in [10e6, 50e6, 300e6] {
+        let (mut rig, mut light) = (Rig::flooded(bytes_per_s, 5 * MS), Account::default());
+        for _ in 0..20 {
+            assert!(rig.run_for(500 * MS) > 0.95);
+            let ticket = rig.queue.try_admit(write(1000), &mut light, rig.now).expect("it waits");
+            let wait = rig.begin(ticket);
+            assert!(wait < 4 * QUEUE_TIME, "{wait:?} at {bytes_per_s}");
+        }
+    }
+}
+
+#[test]
+fn distant_replicas_are_not_taken_for_overload() {
+    assert!(Rig::flooded(50e6, 220 * MS).run_for(Duration::from_secs(5)) > 0.95);
+}
+
+#[test]
+fn a_connection_that_asks_for_much_in_small_writes_is_not_light() {
+    let (mut rig, mut busy) = (Rig::flooded(10e6, 5 * MS), Account::default());
+    let passed = std::iter::from_fn(|| rig.queue.try_admit(write(1000), &mut busy, rig.now));
+    assert!(passed.take(100).count() < 20);
+}
+
+#[test]
+fn writes_that_are_stuck_do_not_narrow_the_window_and_it_widens_again_after_they_are_answered() {
+    let (mut queue, mut now) = (Admission::<()>::new(MEMORY_BYTES, QUEUE_TIME), Instant::default());
+    let admit = |queue: &mut Admission<()>, now| {
+        queue.try_admit(write(MIB), &mut Account::default(), now).unwrap()
+    };
+    let stuck = [(); 20].map(|()| admit(&mut queue, now));
+    let mut answer_promptly = |queue: &mut Admission<()>| {
+        for _ in 0..100 {
+            let ticket = admit(queue, now);
+            now = now + 10 * MS;
+            queue.finish(ticket, now);
+        }
+        now
+    };
+    let later = answer_promptly(&mut queue);
+    assert_eq!(queue.window_bytes(), MEMORY_BYTES);
+    stuck.into_iter().for_each(|ticket| queue.finish(ticket, later));
+    assert!(queue.window_bytes() < MEMORY_BYTES * 2 / 3);
+    answer_promptly(&mut queue);
+    assert_eq!(queue.window_bytes(), MEMORY_BYTES);
+}
+
+#[test]
+fn a_request_that_gives_up_holds_nobody_up() {
+    let (mut queue, now) = (Admission::new(MIB as u64, QUEUE_TIME), Instant::default());
+    let _inside = queue.try_admit(write(3 * MIB / 4), &mut Account::default(), now).unwrap();
+    let place = queue.wait(write(MIB), &mut Account::default(), ());
+    assert!(queue.try_admit(write(MIB / 8), &mut Account::default(), now).is_none());
+    queue.give_up(place);
+    assert!(queue.try_admit(write(MIB / 8), &mut Account::default(), now).is_some());
+}
+
+/// The reconnecting producers of a retry storm, by number.
+struct Storm {
+    queue: Admission<u32>,
+    now: Instant,
+}
+
+impl Storm {
+    fn calm() -> Self {
+        Self { queue: Admission::new(MEMORY_BYTES, QUEUE_TIME), now: Instant::default() }
+    }
+
+    /// A write has taken all of its timeout to arrive, which leaves room for two writes of 800 kB.
+    fn on_a_saturated_link() -> Self {
+        let mut storm = Self::calm();
+        let claim = storm.claim(0, MIB).unwrap();
+        storm.now = storm.now + TIMEOUT;
+        let place = storm.queue.arrived(claim, &mut Account::default(), 0, storm.now);
+        storm.queue.give_up(place);
+        storm
+    }
+
+    /// `None` if the write has to wait, which it then does.
+    fn claim(&mut self, producer: u32, bytes: usize) -> Option<Ticket> {
+        let (demand, account) = (Demand::arriving_write(bytes, TIMEOUT), &mut Account::default());
+        let claim = self.queue.try_admit(demand, account, self.now);
+        if claim.is_none() {
+            self.queue.wait(demand, account, producer);
+        }
+        claim
+    }
+
+    fn admit_all(&mut self) -> Vec<(u32, Ticket)> {
+        std::iter::from_fn(|| self.queue.admit_next(self.now)).collect()
+    }
+}
+
+#[test]
+fn until_a_write_has_been_late_any_number_arrive_together_whatever_they_claim() {
+    let mut storm = Storm::calm();
+    for liar in 0..1000 {
+        let claim = storm.claim(liar, 100 * MIB).unwrap();
+        storm.now = storm.now + TIMEOUT;
+        if liar % 2 == 0 {
+            storm.queue.finish(claim, storm.now);
+        }
+    }
+}
+
+#[test]
+fn on_a_saturated_link_writes_arrive_a_few_at_a_time_and_those_that_have_arrived_go_first() {
+    let mut storm = Storm::on_a_saturated_link();
+    let [first, second, third] = [1, 2, 3].map(|producer| storm.claim(producer, 800_000));
+    assert!(second.is_some() && third.is_none());
+
+    storm.queue.arrived(first.unwrap(), &mut Account::default(), 1, storm.now);
+    let [(1, ticket)] = <[_; 1]>::try_from(storm.admit_all()).unwrap() else { panic!() };
+    storm.queue.finish(ticket, storm.now);
+    assert!(matches!(&storm.admit_all()[..], [(3, claim)] if claim.is_claim()));
+}
+
+#[test]
+fn claims_that_send_nothing_lapse_and_hold_up_no_write_that_has_arrived() {
+    let mut storm = Storm::on_a_saturated_link();
+    let _liars = [0, 1, 2].map(|liar| storm.claim(liar, 100 * MIB));
+    for producer in 4..10 {
+        storm.queue.wait(write(20_000), &mut Account::default(), producer);
+    }
+    assert_eq!(storm.admit_all().len(), 6);
+
+    storm.now = storm.now + CLAIM_LAPSES_AFTER;
+    storm.queue.end_step(Duration::ZERO, storm.now);
+    assert!(matches!(&storm.admit_all()[..], [(2, _)]));
+}
+
+#[test]
+fn floods_of_admin_requests_and_of_bulk_requests_do_not_shut_each_other_out() {
+    use ApiKey::{DescribeConfigs, Metadata};
+    for sizes in [[100, MIB], [MIB, 100], [MIB, MIB]] {
+        let (mut queue, now) = (Admission::new(MEMORY_BYTES, QUEUE_TIME), Instant::default());
+        for (lane, (key, bytes)) in [DescribeConfigs, Metadata].into_iter().zip(sizes).enumerate() {
+            let demand = Demand::of(Some(key), bytes, false).unwrap();
+            (0..10_000).for_each(|_| _ = queue.wait(demand, &mut Account::default(), lane));
+        }
+        let header = Header { key: Metadata, version: 0, correlation_id: 0, client_id: None };
+        let mut request = Request { header, body: RequestBody::Metadata(Default::default()) };
+        let mut served = [0; 2];
+        for _ in 0..10 {
+            for (lane, ticket) in Vec::from_iter(std::iter::from_fn(|| queue.admit_next(now))) {
+                let ticket = queue.deliver(ticket, &mut request).unwrap();
+                queue.finish(ticket, now);
+                served[lane] += 1;
+            }
+            queue.end_step(Duration::ZERO, now);
+        }
+        assert!(served.iter().all(|&count| count >= 5), "{served:?} of sizes {sizes:?}");
+    }
+}

@@ -1,0 +1,170 @@
+//! Fair queueing: which of a lane's waiting requests is admitted next.
+//!
+//! # Invariant
+//!
+//! Half of the bytes go to the connection that has been given least, so one that asks for little
+//! hardly waits. The other half go to the request that has waited longest, so large batches are not
+//! put off until their clients give up.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+/// A request counts as this many bytes more than it has, for the work that it costs whatever its size.
+const REQUEST_BYTES: u64 = 2 << 10;
+/// A connection is light while it has been given at most this much more than its fair share.
+const LIGHT_BYTES: u64 = 32 << 10;
+/// Added to the number of a request that has not had its turn yet, so that it sorts behind those that have.
+const BEHIND: u64 = 1 << 63;
+
+/// How many bytes one connection has been given while others waited. It stops counting against the
+/// connection once the queue has emptied.
+#[derive(Clone, Copy, Default)]
+pub struct Account {
+    given_bytes: u64,
+}
+
+pub struct Turns<T> {
+    /// The waiting requests, by order of arrival.
+    waiting: BTreeMap<u64, Waiter<T>>,
+    /// The same requests, ordered by the bytes that their connections will have been given once the
+    /// request is admitted.
+    by_given: BTreeSet<(u64, u64)>,
+    arrivals: u64,
+    /// What a connection has been given if it has had its fair share all along. No account counts
+    /// as lower, so a connection earns no credit by being idle.
+    fair_bytes: u64,
+    most_given_bytes: u64,
+    /// How many more bytes have gone to the least served connections than to the oldest requests.
+    balance_bytes: i64,
+}
+
+struct Waiter<T> {
+    what: T,
+    bytes: u64,
+    given_bytes: u64,
+}
+
+impl<T> Default for Turns<T> {
+    fn default() -> Self {
+        Self {
+            waiting: BTreeMap::new(),
+            by_given: BTreeSet::new(),
+            arrivals: 0,
+            fair_bytes: 0,
+            most_given_bytes: 0,
+            balance_bytes: 0,
+        }
+    }
+}
+
+impl<T> Turns<T> {
+    pub fn is_empty(&self) -> bool {
+        self.waiting.is_empty()
+    }
+
+    /// Returns the request's number.
+    pub fn push(&mut self, what: T, bytes: u64, account: &mut Account) -> u64 {
+        let bytes = bytes + REQUEST_BYTES;
+        let given_bytes = account.given_bytes.max(self.fair_bytes);
+        account.given_bytes = given_bytes + bytes;
+        self.most_given_bytes = self.most_given_bytes.max(account.given_bytes);
+        self.insert(BEHIND, Waiter { what, bytes, given_bytes })
+    }
+
+    /// Queues a request that has already had its turn, ahead of those that have not.
+    pub fn push_front(&mut self, what: T) -> u64 {
+        self.insert(0, Waiter { what, bytes: 0, given_bytes: 0 })
+    }
+
+    /// Charges the account and returns true, if its connection is light.
+    pub fn let_pass(&self, bytes: u64, account: &mut Account) -> bool {
+        let given_bytes = account.given_bytes.max(self.fair_bytes) + bytes + REQUEST_BYTES;
+        let is_light = given_bytes <= self.fair_bytes + LIGHT_BYTES;
+        if is_light {
+            account.given_bytes = given_bytes;
+        }
+        is_light
+    }
+
+    fn insert(&mut self, rank: u64, waiter: Waiter<T>) -> u64 {
+        self.arrivals += 1;
+        let number = rank + self.arrivals;
+        self.by_given.insert((waiter.given_bytes + waiter.bytes, number));
+        self.waiting.insert(number, waiter);
+        number
+    }
+
+    /// The request whose turn it is, and its number.
+    pub fn next(&self) -> Option<(u64, &T)> {
+        match self.balance_bytes > 0 {
+            true => self.waiting.first_key_value().map(|(&number, oldest)| (number, &oldest.what)),
+            false => self.least_served(),
+        }
+    }
+
+    pub fn least_served(&self) -> Option<(u64, &T)> {
+        self.by_given.first().map(|&(_, number)| (number, &self.waiting[&number].what))
+    }
+
+    /// Takes out a request that is being admitted.
+    pub fn serve(&mut self, number: u64) -> T {
+        let Waiter { bytes, given_bytes, .. } = self.waiting[&number];
+        self.fair_bytes += bytes / self.waiting.len() as u64;
+        let is_oldest = self.waiting.keys().next() == Some(&number);
+        if self.balance_bytes > 0 && is_oldest {
+            self.balance_bytes -= bytes as i64;
+        } else {
+            self.balance_bytes += bytes as i64;
+            self.fair_bytes = self.fair_bytes.max(given_bytes);
+        }
+        self.remove(number).expect("it was just seen")
+    }
+
+    pub fn remove(&mut self, number: u64) -> Option<T> {
+        let Waiter { what, bytes, given_bytes } = self.waiting.remove(&number)?;
+        self.by_given.remove(&(given_bytes + bytes, number));
+        if self.is_empty() {
+            self.fair_bytes = self.fair_bytes.max(self.most_given_bytes);
+            self.balance_bytes = 0;
+        }
+        Some(what)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn pop(turns: &mut Turns<usize>) -> Option<usize> {
+        let (number, _) = turns.next()?;
+        Some(turns.serve(number))
+    }
+
+    /// Each connection asks again as soon as it is served. Returns how often each was.
+    fn serve(sizes: &[u64], turns: &mut Turns<usize>, rounds: usize) -> Vec<u64> {
+        let mut accounts: Vec<_> = sizes.iter().map(|_| Account::default()).collect();
+        (0..sizes.len()).for_each(|it| _ = turns.push(it, sizes[it], &mut accounts[it]));
+        let mut served = vec![0; sizes.len()];
+        for _ in 0..rounds {
+            let connection = pop(turns).unwrap();
+            served[connection] += 1;
+            turns.push(connection, sizes[connection], &mut accounts[connection]);
+        }
+        served
+    }
+
+    #[test]
+    fn a_modest_connection_does_not_wait_behind_the_greedy() {
+        const MODEST: usize = 100;
+        let mut turns = Turns::default();
+        serve(&[1_000_000; MODEST], &mut turns, 110);
+        turns.push(MODEST, 1000, &mut Account::default());
+        let place = std::iter::from_fn(|| pop(&mut turns)).position(|it| it == MODEST);
+        assert!(place.is_some_and(|place| place < 3), "{place:?}");
+    }
+
+    #[test]
+    fn a_large_batch_does_not_wait_until_small_ones_have_each_had_as_much() {
+        let sizes = [[1000; 100].as_slice(), &[1_000_000]].concat();
+        assert!(serve(&sizes, &mut Turns::default(), 10_000)[100] >= 8);
+    }
+}
