@@ -137,12 +137,17 @@ With 2 MiB and 125 ms. The old code's runs are from all three sittings, and lack
 |---|---|---|---|
 | CPU, 80,000/s | 47,000 to 56,000; 721 to 864 (five runs) | 45,000 to 49,000; 938 to 958 (three) | 44,000; 410 |
 | disk, 240,000/s | 101,000 to 124,000; 498 to 643 (four) | 122,000; 528 and 713 (two) | 89,000; 223 |
-| link, 48,000/s | 17,000 to 22,400; 1,360 to 3,408; two of five failed over | 18,000 to 22,400; 1,073 to 1,393; **one of four failed over** | |
+| link, 48,000/s | 17,000 to 22,400; 1,360 to 3,408; two of five failed over | 18,000 to 22,400; 1,073 to 1,393; **one of four failed over** | 19,600; 614 |
 | storm, shared link, 12,000/s: calm after | 59 s, 38 s | 23 s | |
+| the same, 15,000/s | not within 83 s | 66 s | |
 | storm, clients' link, 21,000/s | 14 s, 14 s | 17 s | |
+| the same, 28,000/s: backlog gone after | 37 s | 51 s | |
+| CPU, 40,000/s | 39,000; 770 | 41,000; 688 | |
+| disk, 60,000/s, half of its capacity | 60,000; 106 | 60,000; 709, which we did not explain | |
 
 The most that any run acknowledged was 56,000 on the CPU, 124,000 on the disk and 24,000 on the link. The new code keeps 80 to 87% of that on the CPU, 98% on the
-disk, and 88 to 93% on the link unless it fails over. Nothing failed over on the CPU or the disk.
+disk, and 88 to 93% on the link unless it fails over. Nothing failed over on the CPU or the disk. The new code's failover on the link was of a broker whose
+heartbeats did not get through for 1.3 s. They share the link that drops packets, and the rule for disks and followers does not cover them.
 
 **The aim of a light p99 within 250 ms is missed.** A light write no longer waits for its turn, but it waits behind the whole window on the disks and links.
 To have both, it would have to overtake there too, which was not built.
