@@ -39,6 +39,9 @@ pub struct BrokerCosts {
     /// At the end.
     pub backlog_mb: f64,
     pub is_backlog_growing: bool,
+    /// At the end. No write waits for it, so it fails no rate, but it makes cold reads slower.
+    pub unsorted_mb: f64,
+    pub is_unsorted_growing: bool,
 }
 
 /// Samples the hosts from now until then.
@@ -58,7 +61,7 @@ pub fn watch(hosts: &[Host], until: Instant) -> Result<Samples> {
 
 impl Costs {
     /// The columns from the third on are those of the broker where the figure is highest.
-    pub const COLUMNS: [&str; 7] = [
+    pub const COLUMNS: [&str; 8] = [
         "us/event",
         "bytes/byte",
         "ops/s",
@@ -66,6 +69,7 @@ impl Costs {
         "read MB/s",
         "machine cores",
         "backlog MB",
+        "unsorted MB",
     ];
 
     /// `None` if no broker was sampled.
@@ -90,9 +94,9 @@ impl Costs {
     }
 
     /// In the order of [`Self::COLUMNS`].
-    pub fn cells(&self) -> [String; 7] {
+    pub fn cells(&self) -> [String; 8] {
         let highest = |figure| crate::table::number(self.highest(figure));
-        let trend = if self.is_backlog_growing() { ", growing" } else { "" };
+        let trend = |is_growing| if is_growing { ", growing" } else { "" };
         [
             crate::table::number(self.cpu_us_per_event),
             format!("{:.2}", self.device_bytes_per_byte),
@@ -100,7 +104,9 @@ impl Costs {
             highest(|it| it.written_mb_per_second),
             highest(|it| it.read_mb_per_second),
             highest(|it| it.machine_cores),
-            highest(|it| it.backlog_mb) + trend,
+            highest(|it| it.backlog_mb) + trend(self.is_backlog_growing()),
+            highest(|it| it.unsorted_mb)
+                + trend(self.brokers.iter().any(|it| it.is_unsorted_growing)),
         ]
     }
 }
@@ -120,16 +126,18 @@ impl BrokerCosts {
             read_mb_per_second: rate(|it| it.read_bytes as f64 / 1e6),
             stored_gb: last.stored_bytes as f64 / 1e9,
             backlog_mb: last.backlog_bytes as f64 / 1e6,
-            is_backlog_growing: backlog_growth_bytes(samples) as f64 > tolerated,
+            is_backlog_growing: growth(samples, |it| it.backlog_bytes) as f64 > tolerated,
+            unsorted_mb: last.unsorted_bytes as f64 / 1e6,
+            is_unsorted_growing: growth(samples, |it| it.unsorted_bytes) as f64 > tolerated,
         }
     }
 }
 
 /// From the middle third of a run to its last. Writeback makes a saw of the dirty pages, so this
 /// compares the lowest points.
-fn backlog_growth_bytes(samples: &[Sample]) -> u64 {
+fn growth(samples: &[Sample], bytes: fn(&Sample) -> u64) -> u64 {
     let thirds = samples.rchunks(samples.len().div_ceil(3));
-    let mut lowest = thirds.filter_map(|third| third.iter().map(|it| it.backlog_bytes).min());
+    let mut lowest = thirds.filter_map(|third| third.iter().map(bytes).min());
     lowest.next().zip(lowest.next()).map_or(0, |(last, middle)| last.saturating_sub(middle))
 }
 

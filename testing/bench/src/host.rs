@@ -25,7 +25,7 @@ pub struct Export {
     folder: PathBuf,
     /// A file that holds the broker's pid. It is read for each sample, since brokers restart.
     pid_file: PathBuf,
-    /// Hawser's HTTP address, to ask how many bytes it has yet to rewrite.
+    /// Hawser's HTTP address, to ask how much of its journal is unsorted.
     #[arg(long, value_name = "HOST:PORT")]
     metrics: Option<String>,
     #[arg(long, default_value = "0.0.0.0:9100")]
@@ -56,8 +56,10 @@ pub struct Sample {
     pub reads: u64,
     /// Reads, writes and discards. Linux counts a flush among the writes.
     pub operations: u64,
-    /// The machine's dirty pages, and what the broker says that it has yet to rewrite.
+    /// The machine's dirty pages.
     pub backlog_bytes: u64,
+    /// What Hawser says is in its journal, and not yet sorted by replica.
+    pub unsorted_bytes: u64,
     /// The blocks allocated to the files in the data folder.
     pub stored_bytes: u64,
 }
@@ -105,8 +107,7 @@ impl Sample {
         let busy_ticks: f64 = [0, 1, 2, 5, 6].map(|field| machine[field]).iter().sum();
         let dirty = ["Dirty:", "Writeback:"].map(|it| kibibyte_field("/proc/meminfo", it));
         let metrics = metrics.and_then(|http| Metrics::read(http).ok());
-        let deferred =
-            metrics.and_then(|it| it.sum("hawser_disk_deferred_bytes")).map(|it| it as u64);
+        let unsorted = metrics.and_then(|it| it.sum("hawser_disk_journal_bytes"));
         Ok(Self {
             uptime_seconds: numbers("/proc/uptime")?[0],
             broker_cpu_seconds: cpu_seconds(pid).unwrap_or_default(),
@@ -116,7 +117,8 @@ impl Sample {
             written_bytes: written_sectors * SECTOR_BYTES,
             reads,
             operations: reads + writes + discards,
-            backlog_bytes: dirty.into_iter().chain([deferred]).flatten().sum(),
+            backlog_bytes: dirty.into_iter().flatten().sum(),
+            unsorted_bytes: unsorted.unwrap_or_default() as u64,
             stored_bytes: allocated_bytes(folder),
         })
     }
