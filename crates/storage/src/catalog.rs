@@ -45,6 +45,8 @@ pub struct Catalog {
     /// The segment files that a fill is appending to. Such a file must not be removed even if
     /// retention releases its segment meanwhile.
     pub growing: Vec<Name>,
+    /// Set while recovery applies the group commits of an earlier run.
+    pub is_replaying: bool,
 }
 
 #[derive(Default)]
@@ -139,6 +141,7 @@ impl Catalog {
             unreported: Vec::new(),
             garbage: Vec::new(),
             growing: Vec::new(),
+            is_replaying: false,
         }
     }
 
@@ -307,7 +310,8 @@ impl Catalog {
         // only slowly on a disk that never has the bandwidth to sort.
         let most_files = (self.contents.sealed.len() as u64 / 16).clamp(8, 256);
         let limits = self.policy(replica_id).limits(&self.options);
-        let mut new = NewSegments { limits, most_files, next_file: self.contents.next_file };
+        let (is_replaying, next_file) = (self.is_replaying, self.contents.next_file);
+        let mut new = NewSegments { limits, most_files, is_replaying, next_file };
         let changed = self.update(replica_id, |log| change(log, &mut new));
         self.contents.next_file = new.next_file;
         let changed = changed.unwrap_or_else(|| Err("precedes its creation".into()));

@@ -79,7 +79,9 @@ pub fn open(
     let listed = folder.list()?;
     let mut next_file = retire_ids(&listed, &mut catalog);
 
+    catalog.is_replaying = true;
     let (replay, is_lossy) = replay(folder, &mut catalog)?;
+    catalog.is_replaying = false;
     checkpoint_files.make_durable(&*folder.fs, &bytes)?;
     replay.make_durable()?;
     let replayed = catalog.contents.sealed.range(checkpointed..).map(|(&file, &end)| file.at(end));

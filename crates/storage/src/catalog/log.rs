@@ -80,6 +80,9 @@ pub struct NewSegments {
     pub limits: SegmentLimits,
     /// The most journal files that a segment's unsorted batches may span.
     pub most_files: u64,
+    /// Recovery does not know the limits that ended a segment. So it continues none that has a
+    /// file: that file may have been removed since, along with the segment as it really ended.
+    pub is_replaying: bool,
     pub next_file: FileId,
 }
 
@@ -193,6 +196,7 @@ impl Log {
             let continued = self.history.ending_at(header.base).copied().filter(|it| {
                 it.origin == Origin::Append
                     && !batch.follows_truncation
+                    && !(new.is_replaying && it.sorted.bytes > 0)
                     && it.unsorted.is_none_or(is_near)
                     && new.limits.admit(it, &header, batch_bytes)
             });

@@ -114,8 +114,53 @@ fn a_trim_does_not_free_the_segment_that_a_fill_is_continuing() {
     assert_eq!(rig.restart().replicas[0].missing, []);
 }
 
-/// Recovery does not know the topic's `segment.bytes`, so it may continue a segment that had been
-/// ended, trimmed and removed.
+/// The simulator found this as seeds 80105012, 80500501 and 82500350. Sorting made the file again,
+/// without its first batches, and the next recovery took it for the one that had been checkpointed.
+#[test]
+fn recovery_does_not_revive_a_segment_whose_file_was_removed() {
+    let mut rig = Rig::with(large_segments());
+    let (age, bytes, segment_age) = (None, None, Duration::MAX);
+    let retention = Retention { age, bytes, segment_age, segment_bytes: 3000 };
+    rig.submit(Command::Retain { replica_id: REPLICA, retention, compaction: None });
+    rig.append(0..5);
+    rig.checkpoint();
+    rig.append(5..8);
+    rig.seal();
+    rig.append(8..40);
+    rig.save(40, b"state");
+    rig.write(Change::Trim { replica_id: REPLICA, start: Offset::new(30) });
+    rig.memory.sync_folder().unwrap();
+
+    // The power fails again before a checkpoint has recorded any sorting.
+    rig.restart();
+    rig.now.instant = rig.now.instant + 2 * rig.options.sort_delay;
+    while rig.files(".segment").is_empty() && rig.work(WorkQueue::Maintenance) {}
+    rig.options.scrub_bytes_per_second = 1 << 20;
+    rig.restart();
+    rig.pass(60 * SECOND);
+
+    assert_eq!(rig.take_corruption(), []);
+    assert_eq!(rig.read(30..40), Ok(batches(30..40)));
+}
+
+#[test]
+fn a_segments_file_that_sorting_has_to_make_again_outlasts_a_power_loss() {
+    let mut rig = Rig::with(large_segments());
+    rig.append(0..5);
+    rig.checkpoint();
+    rig.remove(&rig.find(".segment", 0).0);
+    rig.memory.sync_folder().unwrap();
+    rig.append(5..40);
+    rig.checkpoint();
+
+    rig.memory.restore(&rig.memory.image());
+
+    rig.restart();
+    assert_eq!(rig.read(5..40), Ok(batches(5..40)));
+}
+
+/// Recovery does not know the topic's `segment.bytes`, and so where a segment had been ended before
+/// it was trimmed and removed.
 #[test]
 fn batches_sorted_into_a_segment_whose_file_was_removed_outlast_a_power_loss() {
     let mut rig = Rig::with(large_segments());
