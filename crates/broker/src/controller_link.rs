@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use hawser_model::metadata::{Controller, Position};
-use hawser_model::{BrokerEpoch, FeatureLevels, Instant, NodeId};
+use hawser_model::{BrokerEpoch, FeatureLevels, Instant, NodeId, Nonce};
 use hawser_protocol::peer::Message;
 use hawser_protocol::peer::admin::{Reply, Request};
 use hawser_protocol::peer::control::{AskId, FromBroker, Heartbeat, Registration, WitnessReport};
@@ -48,9 +48,8 @@ pub struct ControllerLink {
     last_heard: Instant,
     /// The state that was last logged.
     was_unreachable: bool,
-    /// The previous broker epoch, which the controller told this broker to name in its
-    /// registration.
-    replaces: Option<BrokerEpoch>,
+    /// The previous process, which the controller told this broker to name in its registration.
+    replaces: Option<Nonce>,
     broker_epoch: Option<BrokerEpoch>,
     serial: u64,
     /// The controllers' Raft term at the time of the last periodic heartbeat.
@@ -121,7 +120,7 @@ impl ControllerLink {
         }
     }
 
-    pub fn take_challenge(&mut self, latest: BrokerEpoch) {
+    pub fn take_challenge(&mut self, latest: Nonce) {
         self.wants_heartbeat |= self.replaces.replace(latest) != Some(latest);
     }
 

@@ -9,7 +9,7 @@
 use std::time::Duration;
 
 use hawser_model::metadata::{Broker, BrokerState, Cluster, DiskState, Position};
-use hawser_model::{BrokerEpoch, Instant, Map, NodeId};
+use hawser_model::{Instant, Map, NodeId, Nonce};
 use hawser_protocol::peer::control::{Heartbeat, Registration};
 
 use super::features::refusal_of;
@@ -23,9 +23,9 @@ pub enum Admission {
     Accepted,
     /// This process is registered already.
     Repeated,
-    /// The broker must register again and name this broker epoch, to prove that it is the newer
-    /// process.
-    Challenged(BrokerEpoch),
+    /// The broker must register again and name the process with this nonce, to prove that it is
+    /// the newer one.
+    Challenged(Nonce),
     /// A broker at another address has this id, and may yet turn out to be dead.
     Postponed,
     Refused(String),
@@ -69,8 +69,8 @@ impl Sessions {
                     false => Admission::Postponed,
                 };
             }
-            Some(known) if registration.replaces != Some(known.broker_epoch) => {
-                return Admission::Challenged(known.broker_epoch);
+            Some(known) if registration.replaces != Some(known.boot) => {
+                return Admission::Challenged(known.boot);
             }
             _ => {}
         }

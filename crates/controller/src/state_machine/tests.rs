@@ -85,12 +85,40 @@ fn a_dead_brokers_replica_is_rebuilt_only_after_the_grace_period() {
     assert!(pending.partition(id).replicas.iter().any(|replica| replica.node == NodeId::new(4)));
 }
 
+/// What a new process of broker 1 sends once the controller has challenged it.
+fn answer_to_challenge(pending: &mut PendingImage, boot: u64) -> Registration {
+    let first = Registration { boot: Nonce::new(boot), ..registration() };
+    let Admission::Challenged(latest) = register(pending, &first) else { panic!("no challenge") };
+    Registration { replaces: Some(latest), ..first }
+}
+
+fn register(pending: &mut PendingImage, registration: &Registration) -> Admission {
+    Sessions::new(pending).register(pending, NodeId::new(1), registration)
+}
+
+/// The simulator found this as seed 81102586.
+#[test]
+fn a_dead_process_cannot_displace_its_successor_by_answering_a_challenge_that_was_not_committed() {
+    let (mut lost, _) = cluster();
+    let second = answer_to_challenge(&mut lost, 2);
+    assert_eq!(register(&mut lost, &second), Admission::Accepted);
+    let delayed = answer_to_challenge(&mut lost, 3);
+
+    // The next controller knows nothing of that, and gives the same broker epoch to a fourth.
+    let (mut pending, _) = cluster();
+    let fourth = answer_to_challenge(&mut pending, 4);
+    assert_eq!(register(&mut pending, &fourth), Admission::Accepted);
+    register(&mut pending, &delayed);
+
+    assert_eq!(pending.broker(NodeId::new(1)).boot, fourth.boot);
+}
+
 const NEXT: FeatureLevel = FeatureLevel::new(FeatureLevel::NEWEST.get() + 1);
 const UPGRADED: FeatureLevels = FeatureLevels { oldest: FeatureLevel::OLDEST, newest: NEXT };
 
 fn restart_as(pending: &mut PendingImage, id: u32, feature_levels: FeatureLevels) -> Admission {
     let known = pending.broker(NodeId::new(id)).clone();
-    let (boot, replaces) = (Nonce::new(known.boot.get() + 1), Some(known.broker_epoch));
+    let (boot, replaces) = (Nonce::new(known.boot.get() + 1), Some(known.boot));
     let registration = Registration { boot, replaces, feature_levels, ..registration() };
     Sessions::new(pending).register(pending, known.id, &registration)
 }

@@ -309,7 +309,7 @@ fn a_second_process_cannot_take_the_id_of_a_running_broker() {
     let mut world = World::with_brokers(1);
     let running = world.cluster().broker(A).unwrap().clone();
     let peer = Address { host: "impostor".to_owned(), port: 1 };
-    let (boot, replaces) = (Nonce::new(1), Some(running.broker_epoch));
+    let (boot, replaces) = (Nonce::new(1), Some(running.boot));
     let (kafka, witness_report) = (peer.clone(), WitnessReport::Seen(None));
     let registration = Box::new(Registration {
         boot,

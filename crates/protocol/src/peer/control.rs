@@ -38,8 +38,8 @@ pub enum FromController {
     Referral(Vec<Controller>),
     /// The active controller's answer to a heartbeat, and its greeting when it takes over.
     Alive { committed: Position, time: Option<TimeReply> },
-    /// Asks the broker to register again, naming `latest` as the broker epoch that it replaces.
-    Challenge { boot: Nonce, latest: BrokerEpoch },
+    /// Asks the broker to register again, naming `latest` as the process that it replaces.
+    Challenge { boot: Nonce, latest: Nonce },
     /// The registration cannot succeed, and the broker exits with this advice.
     Refused { boot: Nonce, reason: String },
     /// All committed metadata, for a broker that has none or is far behind.
@@ -66,9 +66,10 @@ pub struct AskId {
 #[derive(Clone, Debug)]
 pub struct Registration {
     pub boot: Nonce,
-    /// The broker epoch that this one replaces. It keeps a delayed registration from an earlier
-    /// process from displacing a later one.
-    pub replaces: Option<BrokerEpoch>,
+    /// The `boot` of the process that this one replaces. It keeps a delayed registration from an
+    /// earlier process from displacing a later one. A broker epoch would not do, because one that
+    /// was never committed is given out again.
+    pub replaces: Option<Nonce>,
     pub rack: Option<String>,
     pub kafka: Address,
     pub peer: Address,
@@ -268,7 +269,7 @@ hawser_format::schema! {
         0 Standby,
         1 Referral(list: Vec<Controller>),
         2 Alive { 0 committed: Position, 1 time: Option<TimeReply> },
-        3 Challenge { 0 boot: Nonce, 1 latest: BrokerEpoch },
+        3 Challenge { 0 boot: Nonce, 1 latest: Nonce },
         4 Refused { 0 boot: Nonce, 1 reason: String },
         5 Snapshot(cluster: Arc<Cluster>),
         6 Changes { 0 after: u64, 1 changes: Vec<Arc<Change>> },
@@ -277,7 +278,7 @@ hawser_format::schema! {
     }
     fixed AskId { boot: Nonce, serial: u64 }
     struct Registration {
-        0 boot: Nonce, 1 replaces: Option<BrokerEpoch>, 2 rack: Option<String>, 3 kafka: Address,
+        0 boot: Nonce, 1 replaces: Option<Nonce>, 2 rack: Option<String>, 3 kafka: Address,
         4 peer: Address, 5 witness_report: WitnessReport, 6 clock: ClockReading,
         7 feature_levels: FeatureLevels,
     }

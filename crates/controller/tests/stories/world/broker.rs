@@ -48,7 +48,7 @@ pub struct Run {
     pub refusal: Option<String>,
     pub active: Option<NodeId>,
     pub next_heartbeat: Instant,
-    replaces: Option<BrokerEpoch>,
+    replaces: Option<Nonce>,
     serial: u64,
     answered_at: Instant,
 }
