@@ -265,3 +265,16 @@ and no longer only to those whose partitions are offline. Our first plan was to 
 It is unsafe: a replica can be doubtful from a harmless crash, go on following, and be made short by a restore at the next opening. For the same reason a replica that is *first* found short
 after a further crash still discredits those that had caught up before it. The controller cannot tell which opening followed the restore, and `docs/guarantees.md` says so.
 Tests: `a_replica_that_has_caught_up_since_a_restore_is_not_discredited_again_after_a_crash` and `a_replica_that_has_not_caught_up_since_a_restore_does_not_lead_after_a_crash`.
+
+The next 204,000 were run on `b7b3f48`, from 80,000,000. They were the first on the [log-structured store](log-structured.md). None timed out, and four failed.
+
+**A sound disk reported corruption** (seeds 80105012, 80500501 and 82500350 on `b7b3f48`). Each broker had been restarted twice in a row. We worked out the cause from the code, and the test
+reproduces the report. A segment with a file was in the checkpoint, and was then ended by `segment.bytes`, trimmed and removed. Recovery does not know that limit, and continued the segment
+past the trim. Sorting made its file again, with a hole for the first batches. The second recovery took that for the checkpointed file, and the scrub found the hole.
+[An earlier cure](bugs-log-structured.md) had treated another effect of the same revival. Recovery now continues no segment that has a file.
+Test: `recovery_does_not_revive_a_segment_whose_file_was_removed`.
+
+**A dead process displaced a running broker** (seed 81102586 on `b7b3f48`). To replace an earlier process, a broker had to name that one's broker epoch. One process was told epoch 9, which was never committed,
+and its answer was delayed until after its death. The next controller gave epoch 9 to a later process. The answer then arrived, was accepted, and the running broker exited.
+A registration now names the nonce of the process that it replaces, which is never given out twice.
+Test: `a_dead_process_cannot_displace_its_successor_by_answering_a_challenge_that_was_not_committed`.
