@@ -38,11 +38,23 @@ a replica the runs of another.
 ## The model test
 
 Its slow disk had never been slow: the file system that interleaves the work queues did not pass the stopwatch on, so no turn ran out and
-the pacer never saw a stall. It also could not have found the first two bugs above, because it drew no topic settings and no corruption wider than a bit.
+the pacer never saw a stall.
 
-Its wide runs now add those, and compaction, `Forget`, reads of headers, failed fsyncs, stalls, and deleted and shortened files. Before the fixes
-they failed at seed 1 (batches missing after nothing but crashes) and seed 68 (a disk that never came to rest). After them, 1,500 seeds of each
-of the three passed (`SEEDS=1500`). No record in the model has a key, so it checks how compaction replaces segments, and only stories check what it drops.
+Its wide runs now add topics' segment sizes, compaction, `Forget`, reads of headers, failed fsyncs, stalls, lost blocks, and deleted and
+shortened files. 1,500 seeds of each of the three passed (`SEEDS=1500`). With the third bug above put back they fail at seed 20, on a disk
+that never comes to rest. With the first put back, 400 seeds still pass, so only its story guards it. No record in the model has a key,
+so it checks how compaction replaces segments, and only stories check what it drops.
+
+## The fuzz target
+
+`cargo run -p hawser-fuzz -- broker-disk` replaces frames or the checkpoint of the golden disk, computes their checksums again, and then opens,
+reads, sorts and scrubs it. libFuzzer found nothing in its first 160,000 inputs, since it seldom makes a large number that is still valid CBOR.
+Setting each number in turn to 0, 23, 2^40 and 2^64 - 1 gave 3,272 inputs, of which 59 panicked, hung or aborted.
+
+Most had a checkpoint that contradicted itself, such as an extent without its segment. Only bad memory or a bug can write one with a good
+checksum, but it would have crashed the broker at every start. Such a checkpoint now counts as corrupt, a segment in the journal is checked in
+the same way, and no large buffer is allocated for bytes that a file lacks. Eight of the inputs are kept as regressions. The rest overflowed
+a counter near 2^64. Storage does not guard against that, and the target keeps numbers below 2^56.
 
 ## Limits that remain
 

@@ -27,6 +27,7 @@ use crate::name::{FileId, JournalId, JournalPosition, Name};
 use crate::options::Options;
 use crate::policy::Policy;
 use crate::record::{Entry, LogEntry, Record};
+use crate::segment::MOST_JOURNAL_FILES;
 
 /// The durable [`Contents`], and what is kept about them only in memory.
 pub struct Catalog {
@@ -125,6 +126,17 @@ pub struct Illegal {
 impl Contents {
     pub fn of_new_disk() -> Self {
         Self { head: JournalId(0).at(BLOCK), ..Self::default() }
+    }
+
+    /// Whether it keeps the invariants that the rest of the crate relies on. A checksum shows only
+    /// that a checkpoint is as it was written, and bad memory may have damaged it before that.
+    pub fn is_consistent(&self) -> bool {
+        let is_known = |id: &FileId| *id < self.next_file;
+        self.head.byte.is_multiple_of(BLOCK)
+            && self.sealed.keys().all(|&file| file < self.head.file)
+            && self.logs.values().all(|log| {
+                log.is_consistent(self.head) && log.history.segments().keys().all(is_known)
+            })
     }
 }
 
@@ -308,7 +320,7 @@ impl Catalog {
     ) -> Result<(), Illegal> {
         // The more files there are, the more a segment spans, so that the number of segments grows
         // only slowly on a disk that never has the bandwidth to sort.
-        let most_files = (self.contents.sealed.len() as u64 / 16).clamp(8, 256);
+        let most_files = (self.contents.sealed.len() as u64 / 16).clamp(8, MOST_JOURNAL_FILES);
         let limits = self.policy(replica_id).limits(&self.options);
         let (is_replaying, next_file) = (self.is_replaying, self.contents.next_file);
         let mut new = NewSegments { limits, most_files, is_replaying, next_file };

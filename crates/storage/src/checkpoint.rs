@@ -154,6 +154,9 @@ fn decode(file_index: usize, bytes: &[u8]) -> Result<Option<Loaded>, OpenError> 
         )));
     }
     let ((serial, label), contents): Stored = hawser_format::decode(&whole[ENVELOPE_BYTES..])?;
+    if !contents.is_consistent() {
+        return Ok(None);
+    }
     let checkpoint_files = CheckpointFiles { intact: file_index, serial };
     Ok(Some(Loaded { label, contents, checkpoint_files, bytes: whole.to_vec() }))
 }

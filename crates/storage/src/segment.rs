@@ -19,6 +19,8 @@ use hawser_protocol::batch::BatchHeader;
 use crate::name::{FileId, JournalId, JournalPosition, Name};
 
 pub const BEFORE_ALL_TIME: Timestamp = Timestamp::new(i64::MIN);
+/// The most that a segment's unsorted batches span.
+pub const MOST_JOURNAL_FILES: u64 = 256;
 /// For retention, a record's timestamp counts as at most this far ahead of the append time.
 /// Otherwise one producer whose clock is years ahead would stop retention for good.
 const MOST_CLOCK_LEAD_MS: i64 = 3_600_000;
@@ -102,6 +104,18 @@ impl Segment {
     /// The bytes that it takes, in its file and in the journal.
     pub fn size(&self) -> u64 {
         self.sorted.bytes + self.unsorted.map_or(0, |unsorted| unsorted.bytes)
+    }
+
+    /// Whether its fields agree with each other.
+    pub fn is_consistent(&self) -> bool {
+        let is_ordered = self.start <= self.sorted.end && self.sorted.end <= self.end;
+        is_ordered
+            && self.unsorted.map_or(
+                self.sorted.end == self.end,
+                |Unsorted { first, last, .. }| {
+                    first <= last && last.file.0 - first.file.0 < MOST_JOURNAL_FILES
+                },
+            )
     }
 
     pub fn range(&self) -> Range<Offset> {

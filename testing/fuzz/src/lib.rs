@@ -11,6 +11,7 @@ mod batches;
 mod cluster;
 mod conversation;
 mod coordinators;
+mod disk;
 mod golden;
 mod logins;
 mod peers;
@@ -36,6 +37,7 @@ pub const TARGETS: &[Target] = &[
     stored::CONTROLLER_LOG,
     stored::CONTROLLER_METADATA,
     stored::PRODUCER_STATE,
+    disk::BROKER_DISK,
     coordinators::COORDINATOR_RECORDS,
     conversation::SERVED_REQUESTS,
     admin::SERVED_ADMIN,

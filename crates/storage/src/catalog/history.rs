@@ -49,6 +49,26 @@ impl History {
         &self.segments
     }
 
+    /// Whether the module's invariant holds, with no offset from `end` on.
+    pub fn is_consistent(&self, end: Offset) -> bool {
+        let mut reached = Offset::ZERO;
+        self.segments.iter().all(|(&id, it)| id == it.id && it.is_consistent() && it.end <= end)
+            && self.extents.iter().all(|(&start, extent)| {
+                let is_within = |it: &Segment| it.start <= start && extent.end <= it.end;
+                (std::mem::replace(&mut reached, extent.end)..extent.end).contains(&start)
+                    && self.segments.get(&extent.segment).is_some_and(is_within)
+            })
+    }
+
+    /// Whether a segment that is wholly in its file is new, or continues one at `from`.
+    pub fn may_store(&self, from: Offset, segment: &Segment) -> bool {
+        let continues = |earlier: &Segment| earlier.range() == (segment.start..from);
+        segment.unsorted.is_none()
+            && segment.is_consistent()
+            && segment.range().contains(&from)
+            && self.segments.get(&segment.id).is_none_or(continues)
+    }
+
     /// For changing where a segment's batches are, but not its range.
     pub fn segment_mut(&mut self, id: FileId) -> Option<&mut Segment> {
         self.segments.get_mut(&id)

@@ -103,6 +103,18 @@ impl Log {
         self.uncommitted.back().map_or(self.committed, |last| last.header.end())
     }
 
+    /// Whether the module's invariant holds, and the journal has the batches in order before `head`.
+    pub(super) fn is_consistent(&self, head: JournalPosition) -> bool {
+        let follow = |next, it: &Uncommitted| (it.header.base == next).then(|| it.header.end());
+        let unsorted = self.history.segments().values().filter_map(|it| Some(it.unsorted?.last));
+        let positions =
+            unsorted.max().into_iter().chain(self.uncommitted.iter().map(|it| it.position));
+        self.start <= self.committed
+            && self.history.is_consistent(self.committed)
+            && self.uncommitted.iter().try_fold(self.committed, follow).is_some()
+            && positions.chain([head]).is_sorted()
+    }
+
     /// The uncommitted batches, up to the first that is corrupt.
     pub fn tail(&self) -> impl Iterator<Item = Batch> {
         self.uncommitted.iter().map_while(Uncommitted::batch)
@@ -169,7 +181,9 @@ impl Log {
                 self.history.cut(Offset::ZERO..before, |_| true);
             }
             LogEntry::Mark(marks) => self.marks = marks,
-            LogEntry::Stored(from, segment) if segment.end <= committed => {
+            LogEntry::Stored(from, segment)
+                if segment.end <= committed && self.history.may_store(from, &segment) =>
+            {
                 self.history.store(from, *segment)
             }
             _ => {

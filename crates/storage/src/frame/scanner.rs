@@ -23,6 +23,8 @@ use crate::record::Entry;
 const BLOCK: u64 = BLOCK_BYTES as u64;
 /// A search for a frame reads this much at first, and twice as much each time up to the most.
 const SEARCH_BYTES: Range<u64> = 16 << 10..1 << 20;
+/// A larger buffer is allocated only if the file really has the bytes.
+const MOST_UNMEASURED_BYTES: u64 = 16 << 20;
 
 pub struct Scanner {
     pub file: Option<Arc<dyn File>>,
@@ -68,7 +70,7 @@ impl Scanner {
 
     /// The frame at this position, if its header is intact.
     pub fn frame_at(&mut self, position: u64) -> io::Result<Option<Frame>> {
-        let header = self.load(position..position + MOST_HEADER_BYTES as u64)?;
+        let header = self.load(position..position.saturating_add(MOST_HEADER_BYTES as u64))?;
         Ok(decode(self.salt, position, &self.window[header]).and_then(Result::ok))
     }
 
@@ -152,7 +154,11 @@ impl Scanner {
         Ok(within(range.start)..within(range.end))
     }
 
-    fn read(&mut self, range: Range<u64>) -> io::Result<()> {
+    fn read(&mut self, mut range: Range<u64>) -> io::Result<()> {
+        if range.end - range.start > MOST_UNMEASURED_BYTES {
+            let size = self.file.as_ref().map_or(Ok(0), |file| file.size())?;
+            range.end = size.clamp(range.start, range.end);
+        }
         self.covered = match self.access {
             Access::Buffered => range,
             Access::Direct => range.start / BLOCK * BLOCK..range.end.next_multiple_of(BLOCK),

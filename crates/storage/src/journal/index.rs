@@ -136,7 +136,8 @@ fn decode_runs(body: &[u8]) -> Option<Vec<Run>> {
         time = time.wrapping_add(stored.later_by);
         let offsets = Offset::new(base)..Offset::new(offset);
         let stretch = Stretch { bytes: start..byte, offsets };
-        Some(Run { stretch, greatest_time: Timestamp::new(time) })
+        let is_empty = stretch.bytes.is_empty() || stretch.offsets.is_empty();
+        (!is_empty).then_some(Run { stretch, greatest_time: Timestamp::new(time) })
     });
     runs.collect()
 }

@@ -109,7 +109,8 @@ impl Indexes {
         if self.strays.contains(&file) {
             return Ok(Some(Index::default()));
         }
-        let mut scanner = Scanner::open(folder, Name::Index(file), Access::Buffered, u64::MAX)?;
+        let mut scanner =
+            Scanner::open(folder, Name::Index(file), Access::Buffered, u32::MAX.into())?;
         scanner.read_ahead_bytes =
             if only.is_some() { 2 * BLOCK_BYTES as u64 } else { self.piece_bytes };
         if let Some(index) = Index::read(&mut scanner, only)? {

@@ -32,9 +32,10 @@ pub fn check_files(
         )
     };
     let mut damaged = Vec::from_iter(abandoned);
-    for (age, (&id, &bytes)) in catalog.contents.sealed.iter().rev().enumerate() {
-        if is_short(Name::Journal(id), age, bytes)? {
-            files.indexes.rebuild(&files.folder, id, files.folder.size(Name::Journal(id))?)?;
+    for (age, (&id, bytes)) in catalog.contents.sealed.iter_mut().rev().enumerate() {
+        if is_short(Name::Journal(id), age, *bytes)? {
+            *bytes = files.folder.size(Name::Journal(id))?;
+            files.indexes.rebuild(&files.folder, id, *bytes)?;
             damaged.push(id);
         }
     }
