@@ -10,9 +10,8 @@ use std::io;
 use std::mem::take;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
 
-use hawser_model::{DiskId, Now};
+use hawser_model::{DiskId, Instant, Now};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use crate::command::{Command, Completion};
@@ -108,18 +107,24 @@ impl Disk {
         worked.unwrap_or(true) || out.len() > earlier
     }
 
+    /// When an idle queue must be run again even if no command comes: for the next tick, or for
+    /// work that the pacer is holding back. For the journal this may be in the past.
+    pub fn next_turn(&self, queue: WorkQueue) -> Option<Instant> {
+        match queue {
+            WorkQueue::Journal => Some(self.machine.lock().next_commit_at()),
+            WorkQueue::Maintenance => Some(self.machine.lock().next_maintenance_at()),
+            WorkQueue::Reads => None,
+        }
+    }
+
     /// Parks the thread until the queue may have work. Returns false once the disk has failed or
     /// stopped.
     pub fn wait(&self, queue: WorkQueue, now: Now) -> bool {
-        let (pause, timeout) = match queue {
-            WorkQueue::Journal => (self.machine.lock().next_commit_at() - now.instant, None),
-            WorkQueue::Maintenance => {
-                (Duration::ZERO, Some(self.machine.lock().next_maintenance_at() - now.instant))
-            }
-            WorkQueue::Reads => (Duration::ZERO, None),
-        };
-        // Writes that arrive between group commits do not wake the thread.
-        std::thread::sleep(pause);
+        let mut timeout = self.next_turn(queue).map(|at| at - now.instant);
+        if queue == WorkQueue::Journal {
+            // Writes that arrive between group commits do not wake the thread.
+            std::thread::sleep(timeout.take().unwrap_or_default());
+        }
         let bell = &self.bells[queue as usize];
         let mut has_rung = bell.has_rung.lock();
         if !*has_rung && !self.is_stopped.load(Ordering::Acquire) {

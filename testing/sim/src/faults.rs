@@ -23,13 +23,14 @@ use crate::agenda::{micros, millis, seconds};
 use crate::world::{Sim, Weather};
 
 /// The moments at which a fault is most likely to find a bug, by their names in the coverage.
-pub const DELICATE_MOMENTS: [&str; 14] = [
+pub const DELICATE_MOMENTS: [&str; 15] = [
     "election: of an in-sync replica",
     "election: of an eligible replica",
     "election: by comparison",
     "ISR: holder released",
     "ISR: join proposed",
     "ISR: replica joined",
+    "journal: file recycled",
     "log: truncated",
     "log: jumped",
     "log: trimmed",

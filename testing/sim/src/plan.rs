@@ -11,7 +11,7 @@ use crate::agenda::{micros, millis, seconds};
 use crate::clients::{CONFIG_BYTES, TOPIC_SETTINGS, TopicPlan};
 use crate::dice::Dice;
 use crate::faults::{Fault, Forecast};
-use crate::setup::{ClientLimits, Setup};
+use crate::setup::{ClientLimits, Setup, Stalls};
 use crate::world::Weather;
 
 #[derive(Clone, Debug)]
@@ -79,6 +79,7 @@ fn setup(dice: &mut Dice) -> Setup {
         storage: storage_options(dice),
         wire_time: wire_time..wire_time * 4,
         disk_time: disk_time / 4..disk_time * 4,
+        stalls: dice.chance(0.4).then(|| stalls(dice)),
     }
 }
 
@@ -90,6 +91,10 @@ fn client_limits(dice: &mut Dice) -> ClientLimits {
         large_write_bytes: 300,
     };
     dice.one_of([cramped, ClientLimits::default(), ClientLimits::default()])
+}
+
+fn stalls(dice: &mut Dice) -> Stalls {
+    Stalls { chance: dice.one_of([0.03, 0.1, 0.3, 0.6]), longest: dice.time(millis(8)..millis(40)) }
 }
 
 fn broker_settings(dice: &mut Dice) -> hawser_broker::Settings {

@@ -31,6 +31,16 @@ pub struct Setup {
     pub wire_time: Range<Duration>,
     /// For one piece of a disk's work.
     pub disk_time: Range<Duration>,
+    pub stalls: Option<Stalls>,
+}
+
+/// The brokers' devices stall now and then, as one does that has used up its budget. Only these
+/// stalls show on a disk's stopwatch, so without them its pacer never holds anything back.
+#[derive(Clone, Copy, Debug)]
+pub struct Stalls {
+    /// For each piece of a disk's work.
+    pub chance: f64,
+    pub longest: Duration,
 }
 
 /// What the admission queue is given.
@@ -67,6 +77,7 @@ impl Default for Setup {
             storage: hawser_storage::Options::tiny(),
             wire_time: micros(100)..micros(500),
             disk_time: micros(300)..millis(2),
+            stalls: None,
         }
     }
 }

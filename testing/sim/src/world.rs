@@ -7,9 +7,9 @@
 //!
 //! # Layers
 //!
-//! Each module calls only those before it: `device`, `process`, the wires (`network`, `connection`),
-//! `node`, `drive`, and the two roles (`broker`, `controller`). The three calls that go the other way
-//! are in this file: to start a process, to step it, and to give a client its reply.
+//! Each module calls only those before it: `watcher`, `device`, `process`, the wires (`network`,
+//! `connection`), `node`, `drive`, and the two roles (`broker`, `controller`). The three calls that go
+//! the other way are in this file: to start a process, to step it, and to give a client its reply.
 
 pub mod audit;
 mod broker;
@@ -26,6 +26,7 @@ mod process;
 mod questions;
 pub mod story;
 mod tampering;
+mod watcher;
 
 use std::collections::BTreeMap;
 use std::hash::{Hash, Hasher};

@@ -39,6 +39,8 @@ pub enum Tampering {
     None,
     /// It may lose data, but must say so.
     Corrupt,
+    /// The same, and it may have lost what would have shown up corruption in its journal.
+    JournalLoss,
     /// The same, except for its last round, where corruption cannot be told from a torn write.
     JournalCorruption,
     /// It may hold less than it said, and not know.
@@ -87,8 +89,8 @@ impl Checks {
     pub fn tampered(&mut self, disk: DiskId, tampering: Tampering) {
         let so_far = &mut self.disks.entry(disk).or_default().tampering;
         // A second flaw may hide the round that would have shown up the first.
-        let again =
-            (*so_far, tampering) == (Tampering::JournalCorruption, Tampering::JournalCorruption);
+        let again = tampering.min(*so_far) >= Tampering::JournalLoss
+            && tampering.max(*so_far) == Tampering::JournalCorruption;
         *so_far = if again { Tampering::Anything } else { tampering.max(*so_far) };
     }
 
@@ -278,6 +280,7 @@ impl Checks {
             }
             Completion::Compacted { done: Some(_), .. } => self.coverage.count("compaction: done"),
             Completion::Compacted { done: None, .. } => self.coverage.count("compaction: given up"),
+            Completion::SaveDue { .. } => self.coverage.count("disk: asked for a save"),
             Completion::Full(true) => self.coverage.count("disk: reported full"),
             Completion::Failed { .. } => self.coverage.count("disk: retired"),
             _ => {}

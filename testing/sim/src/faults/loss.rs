@@ -102,6 +102,14 @@ impl Losses {
         if matches!(bay, Bay::Store(_)) || sim.dice.chance(0.4) {
             take_down(sim, bay.node(), lasts);
         }
+        if matches!(bay, Bay::Data(..)) && sim.dice.chance(0.3) {
+            let kind = sim.dice.one_of([".journal", ".index"]);
+            sim.lose_file(bay, kind);
+            // Alone, the loss is judged more strictly than amid flipped bits.
+            if sim.dice.chance(0.7) {
+                return;
+            }
+        }
         for _ in 0..sim.dice.size(1..=4) {
             let kinds = ["", "", ".segment", ".index", ".state", ".journal", ".checkpoint"];
             let kind = sim.dice.one_of(kinds);

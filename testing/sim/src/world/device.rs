@@ -3,11 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use hawser_model::{DiskId, NodeId};
+use hawser_model::{DiskId, Instant, NodeId};
 use hawser_storage::fs::{
     Fault, FaultyFileSystem, FileSystem, MemoryFileSystem, RetryingFileSystem,
 };
 use hawser_storage::{Disk, WorkQueue};
+
+use super::watcher::Watcher;
 
 /// A disk with this much room cannot blame a lack of it.
 const AMPLE_BYTES: u64 = 1 << 30;
@@ -51,6 +53,9 @@ pub struct OpenDisk {
     pub disk: Disk,
     pub bay: Bay,
     pub busy: Vec<WorkQueue>,
+    /// When each work queue was last set to be woken.
+    pub alarms: [Instant; WorkQueue::ALL.len()],
+    pub watcher: Arc<Watcher>,
 }
 
 impl Bay {

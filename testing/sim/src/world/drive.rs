@@ -8,17 +8,18 @@
 use std::time::Duration;
 
 use hawser_broker::{DiskEvent, DiskSlot, Event, RecoveredDisk};
-use hawser_model::{DiskId, NodeId, Nonce};
+use hawser_model::{DiskId, Instant, NodeId, Nonce};
 use hawser_storage::fs::Fault;
 use hawser_storage::{Command, Completion, Disk, WorkQueue};
 use tracing::{debug, info};
 
 use super::Sim;
 use super::device::{Bay, OpenDisk, Pace, replace_fault};
+use super::watcher::Watcher;
 use crate::agenda::{micros, millis};
-use crate::setup::owner;
+use crate::setup::{Stalls, owner};
 
-/// How often idle work queues look for work that has come due, and hung ones for their release.
+/// How often hung work queues look for their release.
 const POLL_INTERVAL: Duration = millis(200);
 
 impl Sim {
@@ -94,9 +95,9 @@ impl Sim {
     fn recover(&mut self, bay: Bay, slot: DiskSlot, disk_session: Nonce) {
         let node = bay.node();
         let (fresh_id, options) = (DiskId::new(self.dice.seed()), self.setup.storage.clone());
-        let now = self.clocks(node);
-        let (result, _) = self.amid_shortage(bay, |sim| {
-            Disk::open(sim.drive(bay).mount(), &owner(node), fresh_id, options, now)
+        let (now, watcher) = (self.clocks(node), Watcher::new(self.drive(bay).mount()));
+        let (result, _) = self.amid_shortage(bay, |_| {
+            Disk::open(watcher.clone(), &owner(node), fresh_id, options, now)
         });
         if self.met_its_doom(bay) {
             return self.coverage().count("node: died during recovery");
@@ -113,11 +114,14 @@ impl Sim {
                 let id = recovered.disk;
                 self.drive(bay).id = Some(id);
                 self.checks.disk_opened(node, disk_session, &recovered);
-                self.broker(node).disks.insert(slot, OpenDisk { id, disk, bay, busy: Vec::new() });
+                let (busy, alarms) = Default::default();
+                self.broker(node)
+                    .disks
+                    .insert(slot, OpenDisk { id, disk, bay, busy, alarms, watcher });
                 let found =
                     RecoveredDisk::new(recovered, &self.setup.broker).expect("it is of this build");
                 self.report(node, slot, DiskEvent::Opened(Box::new(found)));
-                self.poll(node, slot);
+                self.rouse_all(node, slot);
             }
             Err(error) => {
                 info!("{} does not open: {error}", bay.path());
@@ -142,10 +146,21 @@ impl Sim {
         self.rouse(node, slot, WorkQueue::Maintenance);
     }
 
-    fn poll(&mut self, node: NodeId, slot: DiskSlot) {
-        if self.broker(node).disks.contains_key(&slot) {
-            WorkQueue::ALL.into_iter().for_each(|work_queue| self.rouse(node, slot, work_queue));
-            self.in_process(node, POLL_INTERVAL, move |sim| sim.poll(node, slot));
+    fn rouse_all(&mut self, node: NodeId, slot: DiskSlot) {
+        WorkQueue::ALL.into_iter().for_each(|work_queue| self.rouse(node, slot, work_queue));
+    }
+
+    /// Lets a work queue sleep until it is roused, or its next turn comes, as [`Disk::wait`] does.
+    fn rest(&mut self, node: NodeId, slot: DiskSlot, work_queue: WorkQueue) {
+        let now = self.clocks(node).instant;
+        let open = self.broker(node).disks.get_mut(&slot).expect("it has just been used");
+        open.busy.retain(|busy| *busy != work_queue);
+        let alarm = &mut open.alarms[work_queue as usize];
+        let is_needed = |&turn: &Instant| turn > now && (*alarm <= now || turn < *alarm);
+        if let Some(turn) = open.disk.next_turn(work_queue).filter(is_needed) {
+            *alarm = turn;
+            self.in_process(node, turn - now, move |sim| sim.rouse(node, slot, work_queue));
+            self.coverage().count_if(work_queue == WorkQueue::Journal, "journal: commits spaced");
         }
     }
 
@@ -159,16 +174,18 @@ impl Sim {
 
     fn work(&mut self, bay: Bay, slot: DiskSlot, work_queue: WorkQueue) {
         let (node, now) = (bay.node(), self.clocks(bay.node()));
-        let Some(id) = self.broker(node).disks.get(&slot).map(|open| open.id) else { return };
+        let Some(open) = self.broker(node).disks.get(&slot) else { return };
+        let (id, watcher, stall) = (open.id, open.watcher.clone(), self.draw_stall());
+        watcher.begin_piece(stall);
         let (mut completions, operations) = (Vec::new(), self.drive(bay).files.operations());
         let (has_worked, wait) = self.amid_shortage(bay, |sim| {
             sim.broker(node).disks[&slot].disk.work(work_queue, now, &mut completions)
         });
         let operations = self.drive(bay).files.operations() - operations;
         self.count_steps(operations);
+        watcher.end_piece(work_queue, self.coverage());
         if !has_worked && completions.is_empty() {
-            let open = self.broker(node).disks.get_mut(&slot).expect("it has just been used");
-            return open.busy.retain(|busy| *busy != work_queue);
+            return self.rest(node, slot, work_queue);
         }
         if self.met_its_doom(bay) {
             return;
@@ -180,10 +197,19 @@ impl Sim {
         if !wait.is_zero() {
             self.report(node, slot, DiskEvent::Shortage);
         }
-        let delay = wait + self.dice.time(micros(8)..millis(1));
+        let delay = wait + stall + self.dice.time(micros(8)..millis(1));
         self.in_process(node, delay, move |sim| {
             sim.finish_work(bay, slot, work_queue, completions)
         });
+    }
+
+    fn draw_stall(&mut self) -> Duration {
+        match self.setup.stalls {
+            Some(Stalls { chance, longest }) if self.dice.chance(chance) => {
+                self.dice.time(longest / 4..longest)
+            }
+            _ => Duration::ZERO,
+        }
     }
 
     fn finish_work(
@@ -204,7 +230,7 @@ impl Sim {
         for completion in completions {
             self.report(node, slot, DiskEvent::Completed(completion));
         }
-        WorkQueue::ALL.into_iter().for_each(|work_queue| self.rouse(node, slot, work_queue));
+        self.rouse_all(node, slot);
     }
 
     fn report(&mut self, node: NodeId, slot: DiskSlot, event: DiskEvent) {

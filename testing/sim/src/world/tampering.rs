@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use hawser_model::{DiskId, NodeId};
-use hawser_storage::fs::{Fault, FileSystem, Image};
+use hawser_storage::fs::{Access, Fault, FileSystem, Image};
 use tracing::info;
 
 use super::{Bay, Death, Sim};
@@ -99,6 +99,30 @@ impl Sim {
     pub fn flip_any_bit(&mut self, bay: Bay, kind: &str) -> bool {
         let found = self.pick_byte(bay, kind);
         found.map(|(name, position)| self.flip_bit(bay, &name, position)).is_some()
+    }
+
+    /// Deletes some journal file or index, or overwrites it with zeros. An index can be made again,
+    /// so the checks are not told of its loss, and allow the disk nothing for it.
+    pub fn lose_file(&mut self, bay: Bay, kind: &str) {
+        let files = self.drive(bay).files.clone();
+        let named = files.files().into_iter().filter(|(name, _)| name.ends_with(kind));
+        let Some((name, size)) = self.dice.pick(named) else { return };
+        let is_deleted = self.dice.chance(0.5);
+        info!("{} {name} on {bay:?}", if is_deleted { "delete" } else { "blank" });
+        // A device that is about to lose its power may refuse any part of this.
+        let _ = match is_deleted {
+            true => files.remove(&name).and_then(|()| files.sync_folder()),
+            false => files.open(&name, Access::Buffered).and_then(|file| {
+                file.write_at(0, &vec![0; size as usize])?;
+                file.sync()
+            }),
+        };
+        if kind == ".journal" {
+            self.coverage().count("fault: journal file lost");
+            self.confess(bay, Tampering::JournalLoss);
+        } else {
+            self.coverage().count("fault: index lost");
+        }
     }
 
     fn pick_byte(&mut self, bay: Bay, kind: &str) -> Option<(String, usize)> {

@@ -1,0 +1,118 @@
+//! Sits between a broker's disk and its device. It makes the device seem to stall, and tells from
+//! the files that a piece of work has touched what the disk was doing.
+
+use std::io;
+use std::mem::take;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use hawser_storage::WorkQueue;
+use hawser_storage::fs::{Access, Claim, File, FileSystem, Space};
+
+use crate::coverage::Coverage;
+
+pub struct Watcher {
+    inner: Arc<dyn FileSystem>,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    stopwatch: Duration,
+    piece: Piece,
+    newest_index: String,
+}
+
+/// One piece of work.
+#[derive(Default)]
+struct Piece {
+    stall: Duration,
+    opened: Vec<String>,
+    renamed: Option<String>,
+    has_fsynced_folder: bool,
+}
+
+impl Watcher {
+    pub fn new(inner: Arc<dyn FileSystem>) -> Arc<Self> {
+        Arc::new(Self { inner, state: Mutex::default() })
+    }
+
+    /// The disk will measure `stall` as the time that this piece of work takes.
+    pub fn begin_piece(&self, stall: Duration) {
+        self.state().piece = Piece { stall, ..Piece::default() };
+    }
+
+    pub fn end_piece(&self, work_queue: WorkQueue, coverage: &mut Coverage) {
+        let state = &mut *self.state();
+        let piece = take(&mut state.piece);
+        let opened = |kind| piece.opened.iter().find(|name| name.ends_with(kind));
+        let has_read_journal = opened(".journal").is_some();
+        match work_queue {
+            WorkQueue::Reads => coverage.count_if(has_read_journal, "journal: read for the broker"),
+            WorkQueue::Journal => match piece.renamed.as_deref() {
+                Some("standby") => coverage.count("journal: went on in the standby file"),
+                renamed => coverage.count_if(renamed.is_some(), "journal: file recycled"),
+            },
+            WorkQueue::Maintenance => {
+                // Compaction also does this, though far less often than sorting.
+                let has_sorted = has_read_journal && opened(".segment").is_some();
+                coverage.count_if(has_sorted, "journal: sorted into a segment");
+                // Indexes are first stored in the order of their files.
+                if let Some(stored) = opened(".index").filter(|_| piece.has_fsynced_folder)
+                    && !has_read_journal
+                {
+                    coverage.count_if(*stored <= state.newest_index, "journal: index rebuilt");
+                    state.newest_index = take(&mut state.newest_index).max(stored.clone());
+                }
+            }
+        }
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("a panic ends the run")
+    }
+}
+
+impl FileSystem for Watcher {
+    fn lock(&self) -> io::Result<Claim> {
+        self.inner.lock()
+    }
+
+    fn create(&self, name: &str, access: Access) -> io::Result<Arc<dyn File>> {
+        self.inner.create(name, access)
+    }
+
+    /// The disk tries this before it creates a file.
+    fn open(&self, name: &str, access: Access) -> io::Result<Arc<dyn File>> {
+        self.state().piece.opened.push(name.to_owned());
+        self.inner.open(name, access)
+    }
+
+    fn list(&self) -> io::Result<Vec<String>> {
+        self.inner.list()
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.inner.rename(from, to).inspect(|()| self.state().piece.renamed = Some(from.to_owned()))
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.inner.remove(name)
+    }
+
+    fn sync_folder(&self) -> io::Result<()> {
+        self.state().piece.has_fsynced_folder = true;
+        self.inner.sync_folder()
+    }
+
+    fn space(&self) -> io::Result<Space> {
+        self.inner.space()
+    }
+
+    /// The disk reads this once before a piece of work, and once after it.
+    fn stopwatch(&self) -> Duration {
+        let state = &mut *self.state();
+        state.stopwatch += state.piece.stall;
+        state.stopwatch
+    }
+}
