@@ -43,6 +43,7 @@ pub struct Commits {
     opened_at: Instant,
     next_file: JournalId,
     /// Freed journal files that can be reused as the next one, each with the time when it was freed.
+    /// Each keeps its index meanwhile, or a read of the batches around it would rebuild that.
     pub spares: VecDeque<(JournalId, Instant)>,
     /// The journal file that was the head's at the last checkpoint. Recovery replays from there.
     pub checkpointed: JournalId,
@@ -162,8 +163,11 @@ impl Commits {
         self.ticks_to_end_marker = self.ticks_to_end_marker.and_then(|ticks| ticks.checked_sub(1));
     }
 
-    pub fn next_job(&mut self, catalog: &Catalog, pacer: &Pacer, now: Instant) -> Option<Job> {
+    pub fn next_job(&mut self, catalog: &mut Catalog, pacer: &Pacer, now: Instant) -> Option<Job> {
         let kind = self.choose(catalog, pacer, now)?;
+        if let Kind::Seal { spare: Some(spare), .. } = kind {
+            catalog.garbage.push(Name::Index(spare));
+        }
         let (open, head, buffer) = (self.open.clone(), catalog.head(), take(&mut self.buffer));
         Some(Job { open, head, layout: Layout::default(), buffer, kind })
     }

@@ -117,7 +117,7 @@ impl Machine {
                 out.extend(
                     corrupt.map(|(replica_id, range)| Completion::Corrupt { replica_id, range }),
                 );
-                self.commits.next_job(&self.catalog, &self.pacer, now.instant).map(Job::Journal)
+                self.commits.next_job(&mut self.catalog, &self.pacer, now.instant).map(Job::Journal)
             }
             WorkQueue::Maintenance => {
                 let job = self

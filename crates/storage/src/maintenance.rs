@@ -285,7 +285,7 @@ impl Maintenance {
             && (cx.commits.spares.len() > most || cx.now.instant - since > options.journal_file_age)
         {
             cx.commits.spares.pop_front();
-            cx.catalog.garbage.push(Name::Journal(id));
+            cx.catalog.garbage.extend([Name::Index(id), Name::Journal(id)]);
         }
     }
 }

@@ -106,7 +106,6 @@ impl Checkpointer {
                 (self.files, self.is_wanted) = (files, self.is_wanted || !had_space);
                 if had_space {
                     cx.commits.checkpointed = head;
-                    cx.catalog.garbage.extend(self.freed.iter().copied().map(Name::Index));
                     cx.commits.spares.extend(self.freed.drain(..).map(|id| (id, cx.now.instant)));
                 }
             }

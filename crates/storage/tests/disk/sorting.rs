@@ -196,3 +196,22 @@ fn corruption_in_an_uncommitted_batch_from_before_the_checkpoint_is_a_lost_tail(
     assert!(found.lost_tail);
     assert_eq!(found.uncommitted, batches(0..2));
 }
+
+#[test]
+fn a_read_does_not_scan_a_freed_journal_file_that_lies_between_its_batches() {
+    let mut rig = Rig::keeping_in(".journal", quiet());
+    rig.append(0..10);
+    rig.seal();
+    rig.save(10, b"no batch is in this file");
+    rig.seal();
+    rig.append(10..20);
+    assert_eq!(rig.files(".journal").len(), 3, "the freed file is kept to be written again");
+
+    let operations = [(); 2].map(|()| {
+        let before = rig.memory.operations();
+        assert_eq!(rig.read_at_once(0..20), Ok(batches(0..20)));
+        rig.memory.operations() - before
+    });
+
+    assert_eq!(operations[0], operations[1], "the first read has rebuilt an index");
+}
