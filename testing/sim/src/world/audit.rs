@@ -14,6 +14,9 @@ use super::{Bay, Sim};
 use crate::checks::{Entry, History, describe};
 use crate::setup::owner;
 
+/// A turn of a read that brings no answer reports that it is still searching.
+const MOST_TURNS: usize = 100_000;
+
 /// Every broker is live, no move is under way, and every replica is in sync under a leader.
 pub fn is_settled(sim: &Sim) -> Result<(), String> {
     for id in sim.setup.brokers().filter(|id| sim.is_running(*id)) {
@@ -136,7 +139,12 @@ fn read_committed(
             priority,
         });
         let mut completions = Vec::new();
-        while disk.work(WorkQueue::Reads, sim.clocks(node), &mut completions) {}
+        while disk.work(WorkQueue::Reads, sim.clocks(node), &mut completions) {
+            assert!(
+                completions.len() < MOST_TURNS,
+                "a read of replica {replica_id} at {next} never ends"
+            );
+        }
         let chunk = completions.into_iter().find_map(|completion| match completion {
             Completion::Read { result, .. } => result.ok(),
             _ => None,

@@ -37,7 +37,7 @@ impl Watcher {
         Arc::new(Self { inner, state: Mutex::default() })
     }
 
-    /// The disk will measure `stall` as the time that this piece of work takes.
+    /// The disk will measure `stall` between any two readings of its stopwatch.
     pub fn begin_piece(&self, stall: Duration) {
         self.state().piece = Piece { stall, ..Piece::default() };
     }
@@ -109,7 +109,8 @@ impl FileSystem for Watcher {
         self.inner.space()
     }
 
-    /// The disk reads this once before a piece of work, and once after it.
+    /// The disk reads this before and after a group commit. A search reads it at every step, and so
+    /// is cut into several turns.
     fn stopwatch(&self) -> Duration {
         let state = &mut *self.state();
         state.stopwatch += state.piece.stall;
