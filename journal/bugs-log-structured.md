@@ -35,6 +35,18 @@ They run with `cargo test -p hawser-storage --test disk`.
 One more change has no test. An index is now removed before it is written again, since a torn write over an older one could have given
 a replica the runs of another.
 
+## Found by the tests of the whole system
+
+| Bug | Fix | Test |
+|---|---|---|
+| A full disk never freed the deleted batches in its open journal file, because sealing that needs space for the next one | A small `standby` file is kept. A full disk whose journal is wasteful seals at once, and goes on in that file if it can make no other | `a_topic_can_be_deleted_however_long_it_has_been_full`, on real processes |
+| **Lost records**, in the broker. If a disk failed at the write that closed it, the broker exited before it had sent that disk's final commits, and a replica that had been restored from an older image could lead. The old store happened to meet the story's fault earlier, which hid this | The broker waits, for at most two seconds, until the metadata shows the failure | `a_broker_whose_disk_fails_as_it_is_being_closed_still_tells_what_was_committed`, in the simulator |
+| A segment can come to span a file that was freed while its replica was quiet. That file was kept as a spare without its index, so the next read scanned all of it. The simulator's coverage showed rebuilt indexes in 130 of 500 runs, far more than had faults to explain them | A spare keeps its index | `a_read_does_not_scan_a_freed_journal_file_that_lies_between_its_batches` |
+
+The simulator's stopwatch had stood still too. Two runs in five now have devices that stall, and the pacer spaces group commits in about a third of all
+runs. Journal files and indexes are also deleted and blanked. In a build that drew mostly those faults, full disks and power losses, three of about 2,000 seeds
+had a read that never ended. With the fixes under "Found by reading", one of which has that symptom, the same build passed 2,000 seeds. The three were not traced further.
+
 ## The model test
 
 Its slow disk had never been slow: the file system that interleaves the work queues did not pass the stopwatch on, so no turn ran out and
