@@ -104,18 +104,6 @@ fn tune(stream: &TcpStream) -> io::Result<()> {
     SockRef::from(stream).set_tcp_keepalive(&KEEPALIVE)
 }
 
-/// Gives a connection loss-based congestion control if the system's default is BBR.
-///
-/// BBR paces a connection at the rate that it has lately carried. Replication is sent in bursts
-/// that a commit waits for, so pacing delays every write. Any process may choose Reno, but CUBIC
-/// only if the system allows it.
-pub fn avoid_bbr(stream: &TcpStream) {
-    let socket = SockRef::from(stream);
-    if socket.tcp_congestion().is_ok_and(|name| name.starts_with(b"bbr")) {
-        let _ = socket.set_tcp_congestion(b"cubic").or_else(|_| socket.set_tcp_congestion(b"reno"));
-    }
-}
-
 /// Reads at least one byte onto the end of `buffer`, reserving `chunk_bytes` for the read. The end
 /// of the stream is an error. While it waits, the buffer is not much larger than its contents.
 pub async fn read_more(
@@ -155,25 +143,4 @@ pub async fn read_little(
 
 pub fn shrink(buffer: &mut BytesMut) {
     *buffer = BytesMut::from(&buffer[..]);
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[tokio::test]
-    async fn bbr_is_replaced_and_any_other_congestion_control_is_kept() {
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let stream = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
-        let socket = SockRef::from(&stream);
-
-        // This fails on a system without BBR, where only the second half tests anything.
-        let _ = socket.set_tcp_congestion(b"bbr");
-        avoid_bbr(&stream);
-        assert!(!socket.tcp_congestion().unwrap().starts_with(b"bbr"));
-
-        socket.set_tcp_congestion(b"reno").unwrap();
-        avoid_bbr(&stream);
-        assert!(socket.tcp_congestion().unwrap().starts_with(b"reno"));
-    }
 }

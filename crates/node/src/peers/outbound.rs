@@ -26,7 +26,7 @@ use super::greeting::{agree_on_level, read_hello};
 use super::unsent::Unsent;
 use super::{Peers, Stream, proof};
 use crate::mailbox::Mailbox;
-use crate::socket::{self, Socket};
+use crate::socket::Socket;
 
 /// A connection is given up when what it sent has gone unacknowledged for this long.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -181,7 +181,6 @@ impl Peers {
             return Err(io::ErrorKind::ConnectionRefused.into());
         }
         stream.set_nodelay(true)?;
-        socket::avoid_bbr(&stream);
         SockRef::from(&stream).set_tcp_user_timeout(Some(SILENCE_TIMEOUT))?;
         let stream = Socket::new(stream);
         let mut stream: Box<dyn Stream> = match &self.tls {
