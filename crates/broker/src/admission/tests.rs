@@ -201,6 +201,17 @@ fn on_a_saturated_link_writes_arrive_a_few_at_a_time_and_those_that_have_arrived
 }
 
 #[test]
+fn a_link_stops_counting_as_saturated_after_ten_seconds_of_prompt_writes() {
+    let mut storm = Storm::on_a_saturated_link();
+    for _ in 0..1000 {
+        let ticket = storm.queue.try_admit(write(100_000), &mut Account::default(), storm.now);
+        storm.now = storm.now + 10 * MS;
+        storm.queue.finish(ticket.unwrap(), storm.now);
+    }
+    assert!((1..=50).all(|producer| storm.claim(producer, MIB).is_some()));
+}
+
+#[test]
 fn claims_that_send_nothing_lapse_and_hold_up_no_write_that_has_arrived() {
     let mut storm = Storm::on_a_saturated_link();
     let _liars = [0, 1, 2].map(|liar| storm.claim(liar, 100 * MIB));
