@@ -1,6 +1,7 @@
 //! Measures Hawser and Apache Kafka side by side. `docs/performance.md` has the results.
 
 mod admin;
+mod backfill;
 mod bad_day;
 mod cold_reads;
 mod costs;
@@ -65,6 +66,8 @@ enum Benchmark {
     Restart(restart::Restart),
     /// How fast a busy replica moves, and how much the other partitions feel it.
     Move(moves::Move),
+    /// How fast a move, a drain or a rebuild goes under the fleet, and how much the fleet feels it.
+    Backfill(backfill::Backfill),
     /// What happens when far more is offered than the cluster can take.
     Overload(overload::Overload),
     /// How soon impatient producers get through a narrow link after an outage. It needs root.
@@ -110,6 +113,7 @@ fn main() -> Result<()> {
         Benchmark::ScaleGrowth(growth) => growth.run(&out),
         Benchmark::Crowd(crowd) => crowd.run(&out),
         Benchmark::Move(moving) => moving.run(&out),
+        Benchmark::Backfill(backfill) => backfill.run(&out),
         Benchmark::Overload(overload) => overload.run(&out),
         Benchmark::Storm(storm) => storm.run(&out),
         Benchmark::Replay(replay) => replay.run(&out),
