@@ -4,7 +4,7 @@
 //! up, and then it stalls, so a stalled group commit is the only sign of either limit. The pacer
 //! answers stalls in two ways, and takes both back while there are none:
 //!
-//! - What the device was given while it stalled becomes its *ceiling*. Background work gets what
+//! - What the device was given during long stalls becomes its *ceiling*. Background work gets what
 //!   group commits leave below that, so it yields at once when they need more.
 //! - If group commits are many and small, they are spaced further apart. Fewer and larger ones need
 //!   fewer operations for the same bytes.
@@ -27,6 +27,9 @@ const INTERVAL: Duration = Duration::from_millis(100);
 /// A group commit has stalled if it takes longer than four times the quickest, plus this, plus the
 /// time for its bytes at [`QUICK_BYTES_PER_S`].
 const STALL_MARGIN: Duration = Duration::from_millis(3);
+/// The same margin for a long stall. Shorter ones also come from a busy processor or a shared host,
+/// at any rate of I/O, so they say nothing of the device's bandwidth.
+const LONG_STALL_MARGIN: Duration = Duration::from_millis(10);
 const QUICK_BYTES_PER_S: f64 = 500e6;
 
 const LONGEST_SPACING: Duration = Duration::from_millis(40);
@@ -70,6 +73,8 @@ pub struct Pacer {
     interval: Interval,
     /// One bit for each recent interval, the latest lowest, which is set if it had a stall.
     stalls: u8,
+    /// The same for long stalls.
+    long_stalls: u8,
     last_stall: Option<Instant>,
 
     /// The least time from the start of one group commit to that of the next.
@@ -93,7 +98,8 @@ struct Interval {
     commits: u32,
     commit_bytes: u64,
     quickest: Option<Duration>,
-    has_stalled: bool,
+    /// The most by which a group commit took longer than expected.
+    delay: Duration,
     /// What background work has written and read, with its operations counted as written bytes.
     written_bytes: u64,
     read_bytes: u64,
@@ -118,6 +124,7 @@ impl Pacer {
             quickest: None,
             interval: Interval { start: now, ..Interval::default() },
             stalls: 0,
+            long_stalls: 0,
             last_stall: None,
             spacing: Duration::ZERO,
             last_commit_at: now,
@@ -139,7 +146,7 @@ impl Pacer {
         let for_bytes = Duration::from_secs_f64(bytes as f64 / QUICK_BYTES_PER_S);
         let interval = &mut self.interval;
         interval.quickest = Some(interval.quickest.map_or(took, |it| it.min(took)));
-        interval.has_stalled |= took > 4 * quickest + STALL_MARGIN + for_bytes;
+        interval.delay = interval.delay.max(took.saturating_sub(4 * quickest + for_bytes));
         interval.commits += 1;
         interval.commit_bytes += bytes;
         self.adjust(began_at + took);
@@ -201,12 +208,12 @@ impl Pacer {
         self.quickest = past.quickest.map_or(self.quickest, |it| forgotten.min(Some(it)));
         let rate = |bytes: u64| bytes as f64 / length.as_secs_f64();
         self.commit_bytes_per_s = rate(past.commit_bytes).midpoint(self.commit_bytes_per_s);
-        self.stalls = self.stalls << 1 | u8::from(past.has_stalled);
+        self.stalls = self.stalls << 1 | u8::from(past.delay > STALL_MARGIN);
+        self.long_stalls = self.long_stalls << 1 | u8::from(past.delay > LONG_STALL_MARGIN);
         let written = rate(past.commit_bytes + past.written_bytes);
-        if !past.has_stalled {
+        if past.delay <= STALL_MARGIN {
             self.relax(&past, written, length);
-        } else if self.stalls & 0b110 != 0 {
-            // One stall may be chance. A device that is at its limit stalls again and again.
+        } else if is_recurring(self.stalls) {
             self.last_stall = Some(now);
             self.back_off(&past, written + rate(past.read_bytes), length);
         }
@@ -218,8 +225,10 @@ impl Pacer {
         let background_bytes = past.written_bytes + past.read_bytes;
         let overhead_bytes = u64::from(past.commits) * OPERATIONS_PER_FSYNC * OPERATION_BYTES;
         if overhead_bytes <= background_bytes + past.commit_bytes / 2 {
-            self.ceiling_bytes_per_s = self.ceiling_bytes_per_s.min(given_bytes_per_s);
-            self.hungry_intervals = 0;
+            if is_recurring(self.long_stalls) {
+                self.ceiling_bytes_per_s = self.ceiling_bytes_per_s.min(given_bytes_per_s);
+                self.hungry_intervals = 0;
+            }
         } else if self.stalls & 0b111 == 0b111 {
             let sustained = length / past.commits;
             self.spacing =
@@ -240,4 +249,10 @@ impl Pacer {
             self.ceiling_bytes_per_s *= 1.0 + (f64::from(self.hungry_intervals) / 600.0).powi(3);
         }
     }
+}
+
+/// Whether the latest interval had a stall, and so had one of the two before it. One stall may be
+/// chance, but a device that is at its limit stalls again and again.
+fn is_recurring(stalls: u8) -> bool {
+    stalls & 1 != 0 && stalls & 0b110 != 0
 }

@@ -54,6 +54,16 @@ struct Outcome {
 
 /// Writes arrive evenly, at a rate that may depend on the second. Background work never runs out.
 fn run(device: Budget, live_mb_per_s: impl Fn(u32) -> f64, background: Urgency) -> Outcome {
+    run_with_hiccups(device, live_mb_per_s, background, |_| false)
+}
+
+/// Nothing gets done in a millisecond that `is_hiccup`, as when the machine's cores are busy.
+fn run_with_hiccups(
+    device: Budget,
+    live_mb_per_s: impl Fn(u32) -> f64,
+    background: Urgency,
+    is_hiccup: impl Fn(u32) -> bool,
+) -> Outcome {
     let (mut now, mut bucket) = (Instant::default(), device);
     let mut pacer = Pacer::new(now);
     let (mut commit, mut piece) = (None::<(Transfer, Vec<Instant>)>, None::<Transfer>);
@@ -67,11 +77,14 @@ fn run(device: Budget, live_mb_per_s: impl Fn(u32) -> f64, background: Urgency) 
         if step == 20 * STEPS_PER_S {
             (waits, background_bytes) = (Vec::new(), 0);
         }
-        if let Some(done) = piece.take_if(|it| it.draw_on(&mut bucket)) {
+        let is_running = !is_hiccup(step / (STEPS_PER_S / 1000));
+        if let Some(done) = piece.take_if(|it| is_running && it.draw_on(&mut bucket)) {
             pacer.charge(Cost::of_write(done.bytes), background, done.began_at);
             background_bytes += done.bytes;
         }
-        if let Some((done, writes)) = commit.take_if(|(it, _)| it.draw_on(&mut bucket)) {
+        if let Some((done, writes)) =
+            commit.take_if(|(it, _)| is_running && it.draw_on(&mut bucket))
+        {
             pacer.note_commit(done.began_at, now - done.began_at, done.bytes);
             waits.extend(writes.into_iter().map(|at| now - at));
         }
@@ -122,4 +135,11 @@ fn a_device_with_few_operations_gets_fewer_group_commits_and_still_sorts() {
 fn work_that_is_needed_goes_on_when_nothing_is_spare() {
     let outcome = run(CLOUD, |_| 115.0, Urgency::Needed);
     assert!(outcome.background_mb_per_s > 12.0, "{outcome:?}");
+}
+
+#[test]
+fn brief_delays_that_the_device_did_not_cause_leave_backfill_its_bandwidth() {
+    let is_hiccup = |ms| ms > 1000 && ms % 700 < 400 && ms % 130 < 8;
+    let outcome = run_with_hiccups(CLOUD, |_| 75.0, Urgency::Needed, is_hiccup);
+    assert!(outcome.p99_ms <= 15 && outcome.background_mb_per_s > 35.0, "{outcome:?}");
 }
