@@ -84,6 +84,8 @@ pub struct Pacer {
 
     ceiling_bytes_per_s: f64,
     commit_bytes_per_s: f64,
+    /// All that has been written, averaged over about a second. The device can do at least that.
+    carried_bytes_per_s: f64,
     /// The intervals since the ceiling was last set in which background work has wanted more.
     hungry_intervals: u32,
     /// The time by which the spare bandwidth allows all the background work so far.
@@ -131,6 +133,7 @@ impl Pacer {
             next_commit_at: now,
             ceiling_bytes_per_s: f64::INFINITY,
             commit_bytes_per_s: 0.0,
+            carried_bytes_per_s: 0.0,
             hungry_intervals: 0,
             paid_until: now,
             needed_paid_until: now,
@@ -211,6 +214,7 @@ impl Pacer {
         self.stalls = self.stalls << 1 | u8::from(past.delay > STALL_MARGIN);
         self.long_stalls = self.long_stalls << 1 | u8::from(past.delay > LONG_STALL_MARGIN);
         let written = rate(past.commit_bytes + past.written_bytes);
+        self.carried_bytes_per_s += (written - self.carried_bytes_per_s) / 10.0;
         if past.delay <= STALL_MARGIN {
             self.relax(&past, written, length);
         } else if is_recurring(self.stalls) {
@@ -225,8 +229,12 @@ impl Pacer {
         let background_bytes = past.written_bytes + past.read_bytes;
         let overhead_bytes = u64::from(past.commits) * OPERATIONS_PER_FSYNC * OPERATION_BYTES;
         if overhead_bytes <= background_bytes + past.commit_bytes / 2 {
-            if is_recurring(self.long_stalls) {
-                self.ceiling_bytes_per_s = self.ceiling_bytes_per_s.min(given_bytes_per_s);
+            // A device that has had next to no background work has not shown what it can spare.
+            let is_tried =
+                self.ceiling_bytes_per_s.is_finite() || background_bytes >= past.commit_bytes / 4;
+            if is_tried && is_recurring(self.long_stalls) {
+                let limit = given_bytes_per_s.max(self.carried_bytes_per_s);
+                self.ceiling_bytes_per_s = self.ceiling_bytes_per_s.min(limit);
                 self.hungry_intervals = 0;
             }
         } else if self.stalls & 0b111 == 0b111 {

@@ -143,3 +143,30 @@ fn brief_delays_that_the_device_did_not_cause_leave_backfill_its_bandwidth() {
     let outcome = run_with_hiccups(CLOUD, |_| 75.0, Urgency::Needed, is_hiccup);
     assert!(outcome.p99_ms <= 15 && outcome.background_mb_per_s > 35.0, "{outcome:?}");
 }
+
+/// Two quick seconds in which group commits write 60 MB/s and background work this much, and then
+/// 200 ms in which the device finishes nothing but two slow group commits.
+fn after_a_pause_of_the_device(background_mb_per_s: u64) -> Pacer {
+    let (mut now, ms) = (Instant::default(), Duration::from_millis);
+    let mut pacer = Pacer::new(now);
+    for _ in 0..200 {
+        pacer.charge(Cost::of_write(background_mb_per_s * 10_000), Urgency::Needed, now);
+        pacer.note_commit(now, ms(1), 600_000);
+        now = now + ms(10);
+    }
+    for _ in 0..2 {
+        pacer.note_commit(now, ms(100), 6_000_000);
+        now = now + ms(100);
+    }
+    pacer
+}
+
+#[test]
+fn a_pause_of_the_device_does_not_take_away_the_bandwidth_that_it_has_just_carried() {
+    assert!(after_a_pause_of_the_device(200).spare_bytes_per_s() > 100.0 * MB);
+}
+
+#[test]
+fn a_pause_of_a_device_that_has_had_no_background_work_sets_no_ceiling() {
+    assert!(after_a_pause_of_the_device(0).spare_bytes_per_s().is_infinite());
+}
