@@ -252,6 +252,24 @@ async fn a_full_broker_makes_producers_take_turns_and_lets_readers_pass() {
 }
 
 #[tokio::test]
+async fn a_write_that_outlasts_its_timeout_is_given_up_only_while_others_wait() {
+    let mut rig = Rig::cramped().await;
+    let batch = Builder::new().record(Timestamp::new(1), None, Some(&[7; 100_000])).finish();
+    let mut request = client::produce_request("scans", [(0, &batch)]);
+    request.timeout_ms = 100;
+    let hasty = frame(&request, 9, 0);
+    let mut slow = rig.client_sending(&hasty[..50_000]).await;
+    assert!(
+        timeout(3 * A_WHILE, slow.read_u8()).await.is_err(),
+        "it was given up on an idle broker"
+    );
+
+    rig.send_meanwhile(produce(Compression::None, &[3 * MIB / 2]).repeat(8));
+
+    assert_eq!(next_answer(&mut slow).await, None);
+}
+
+#[tokio::test]
 async fn claimed_sizes_take_no_memory_from_others() {
     let mut rig = Rig::cramped().await;
     let big = produce(Compression::None, &[MIB]);
