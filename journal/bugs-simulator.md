@@ -278,3 +278,10 @@ Test: `recovery_does_not_revive_a_segment_whose_file_was_removed`.
 and its answer was delayed until after its death. The next controller gave epoch 9 to a later process. The answer then arrived, was accepted, and the running broker exited.
 A registration now names the nonce of the process that it replaces, which is never given out twice.
 Test: `a_dead_process_cannot_displace_its_successor_by_answering_a_challenge_that_was_not_committed`.
+
+With those cures, 4,000 seeds from 84,000,000 were run on `f70faf0`, and one failed.
+
+**A replaced record was compacted a second early** (seed 84003829 on `f70faf0`). A new controller's own clock was minutes behind, and one broker's first reading had been delayed by 1.2 s.
+That reading was the median of the three, and completed the first majority, which lowered the floor for stamps to its median. The first majority now lowers the floor only as far as
+the latest clock that agrees with it. The price is that one clock which is up to 10 s ahead at a takeover leaves stamps ahead by as much, until the usual correction has undone that.
+Test: `a_delayed_reading_and_one_wrong_clock_do_not_lower_the_stamps_at_a_takeover`.

@@ -93,6 +93,8 @@ struct Review {
     at: Instant,
     /// The median of the clocks. Of an even number, it is the later of the two in the middle.
     median: Timestamp,
+    /// The latest of the clocks that agree with the median.
+    latest_agreeing: Timestamp,
     /// The latest time that a majority of the nodes have reached, if a majority agree.
     majority: Option<Timestamp>,
     /// How many clocks agree, up to [`ENOUGH_AGREEING_CLOCKS`].
@@ -203,7 +205,8 @@ impl Timekeeper {
         let first = self.took_over_at.unwrap_or(self.now);
         let expected = first.wall + (self.now.instant - first.instant);
         let (forwards, backwards) = (self.now.wall - expected, expected - self.now.wall);
-        let floor = (self.steady.time + self.lag).min(self.review.median + backwards);
+        // The median may be a reading that was delayed, so only a clock that disagrees is dropped.
+        let floor = (self.steady.time + self.lag).min(self.review.latest_agreeing + backwards);
 
         let mut reached = majority - forwards;
         if expected.distance(majority) <= LONGEST_BELIEVED_OUTAGE {
@@ -283,9 +286,11 @@ impl Review {
             .collect();
         let (agreeing, quorum) = (times.len() - wrong_clocks.len(), nodes / 2 + 1);
         let majority = (agreeing >= quorum).then(|| times[times.len() - quorum]);
+        let latest_agreeing = times[times.partition_point(|&it| it <= median + AGREEMENT) - 1];
         Self {
             at,
             median,
+            latest_agreeing,
             majority,
             agreeing_clocks: agreeing.min(ENOUGH_AGREEING_CLOCKS),
             wrong_clocks,

@@ -359,3 +359,20 @@ fn no_sequence_of_faults_moves_either_bound_past_the_true_time_by_more_than_the_
         }
     }
 }
+
+/// The simulator found this as seed 84003829.
+#[test]
+fn a_delayed_reading_and_one_wrong_clock_do_not_lower_the_stamps_at_a_takeover() {
+    for wrong in [-346_000, -3000] {
+        let mut cluster = Cluster::founded_with([Some(0), Some(0), None, Some(0)]);
+        cluster.run_for(SECOND);
+        cluster.restart_after(3 * SECOND);
+
+        // The second broker's first reading has been on its way for 1.2 s.
+        cluster.errors = [Some(0), Some(-1200), None, Some(wrong)];
+        cluster.run_for(SECOND);
+
+        let (earliest, latest) = cluster.errors_told();
+        assert!(earliest.unwrap() <= 0 && latest >= 0, "{earliest:?}, {latest}");
+    }
+}
