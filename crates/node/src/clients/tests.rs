@@ -253,7 +253,7 @@ async fn a_full_broker_makes_producers_take_turns_and_lets_readers_pass() {
 
 #[tokio::test]
 async fn a_write_that_outlasts_its_timeout_is_given_up_only_while_others_wait() {
-    let mut rig = Rig::cramped().await;
+    let rig = Rig::cramped().await;
     let batch = Builder::new().record(Timestamp::new(1), None, Some(&[7; 100_000])).finish();
     let mut request = client::produce_request("scans", [(0, &batch)]);
     request.timeout_ms = 100;
