@@ -45,6 +45,7 @@ rot for corruption, round for group commit, and ledger for producer state.
 - [Sending producer state in pieces](jump-in-pieces.md)
 - [The default replication factor, and getting back into every rack](replication-and-racks.md)
 - [Moving 2 TB in the simulator](long-move.md)
+- [Moves, drains, rebuilds and the bad day on separate machines](moves-nobody-feels.md)
 - [Placement, repair and balance](placement.md)
 
 ## Groups, transactions and compaction

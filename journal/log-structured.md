@@ -74,7 +74,7 @@ These were decided by arithmetic, and the alternatives were not built.
    And a saturated disk did up to 16 MB/s of work that it took for needed. From the code, that was the sorter counting its own unfinished pass as waste, and producer states of 2.4 KB each getting an fsync at every checkpoint.
    We changed all of these together, and so do not know the share of each. 50 MB/s then had a p99 of 19.
 4. **Any stall of 3 ms lowered the ceiling.** Virtual machines have those at any rate of I/O, and each took the ceiling down another 15%: on an uncapped disk from 484 MB/s to 77, which was
-   what its group commits wrote. Sorting then stopped, and a drain crawled through unsorted history. Now only stalls of 10 ms lower it.
+   what its group commits wrote. Sorting then stopped, and a drain crawled through unsorted history. Now only stalls of 10 ms lower it. [More.](moves-nobody-feels.md)
 
 The model of a token bucket in `storage/pacer/tests.rs` showed the same oscillation as the machines, in a third of a second for each try. We should have written it first.
 
