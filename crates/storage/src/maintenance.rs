@@ -4,8 +4,8 @@
 //! # Invariant
 //!
 //! One job runs at a time, and only these jobs remove files or write segments. The tasks that are
-//! needed take turns, so none starves another, and all stay within what the [`Pacer`] allows. A job
-//! that runs out of free space leaves things as they were, and its task rests until the next tick.
+//! needed take turns, so none starves another, and stay within what the [`Pacer`] allows, but for a
+//! late checkpoint and small fills. A job that runs out of free space leaves things as they were, and its task rests until the next tick.
 
 mod checkpointer;
 mod compaction;
@@ -162,17 +162,24 @@ impl Maintenance {
         loop {
             self.drop_spares(cx);
             let ready = self.turns.iter().filter_map(|&task| Some((task, self.urgency(task, cx)?)));
-            // Writes will soon wait for a checkpoint that has fallen behind.
-            let is_pressing = |task| {
-                task == Task::Checkpoint && cx.commits.files_since_checkpoint(cx.catalog) > 1
+            let is_unpaced = |task| match task {
+                // Writes will soon wait for a checkpoint that has fallen behind.
+                Task::Checkpoint => cx.commits.files_since_checkpoint(cx.catalog) > 1,
+                Task::Fill => self.fills.is_small(),
+                _ => false,
             };
-            let (task, urgency) = ready
-                .min_by_key(|&(task, urgency)| (!is_pressing(task), urgency != Urgency::Needed))?;
+            let (task, urgency) = ready.min_by_key(|&(task, urgency)| match is_unpaced(task) {
+                true => (false, task != Task::Checkpoint),
+                false => (true, urgency != Urgency::Needed),
+            })?;
             let turn = pacer.turn_of(urgency, cx.now.instant);
-            if turn > cx.now.instant && !is_pressing(task) {
+            if turn > cx.now.instant && !is_unpaced(task) {
                 self.held_until = Some(turn);
                 return None;
             }
+            // A small fill takes nothing from the least rate of the other tasks.
+            let is_extra = task == Task::Fill && is_unpaced(task);
+            let urgency = if is_extra { Urgency::Optional { is_behind: true } } else { urgency };
             // The task goes to the back of the queue.
             self.turns.sort_by_key(|&other| other == task);
             if let Some(work) = self.plan(task, cx) {

@@ -110,6 +110,9 @@ struct Interval {
 }
 
 impl Cost {
+    /// What the operations of a write and its fsync count as, in bytes.
+    pub const FSYNC_BYTES: u64 = OPERATIONS_PER_FSYNC * OPERATION_BYTES;
+
     /// A write and its fsync.
     pub fn of_write(written_bytes: u64) -> Self {
         Self { written_bytes, operations: OPERATIONS_PER_FSYNC, ..Self::default() }
@@ -227,7 +230,7 @@ impl Pacer {
     /// commits or to background work, whichever has cost more.
     fn back_off(&mut self, past: &Interval, given_bytes_per_s: f64, length: Duration) {
         let background_bytes = past.written_bytes + past.read_bytes;
-        let overhead_bytes = u64::from(past.commits) * OPERATIONS_PER_FSYNC * OPERATION_BYTES;
+        let overhead_bytes = u64::from(past.commits) * Cost::FSYNC_BYTES;
         if overhead_bytes <= background_bytes + past.commit_bytes / 2 {
             // A device that has had next to no background work has not shown what it can spare.
             let is_tried =

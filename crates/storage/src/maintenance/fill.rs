@@ -73,6 +73,14 @@ impl Fills {
         self.waiting.front().is_some_and(|fill| cx.is_full || is_ready(fill))
     }
 
+    /// Whether the first fill's bytes cost less than its fsync. The broker makes chunks that small
+    /// only where it has slowed backfill down itself, or has been told to. Holding them back too
+    /// would charge for little but operations, and could make a repair crawl.
+    pub fn is_small(&self) -> bool {
+        let bytes = self.waiting.front().map_or(u64::MAX, |fill| fill.chunk.size() as u64);
+        bytes < Cost::FSYNC_BYTES
+    }
+
     /// `None` if the first fill has been finished without further I/O.
     pub fn next_job(&mut self, cx: &mut Context) -> Option<Job> {
         let fill = self.waiting.front_mut()?;

@@ -4,7 +4,9 @@ use std::ops::Range;
 use std::time::Duration;
 
 use hawser_model::{Offset, ReplicaId};
-use hawser_storage::{Change, Command, Options, Priority, ReadError, ReadId, WorkQueue};
+use hawser_storage::{
+    Change, Command, Options, Priority, ReadError, ReadId, SavedState, WorkQueue,
+};
 
 use crate::rig::{PLACES, REPLICA, Rig, batch, batches, offsets, partition, quiet};
 
@@ -214,4 +216,21 @@ fn a_read_does_not_scan_a_freed_journal_file_that_lies_between_its_batches() {
     });
 
     assert_eq!(operations[0], operations[1], "the first read has rebuilt an index");
+}
+
+#[test]
+fn small_chunks_of_backfill_are_not_held_back_on_a_device_that_stalls() {
+    let mut rig = Rig::new();
+    let (at, state) = (Offset::new(200), SavedState::Full("state".into()));
+    rig.write(Change::Jump { replica_id: REPLICA, at, start: Offset::ZERO, state });
+    rig.memory.set_time_per_operation(Duration::from_millis(20));
+
+    // Twenty chunks in each tenth of a second, since the pace is adjusted that often.
+    for turn in 0..10 {
+        rig.now.instant = rig.now.instant + SECOND / 10;
+        for offset in 20 * turn..20 * turn + 20 {
+            rig.fill(offset..offset + 1);
+            assert!(rig.try_find(".segment", offset).is_some(), "chunk {offset} was held back");
+        }
+    }
 }
