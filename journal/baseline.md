@@ -13,4 +13,4 @@ To measure it with today's benchmark, build it aside and name its binary:
     HAWSER_BIN=../baseline/target/release/hawser \
         cargo run --release -p hawser-bench -- speed fleet --systems hawser
 
-Its figures are in `docs/performance.md`.
+Its figures are in `docs/performance.md` as of commit d5e044f.

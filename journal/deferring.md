@@ -43,7 +43,7 @@ run for longer, over more of the disk:
 New blocks or old made no difference. A write cache of some gigabytes in front of something slower would behave so;
 we cannot see the host. So this device's *lasting* speed is about 450 MB/s, unless the same few gigabytes are
 overwritten. That is 135,000 events a second written once on three copies, and 65,000 written twice. It explains the old
-puzzle, and it is why [the figures](../docs/performance.md) are given for two retentions.
+puzzle, and it is why the figures (`docs/performance.md` as of commit d5e044f) were given for two retentions.
 
 ## The options
 

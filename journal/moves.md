@@ -40,7 +40,7 @@ whenever a tick's mean wait was 20% above the calm one. Two things were wrong wi
 
 The second (4b9f43c) starts at 32 MB/s and doubles until it is felt, allows for the waits' usual swing, spaces
 chunks evenly, and makes each 20 ms' worth. On the same link the fleet's p99 went from 19 to 30 ms and from
-15 to 20. [Performance](../docs/performance.md) has the figures at full size.
+15 to 20. `docs/performance.md` as of commit d5e044f has the figures at full size.
 
 Guessed wrong: that a floor should be generous, so that moves end soon. A floor above what is spare is a
 throttle set too high, which is the very thing that we meant to be rid of. It is now 2 MB/s.

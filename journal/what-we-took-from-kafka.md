@@ -50,4 +50,4 @@ only from then, and is compared by that. It costs one sync at each failover.
 The plan was a few shards to a broker. But a fetch session, a produce request and a pull stream each
 span many partitions, so each would have to be split and joined, and every stream would batch less. A
 thread that touches only headers should manage far more than the 10,000 batches a second that a broker
-is sized for. We have not built shards; [performance](../docs/performance.md) shows what limits us.
+is sized for. We have not built shards; [ceiling.md](ceiling.md) shows what limits us.
