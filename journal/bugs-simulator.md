@@ -285,3 +285,11 @@ With those cures, 4,000 seeds from 84,000,000 were run on `f70faf0`, and one fai
 That reading was the median of the three, and completed the first majority, which lowered the floor for stamps to its median. The first majority now lowers the floor only as far as
 the latest clock that agrees with it. The price is that one clock which is up to 10 s ahead at a takeover leaves stamps ahead by as much, until the usual correction has undone that.
 Test: `a_delayed_reading_and_one_wrong_clock_do_not_lower_the_stamps_at_a_takeover`.
+
+Three small runs from 84,010,000, 84,100,000 and 84,200,000 passed, on that commit and while it was being mended: about 6,000 seeds in all. The next 204,000 were run on `424617e`, from 85,000,000.
+None timed out, and one failed.
+
+**A move crawled** (seed 85802189 on `424617e`). A new replica backfilled a range that compaction had emptied, and was a quarter short of the end of it when the simulator gave up, 134 s after the last fault.
+Nothing was lost, and the other replicas stayed in sync. Two things met. The disk held the fills back: 655 of 1,843 took over 50 ms, and those took 126 s together. And there were so many because a window
+is `segment.bytes`, here 544, divided by the average size of a record, so it was one or two offsets wide although 1,088 chunks came back empty.
+A torture run had meanwhile shown the first of these, and since `6074437` a disk does not pace small fills. We expect that to cure the seed, but have not replayed it. The window is unchanged.
