@@ -67,9 +67,7 @@ impl Disk {
         };
         // Recovery has queued a group commit. It is written now, so that what is about to be
         // reported can never be mistaken for a torn tail.
-        let mut early = Vec::new();
-        while disk.do_job(WorkQueue::Journal, now, &mut early)? {}
-        disk.machine.lock().undelivered = early;
+        while disk.do_job(WorkQueue::Journal, now, &mut Vec::new())? {}
         Ok((disk, recovered))
     }
 
@@ -173,7 +171,6 @@ impl Disk {
     /// The state machine, with every command that has been submitted.
     fn machine(&self, out: &mut Vec<Completion>) -> MutexGuard<'_, Machine> {
         let mut machine = self.machine.lock();
-        out.append(&mut machine.undelivered);
         let commands = take(&mut *self.inbox.lock());
         commands.into_iter().for_each(|command| machine.accept(command, out));
         machine

@@ -23,8 +23,6 @@ use crate::work_queue::WorkQueue;
 
 pub struct Machine {
     pub catalog: Catalog,
-    /// What was found while the disk was being opened, such as that it is full.
-    pub undelivered: Vec<Completion>,
     commits: Commits,
     reads: Reads,
     maintenance: Maintenance,
@@ -47,8 +45,7 @@ pub struct Outcome {
 
 impl Machine {
     pub fn new(catalog: Catalog, commits: Commits, maintenance: Maintenance, now: Instant) -> Self {
-        let (undelivered, reads) = Default::default();
-        Self { catalog, undelivered, commits, reads, maintenance, pacer: Pacer::new(now) }
+        Self { catalog, commits, reads: Reads::default(), maintenance, pacer: Pacer::new(now) }
     }
 
     pub fn accept(&mut self, command: Command, out: &mut Vec<Completion>) {
@@ -133,7 +130,7 @@ impl Machine {
     pub fn finish(&mut self, job: Job, outcome: Outcome, out: &mut Vec<Completion>) {
         let Outcome { began, took, had_space } = outcome;
         if !had_space {
-            self.maintenance.free_space.note_refusal(out);
+            self.maintenance.free_space.note_refusal();
         }
         match job {
             Job::Journal(job) if had_space => self.commits.finish(

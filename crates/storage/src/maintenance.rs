@@ -134,11 +134,13 @@ impl Maintenance {
 
     /// Whether a group commit or the sealing of a file may have given maintenance new work.
     pub fn follows_journal(&self, catalog: &Catalog, commits: &Commits) -> bool {
-        let is_waiting = !self.fills.is_empty() || !self.compactor.is_empty();
+        let is_waiting =
+            !self.fills.is_empty() || !self.compactor.is_empty() || self.free_space.has_news();
         is_waiting || !catalog.garbage.is_empty() || commits.checkpointed < catalog.head().file
     }
 
     pub fn next_job(&mut self, pacer: &mut Pacer, cx: &mut Context) -> Option<Job> {
+        self.free_space.report_fullness(cx.out);
         if self.sorter.note_head(cx.catalog.head().file, cx.now.instant) {
             self.sorter.ask_for_saves(cx);
             self.needs_survey = true;

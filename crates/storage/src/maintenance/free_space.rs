@@ -20,6 +20,8 @@ use crate::record::{Entry, LogEntry};
 #[derive(Default)]
 pub struct FreeSpace {
     pub is_full: bool,
+    /// What the broker was last told.
+    was_reported_full: bool,
     was_refused: bool,
     /// Segments have been released for trims or deletes among the requests up to this one.
     released_for: Serial,
@@ -28,9 +30,18 @@ pub struct FreeSpace {
 }
 
 impl FreeSpace {
-    pub fn note_refusal(&mut self, out: &mut Vec<Completion>) {
-        self.was_refused = true;
-        self.set_full(true, out);
+    pub fn note_refusal(&mut self) {
+        (self.is_full, self.was_refused) = (true, true);
+    }
+
+    pub fn has_news(&self) -> bool {
+        self.is_full != self.was_reported_full
+    }
+
+    /// Only the maintenance queue reports, since another queue's completions may overtake its own.
+    pub fn report_fullness(&mut self, out: &mut Vec<Completion>) {
+        out.extend(self.has_news().then_some(Completion::Full(self.is_full)));
+        self.was_reported_full = self.is_full;
     }
 
     pub fn review(&mut self, space: Space, cx: &mut Context) {
@@ -45,7 +56,8 @@ impl FreeSpace {
         let needed_bytes = cx.catalog.options.reserve_bytes * if self.is_full { 2 } else { 1 };
         cx.is_full =
             take(&mut self.was_refused) || is_recovering || space.free_bytes < needed_bytes;
-        self.set_full(cx.is_full, cx.out);
+        self.is_full = cx.is_full;
+        self.report_fullness(cx.out);
     }
 
     /// If writes have used up the journal's reservation too, the trims and deletes that wait behind
@@ -84,12 +96,6 @@ impl FreeSpace {
         if !replicas.is_empty() || is_notable {
             self.reported = Some((space, journal_bytes));
             out.push(Completion::Usage { replicas, total_bytes, free_bytes, journal_bytes });
-        }
-    }
-
-    fn set_full(&mut self, is_full: bool, out: &mut Vec<Completion>) {
-        if std::mem::replace(&mut self.is_full, is_full) != is_full {
-            out.push(Completion::Full(is_full));
         }
     }
 }

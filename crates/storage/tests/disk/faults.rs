@@ -237,3 +237,18 @@ fn a_disk_that_its_own_data_has_filled_is_freed_by_sorting_what_a_delete_leaves(
     assert_eq!(take_fullness(&mut rig), [false]);
     assert_eq!(rig.read(0..end), Ok(batches(0..end)));
 }
+
+/// Completions of different queues may overtake each other, and the broker believes the last.
+#[test]
+fn only_one_work_queue_says_whether_the_disk_is_full() {
+    let mut rig = Rig::new();
+    rig.memory.set_capacity(Some(rig.memory.used_bytes()));
+    let (batches, committed) = (batches(0..1000), Offset::new(1000));
+    rig.queue(vec![Change::Append { replica_id: REPLICA, batches, committed }]);
+
+    while rig.work(WorkQueue::Journal) {}
+    assert_eq!(take_fullness(&mut rig), []);
+
+    rig.work(WorkQueue::Maintenance);
+    assert_eq!(take_fullness(&mut rig), [true]);
+}
