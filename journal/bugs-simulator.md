@@ -292,4 +292,13 @@ None timed out, and one failed.
 **A move crawled** (seed 85802189 on `424617e`). A new replica backfilled a range that compaction had emptied, and was a quarter short of the end of it when the simulator gave up, 134 s after the last fault.
 Nothing was lost, and the other replicas stayed in sync. Two things met. The disk held the fills back: 655 of 1,843 took over 50 ms, and those took 126 s together. And there were so many because a window
 is `segment.bytes`, here 544, divided by the average size of a record, so it was one or two offsets wide although 1,088 chunks came back empty.
-A torture run had meanwhile shown the first of these, and since `6074437` a disk does not pace small fills. We expect that to cure the seed, but have not replayed it. The window is unchanged.
+A torture run had meanwhile shown the first of these, and since `6074437` a disk does not pace small fills. The seed passes on that commit, though its trace may differ there. The window is unchanged.
+
+The next 204,000 were run on `6074437`, from 90,000,000. None timed out, and two failed.
+
+**A disk stayed full for good** (seed 90801974). The journal's work queue reported the disk full, and was then held up by a shortage of file descriptors. Maintenance reported that there was space again,
+and the first report arrived after the second. A replica on that disk never caught up. Since `0dfafec` only maintenance reports. Test: `only_one_work_queue_says_whether_the_disk_is_full`.
+
+**Open: a blanked journal was not reported** (seed 92702898). The only journal file of a disk was overwritten with zeros at 1.87 s, and the power failed at 2.04 s. The disk reopened as empty, and not as lossy.
+Our guess, not verified: the device had already begun to refuse operations, so the zeros were never fsynced, and the power loss kept some of them: not the file's first header, but every later one.
+Recovery cannot tell that from a journal that was never written. If so, the fault is wider than what storage promises to notice, and the injection or the check is wrong. Neither has been changed.

@@ -49,6 +49,19 @@ Six four-core brokers and four generators on separate machines, default settings
 (a) used 99% of the bandwidth, which no tuning can better, and so reaches about half of Kafka's rate on large streams. That decided it. (a) is better at one thing: its history is always
 sorted, so it reads back quickly however fast it was written. Eight of its 85 storage tests failed when we stopped work on it, seven of them because they assumed a prompt flush.
 
+Old against new on one quiet machine, in turns, three times each, with a journalled ext4 on a capped loop device for each broker
+(`speed fleet --device cloud --systems hawser --rate 50000 --seconds 25 --warm-up 10`):
+
+| | p50 | p99 | CPU for an event, µs | device bytes for each stored |
+|---|---|---|---|---|
+| old storage, 049ba17 | 21.6, 30.2, 20.2 | 1,040, 1,352, 532 | 81, 71, 79 | 1.5, with 1.2 GB put off |
+| (b), 6074437 | 16.0, 12.7, 13.6 | 35.8, 27.1, 27.6 | 95, 85, 96 | 2.3 to 2.4, with 0.5 GB unsorted |
+
+The commits between these two also change the broker. The runs are too short to show that no backlog grows, and the benchmark flagged one in all six.
+
+The 200,000 at a p99 of 57 above was never repeated in a run of 120 s, and on fast disks (b) falls behind with sorting at 200,000, where (a) put nothing off at 230,000.
+We have not found out whether the pacer or the sorter's one thread is the limit there.
+
 ## Choices within (b)
 
 These were decided by arithmetic, and the alternatives were not built.
