@@ -13,7 +13,7 @@ impl FeatureLevel {
     /// development builds before there were feature levels.
     pub const OLDEST: Self = Self(2);
     /// The newest level that this build reads and writes, and the one at which it starts a cluster.
-    pub const NEWEST: Self = Self(2);
+    pub const NEWEST: Self = Self(3);
 
     pub const fn new(level: u16) -> Self {
         Self(level)
