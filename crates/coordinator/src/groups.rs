@@ -19,6 +19,7 @@ mod membership;
 mod memory_size;
 mod offsets;
 mod scope;
+mod unsubscribed;
 
 pub use admin::Progress;
 pub use client::Client;

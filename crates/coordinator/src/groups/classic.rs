@@ -224,6 +224,10 @@ impl Classic {
         !self.members.is_empty()
     }
 
+    pub fn is_joining(&self) -> bool {
+        self.generation.phase == Phase::Joining
+    }
+
     pub fn changed_at(&self) -> Option<Timestamp> {
         self.generation.changed_at
     }

@@ -240,6 +240,11 @@ impl Consumer {
         !self.members.is_empty()
     }
 
+    /// Whether members or subscriptions have changed, and the assignor has yet to run.
+    pub fn is_assigning(&self) -> bool {
+        self.advance_at.is_some()
+    }
+
     pub fn changed_at(&self) -> Timestamp {
         self.revision.changed_at
     }
@@ -254,7 +259,7 @@ impl Consumer {
         let mut profiles = self.members.values().map(|member| &member.profile);
         if !self.has_members() {
             "Empty"
-        } else if self.advance_at.is_some() {
+        } else if self.is_assigning() {
             "Assigning"
         } else if profiles.all(|profile| profile.is_settled(self.revision.epoch)) {
             "Stable"

@@ -16,6 +16,7 @@ use super::membership::Membership;
 use super::memory_size::empty_group_bytes;
 use super::offsets::{Commit, Offsets, Stored};
 use super::scope::Scope;
+use super::unsubscribed::Unsubscribed;
 use crate::memory_budget::{ASSIGNED_PARTITION_BYTES, MemoryBudget};
 use crate::{Record, Unreadable};
 
@@ -29,6 +30,7 @@ pub const MOST_MEMBER_BYTES: usize = 64 << 20;
 pub struct Group {
     membership: Membership,
     offsets: Offsets,
+    unsubscribed: Unsubscribed,
     /// An upper bound on the memory that the members take, in bytes. Each request adds all the data
     /// that it brings. The alarm visits every member anyway, and measures them exactly.
     member_bytes: usize,
@@ -164,6 +166,13 @@ impl Group {
     /// group's charge to the memory budget.
     pub fn settle(&mut self, scope: &mut Scope, budget: &mut MemoryBudget) {
         self.membership.settle(scope);
+        // A subscriber may come and go between two sweeps.
+        if scope.has_written_group() && !self.unsubscribed.is_empty() {
+            match self.membership.topics_read(scope) {
+                Some(read) => self.unsubscribed.forget(&read),
+                None => self.unsubscribed = Unsubscribed::default(),
+            }
+        }
         let next = scope.now.instant + SWEEP_INTERVAL.min(scope.settings.offset_retention);
         scope.wake_by(*self.sweep_at.get_or_insert(next));
         let assigned = match &self.membership {
@@ -175,22 +184,23 @@ impl Group {
         budget.recharge(&mut self.charged_bytes, bytes);
     }
 
-    /// Expires the offsets of topics that no member subscribes to, and then the group if nothing is
-    /// left of it.
+    /// Expires the offsets that have had neither a commit nor a subscriber to their topic for their
+    /// retention, and then the group if nothing is left of it.
     fn sweep(&mut self, scope: &mut Scope) {
         let read = self.membership.topics_read(scope);
-        let vacated_at = self.membership.vacated_at();
         let (now, retention) = (scope.now, scope.settings.offset_retention);
+        let topics = self.offsets.settled().map(|(_, offset)| offset.topic);
+        let unread = topics.filter(|it| read.as_ref().is_some_and(|read| !read.contains(it)));
+        self.unsubscribed.review(unread, self.membership.changed_at(scope));
         let stale = self.offsets.settled().filter(|(_, Stored { topic, committed: offset })| {
-            let unread = read.as_ref().is_some_and(|read| !read.contains(topic));
-            let idle_since = offset.at.max(vacated_at.unwrap_or(offset.at));
+            let idle_for = self.unsubscribed.since(*topic).map(|it| now.age_of(it.max(offset.at)));
             scope.cluster.was_deleted(*topic)
-                || unread && now.age_of(idle_since) >= offset.retention.unwrap_or(retention)
+                || idle_for >= Some(offset.retention.unwrap_or(retention))
         });
         for key in stale.map(|(key, _)| key.clone()).collect::<Vec<_>>() {
             self.erase_offset(scope, key);
         }
-        if self.offsets.is_empty() && vacated_at.is_some() {
+        if self.offsets.is_empty() && self.membership.is_vacated() {
             self.erase(scope);
         }
     }

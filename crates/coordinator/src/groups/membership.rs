@@ -203,12 +203,21 @@ impl Membership {
         }
     }
 
-    /// When the last member left, if the group has had members and has none now.
-    pub fn vacated_at(&self) -> Option<Timestamp> {
+    /// Whether the group has had members, and has none now.
+    pub fn is_vacated(&self) -> bool {
         match self {
-            _ if self.count() > 0 => None,
-            Self::Classic(group) => group.changed_at(),
-            Self::Consumer(group) => Some(group.changed_at()),
+            Self::Classic(group) => !group.has_members() && group.changed_at().is_some(),
+            Self::Consumer(group) => !group.has_members(),
+        }
+    }
+
+    /// No member has joined, left or changed its subscription since this time.
+    pub fn changed_at(&self, scope: &Scope) -> Timestamp {
+        match self {
+            Self::Classic(group) if group.is_joining() => scope.now.latest,
+            Self::Classic(group) => group.changed_at().unwrap_or_default(),
+            Self::Consumer(group) if group.is_assigning() => scope.now.latest,
+            Self::Consumer(group) => group.changed_at(),
         }
     }
 

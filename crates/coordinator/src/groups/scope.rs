@@ -24,6 +24,7 @@ pub struct Scope<'a> {
     alarms: &'a mut Alarms,
     member_ids_issued: &'a mut u32,
     records: Vec<Record>,
+    has_written_group: bool,
     /// The tombstones of offsets that are not in an entry yet, and their size.
     tombstones: (Vec<Record>, usize),
 }
@@ -45,13 +46,20 @@ impl<'a> Scope<'a> {
             alarms,
             member_ids_issued,
             records: Vec::new(),
+            has_written_group: false,
             tombstones: Default::default(),
         }
     }
 
     /// Writes an item's record, to which `fill` gives its value.
     pub fn write(&mut self, item: Item, fill: impl FnOnce(Record) -> Record) {
+        self.has_written_group |= matches!(item, Item::ClassicGroup | Item::ConsumerGroup);
         self.records.push(fill(item.key(self.group)));
+    }
+
+    /// Whether this event has written the group's own record, as each rebalance does.
+    pub fn has_written_group(&self) -> bool {
+        self.has_written_group
     }
 
     pub fn erase(&mut self, item: Item) {

@@ -35,6 +35,10 @@ impl Member {
         Self { instance: Some(instance), ..Self::new() }
     }
 
+    pub fn reading(topic: &'static str) -> Self {
+        Self { topic, ..Self::new() }
+    }
+
     pub fn join_request(&self) -> JoinGroupRequest {
         let owned = TopicPartition::default().with_topic(text(self.topic).into());
         let subscription = consumer::Subscription::default()

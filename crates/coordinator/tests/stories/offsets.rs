@@ -114,6 +114,61 @@ fn offsets_are_kept_for_a_week_after_the_last_member_leaves() {
     assert_eq!((stage.position(scans).0, stage.state().as_str()), (None, "Dead"));
 }
 
+/// A group whose offsets are kept for a minute, with one in "quiet" and a member that reads "scans".
+fn with_a_quiet_topic() -> (Stage<Groups>, PartitionId, Member) {
+    let mut stage = Stage::<Groups>::new();
+    stage.settings.offset_retention = 60 * SECOND;
+    stage.topic("scans", 1);
+    let quiet = at(stage.topic("quiet", 1), 0);
+    stage.commit(CLIENT, NOBODY, quiet, 10).unwrap();
+    let [stayer] = stage.form([Member::new()]);
+    (stage, quiet, stayer)
+}
+
+impl Stage<Groups> {
+    fn stay(&mut self, member: &Member, seconds: u32) {
+        for _ in 0..seconds {
+            self.beat(member).unwrap();
+            self.pass(SECOND);
+        }
+    }
+
+    /// Another member joins, and leaves again at once.
+    fn visit(&mut self, stayer: Member, visitor: Member) -> Member {
+        let [visitor, stayer] = self.form([visitor, stayer]);
+        self.leave(&visitor);
+        let [stayer] = self.form([stayer]);
+        stayer
+    }
+}
+
+#[test]
+fn an_offset_is_kept_for_its_retention_after_the_last_subscriber_to_its_topic_leaves() {
+    // The first sweep is after 60 s. The subscriber comes before it, or between it and the next.
+    for (quiet_seconds, fails_over) in [(40, false), (40, true), (95, false), (95, true)] {
+        let (mut stage, quiet, stayer) = with_a_quiet_topic();
+        stage.stay(&stayer, quiet_seconds);
+        let stayer = stage.visit(stayer, Member::reading("quiet"));
+        if fails_over {
+            stage.fail_over();
+        }
+        stage.stay(&stayer, 50);
+        assert_eq!(stage.position(quiet).0, Some(10));
+        stage.stay(&stayer, 70);
+        assert_eq!(stage.position(quiet).0, None);
+    }
+}
+
+#[test]
+fn members_that_come_and_go_do_not_keep_the_offsets_of_a_topic_that_none_of_them_reads() {
+    let (mut stage, quiet, mut stayer) = with_a_quiet_topic();
+    for _ in 0..10 {
+        stayer = stage.visit(stayer, Member::new());
+        stage.stay(&stayer, 15);
+    }
+    assert_eq!(stage.position(quiet).0, None);
+}
+
 #[test]
 fn nothing_that_a_member_reads_can_be_deleted() {
     let mut stage = Stage::<Groups>::new();
