@@ -216,6 +216,9 @@ impl Consumer {
 
     /// A commit may cross a heartbeat that raised the member's epoch. It still counts for the
     /// partitions that the member has held without a break since the epoch it names (KIP-1251).
+    ///
+    /// A member that is revoking may have handed other partitions over in its present epoch, so it
+    /// too may commit only for those that it holds.
     pub fn admit_commit(&self, commit: &Commit) -> Result<(), ErrorCode> {
         let profile = self.identify(commit.member, None)?;
         let is_told_of_epochs = !commit.is_transactional() && profile.classic_member.is_none();
@@ -224,9 +227,11 @@ impl Consumer {
         }
         let epoch = commit.generation;
         let mut partitions = commit.offsets.iter().map(|(partition, _)| *partition);
-        let unbroken = epoch < profile.epoch && partitions.all(|p| profile.has_held(p, epoch));
+        let is_current = epoch == profile.epoch && !profile.is_revoking();
+        let mut unbroken =
+            || epoch <= profile.epoch && partitions.all(|p| profile.has_held(p, epoch));
         match is_told_of_epochs {
-            _ if !profile.away && (epoch == profile.epoch || unbroken) => Ok(()),
+            _ if !profile.away && (is_current || unbroken()) => Ok(()),
             true => Err(ErrorCode::StaleMemberEpoch),
             false => Err(ErrorCode::IllegalGeneration),
         }

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use hawser_coordinator::Groups;
+use hawser_coordinator::groups::Committer;
 use hawser_model::{PartitionId, TopicId};
 use hawser_protocol::kafka::ErrorCode::{self, *};
 use hawser_protocol::kafka::messages::ConsumerGroupHeartbeatRequest as Request;
@@ -11,7 +12,7 @@ use hawser_protocol::kafka::messages::consumer_group_heartbeat_request::TopicPar
 use proptest::prelude::*;
 
 use crate::classic::{self, GROUP};
-use crate::offsets::CLIENT;
+use crate::offsets::{CLIENT, producer};
 use crate::stage::{METADATA_LOG_ID, SECOND, Stage, at, client, text};
 
 /// Reads every topic whose name begins with "scans", and may take 30 s to revoke a partition.
@@ -203,6 +204,31 @@ fn a_commit_from_an_older_epoch_counts_only_for_partitions_held_ever_since() {
 
     assert_eq!(stage.commit(CLIENT, first_epoch, kept, 5), Ok(()));
     assert_eq!(stage.commit(CLIENT, first_epoch, lost, 5), Err(StaleMemberEpoch));
+}
+
+#[test]
+fn a_member_that_still_has_more_to_revoke_cannot_commit_for_what_it_has_handed_over() {
+    let mut stage = stage_with(12);
+    let [mut giver, mut taker, mut third] = ["giver", "taker", "third"].map(Member::new);
+    stage.call_in(&mut giver).unwrap();
+    let owner = ("giver", giver.epoch);
+    stage.call_in(&mut taker).unwrap();
+    stage.call_in(&mut giver).unwrap();
+    let first_kept = giver.owned.clone();
+    stage.call_in(&mut third).unwrap();
+    stage.call_in(&mut giver).unwrap();
+    stage.call_in(&mut taker).unwrap();
+    assert_eq!(giver.epoch, owner.1, "it has given up half, and must give up more");
+
+    let handed_over = *taker.owned.first().unwrap();
+    let revoking = *first_kept.difference(&giver.owned).next().unwrap();
+    let in_transaction = Committer::Transaction(producer(1));
+    for _ in 0..2 {
+        assert_eq!(stage.commit(CLIENT, owner, handed_over, 5), Err(StaleMemberEpoch));
+        assert_eq!(stage.commit(in_transaction, owner, handed_over, 5), Err(IllegalGeneration));
+        assert_eq!(stage.commit(CLIENT, owner, revoking, 5), Ok(()));
+        stage.fail_over();
+    }
 }
 
 #[test]
