@@ -9,7 +9,7 @@ use hawser_protocol::kafka::messages::ListGroupsRequest;
 use serde::Serialize;
 use serde_json::json;
 
-use self::lag::Report;
+use self::lag::{Report, show_total};
 use crate::remote::{self, Brokers, Group, Isolation, Position, Target};
 use crate::show;
 
@@ -57,7 +57,7 @@ struct Listed {
     group: String,
     state: String,
     members: usize,
-    lag: i64,
+    lag: Option<i64>,
 }
 
 #[derive(Serialize)]
@@ -73,7 +73,7 @@ pub fn run(Arguments { target, command }: &Arguments) -> Result<()> {
     match command {
         Command::List => target.print(&list(brokers)?, |groups| {
             let rows = groups.iter().map(|it| {
-                [it.group.clone(), it.state.clone(), it.members.to_string(), it.lag.to_string()]
+                [it.group.clone(), it.state.clone(), it.members.to_string(), show_total(it.lag)]
             });
             show::table(["GROUP", "STATE", "MEMBERS", "LAG"], rows)
         }),

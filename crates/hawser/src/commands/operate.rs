@@ -184,12 +184,28 @@ impl OperationOptions {
         &self,
         operation: Operation,
         is_ours: impl Fn(&MoveStatus) -> bool,
-        is_done: impl Fn(&Status) -> bool,
+        have_ended: impl Fn(&Status) -> bool,
     ) -> Result<()> {
-        self.begin(operation)?;
-        if !self.plan && !self.no_wait {
-            progress::follow(&self.target, is_ours, is_done);
+        self.begin(operation.clone())?;
+        if self.plan || self.no_wait {
+            return Ok(());
         }
+        progress::follow(&self.target, is_ours, have_ended, || self.confirm_arrival(operation))
+    }
+
+    /// A move also ends when it is cancelled, or when a repair replaces its target. It has arrived
+    /// only if asking for it again would move nothing.
+    fn confirm_arrival(&self, operation: Operation) -> Result<()> {
+        if !matches!(operation, Operation::Reassign { .. } | Operation::MoveToDisk { .. }) {
+            return Ok(());
+        }
+        let plan = self.target.operate(operation, true);
+        let plan = plan.context("the move has ended, and may not have reached its target")?;
+        ensure!(
+            plan.moves.is_empty(),
+            "the move was cancelled or given up, and did not reach its target; \
+             `hawser topic describe` shows where the replicas are"
+        );
         Ok(())
     }
 }

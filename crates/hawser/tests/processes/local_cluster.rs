@@ -96,3 +96,12 @@ fn a_taken_port_is_named_and_no_node_is_left_running() -> Result<()> {
     assert_eq!(Vec::from_iter(ports.range().filter(answers)), [taken]);
     Ok(())
 }
+
+#[test]
+fn down_in_a_copy_of_the_folder_leaves_the_original_running() -> Result<()> {
+    let (cluster, copy) = (one_broker().start()?, tempfile::tempdir()?);
+    fs::copy(cluster.dir().join("cluster.json"), copy.path().join("cluster.json"))?;
+    hawser_harness::run(hawser().args(["cluster", "down", "--dir"]).arg(copy.path()))?;
+    assert!(cluster.is_running(1) && cluster.is_running(1001));
+    cluster.finish()
+}

@@ -114,3 +114,20 @@ fn moving_a_topic_that_is_both_compacted_and_expired_loses_no_key() -> Result<()
     assert_eq!(contents()?, numbers(0..1001));
     cluster.finish()
 }
+
+#[test]
+fn a_move_that_is_given_up_is_not_called_done() -> Result<()> {
+    let cluster = Cluster::builder().brokers(4).controllers(1).start()?;
+    say(&cluster, "topic create scans --partitions 1")?;
+    say(&cluster, "move scans 0 --to 1,2,3")?;
+    cluster.pause(4)?;
+    let mut mover = command(&cluster, "move scans 0 --to 1,2,4");
+    let complaint = std::thread::scope(|scope| {
+        let mover = scope.spawn(|| complaint_of(&mut mover));
+        wait_until("the move to be cancelled", || say(&cluster, "move scans 0 --cancel").is_ok())?;
+        anyhow::Ok(mover.join().expect("the command must fail"))
+    })?;
+    assert!(complaint.contains("did not reach its target"), "{complaint}");
+    cluster.kill(4)?;
+    cluster.finish()
+}

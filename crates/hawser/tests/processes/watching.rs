@@ -90,6 +90,16 @@ fn lag_is_reported_by_the_groups_coordinator_whoever_leads_the_partition() -> Re
 }
 
 #[test]
+fn a_lag_that_cannot_be_measured_is_listed_as_unknown() -> Result<()> {
+    let cluster = cluster_with_a_lagging_group(Cluster::builder().controllers(1), &[1])?;
+    cluster.kill(1)?;
+    let says = |words, text| say(&cluster, words).is_ok_and(|said| said.contains(text));
+    wait_until("the lag to be unknown", || says("group list", "unknown"))?;
+    wait_until("the same in JSON", || says("group list --json", r#""lag":null"#))?;
+    cluster.finish()
+}
+
+#[test]
 fn the_alerts_the_dashboard_and_the_guides_name_only_metrics_that_exist() -> Result<()> {
     let cluster = cluster_with_a_lagging_group(one_broker(), &[1])?;
     let mut missing = BTreeSet::new();

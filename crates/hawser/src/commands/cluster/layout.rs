@@ -7,12 +7,12 @@
 
 use std::fs;
 use std::hash::{BuildHasher, RandomState};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use hawser_node::config::{Override, Source};
 
-use super::manifest::{Manifest, Node};
+use super::manifest::{CONFIG_FILE, Manifest, Node, home_of};
 
 const FIRST_CONTROLLER_ID: u32 = 1001;
 const PORTS_PER_NODE: u32 = 3;
@@ -185,8 +185,8 @@ impl Shape {
             None => (index + 1, "broker", self.disks, Some(address(0))),
             Some(rank) => (FIRST_CONTROLLER_ID + rank, "controller", 1, None),
         };
-        let home = dir.join(format!("node-{id}"));
-        let config: PathBuf = home.join("node.toml");
+        let home = home_of(dir, id);
+        let config = home.join(CONFIG_FILE);
         Node {
             id,
             roles: vec![role.to_owned()],

@@ -8,6 +8,12 @@ use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
 const FILE: &str = "cluster.json";
+pub const CONFIG_FILE: &str = "node.toml";
+
+/// The folder with a node's configuration, text log and disks.
+pub fn home_of(dir: &Path, id: u32) -> PathBuf {
+    dir.join(format!("node-{id}"))
+}
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Manifest {
@@ -34,11 +40,18 @@ impl Manifest {
     /// `None` if the folder holds no cluster.
     pub fn read(dir: &Path) -> Result<Option<Self>> {
         let path = dir.join(FILE);
-        let manifest = match fs::read(&path) {
+        let read = match fs::read(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
-            bytes => bytes.and_then(|bytes| Ok(serde_json::from_slice(&bytes)?)),
+            bytes => bytes.and_then(|bytes| Ok(serde_json::from_slice::<Self>(&bytes)?)),
         };
-        manifest.with_context(|| format!("cannot read {}", path.display()))
+        let mut manifest = read.with_context(|| format!("cannot read {}", path.display()))?;
+        // In a copy of a cluster's folder, the file still names the original's nodes.
+        for node in &mut manifest.nodes {
+            if let Some(config) = node.command.last_mut() {
+                *config = home_of(dir, node.id).join(CONFIG_FILE);
+            }
+        }
+        Ok(Some(manifest))
     }
 
     /// A reader sees the old file or the new, never a part.

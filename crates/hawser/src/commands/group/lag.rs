@@ -12,8 +12,8 @@ use crate::show;
 pub struct Report {
     pub group: String,
     pub state: String,
-    /// The sum over the partitions whose lag is known.
-    pub lag: i64,
+    /// The sum over the partitions with a committed offset. `None` if the lag of any is unknown.
+    pub lag: Option<i64>,
     pub members: Vec<Member>,
     partitions: Vec<Row>,
 }
@@ -45,12 +45,13 @@ impl Report {
             let ends = brokers.locate_available(topic, Position::END).unwrap_or_default();
             partitions.extend(rows(topic, offsets, &ends, &members));
         }
-        let lag = partitions.iter().filter_map(|row| row.lag).sum();
+        let lag = partitions.iter().filter(|row| row.committed.is_some()).map(|row| row.lag).sum();
         Ok(Some(Self { group: group.0.to_owned(), state, lag, members, partitions }))
     }
 
     pub fn describe(&self) -> String {
         let Self { group, state, lag, members, .. } = self;
+        let lag = show_total(*lag);
         let readers: BTreeMap<_, _> =
             members.iter().map(|it| (&it.id, format!("{} at {}", it.client_id, it.host))).collect();
         let rows = self.partitions.iter().map(|row| {
@@ -65,6 +66,10 @@ impl Report {
             show::count(members.len(), "member")
         )
     }
+}
+
+pub fn show_total(lag: Option<i64>) -> String {
+    lag.map_or("unknown".to_owned(), |lag| lag.to_string())
 }
 
 fn rows(topic: &str, committed: &Offsets, ends: &Offsets, members: &[Member]) -> Vec<Row> {

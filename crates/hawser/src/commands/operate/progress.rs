@@ -2,6 +2,7 @@
 
 use std::time::{Duration, Instant};
 
+use anyhow::Result;
 use hawser_model::text::escape_line;
 use hawser_protocol::peer::admin::{MoveStatus, Status};
 use indicatif::{ProgressBar, ProgressStyle};
@@ -14,18 +15,20 @@ const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// How often a line is printed where there is no terminal to draw a bar on.
 const LINE_INTERVAL: Duration = Duration::from_secs(5);
 
+/// Once the moves `have_ended`, it says that they are done only if `confirm` succeeds.
 pub fn follow(
     target: &Target,
     is_ours: impl Fn(&MoveStatus) -> bool,
-    is_done: impl Fn(&Status) -> bool,
-) {
+    have_ended: impl Fn(&Status) -> bool,
+    confirm: impl FnOnce() -> Result<()>,
+) -> Result<()> {
     let style = ProgressStyle::with_template("{bar:30} {wide_msg}").expect("the template is valid");
     let bar =
         if target.json { ProgressBar::hidden() } else { ProgressBar::new(1).with_style(style) };
     let (began, mut last_line) = (Instant::now(), Instant::now());
     loop {
         match target.status() {
-            Ok(status) if is_done(&status) => break,
+            Ok(status) if have_ended(&status) => break,
             Ok(status) => {
                 let ours: Vec<_> = status.moves.iter().filter(|it| is_ours(it)).collect();
                 draw(&bar, &ours);
@@ -42,10 +45,12 @@ pub fn follow(
         std::thread::sleep(POLL_INTERVAL);
     }
     bar.finish_and_clear();
+    confirm()?;
     let seconds = began.elapsed().as_secs_f64();
     target.print(&json!({ "done": true, "seconds": seconds }), |_| {
         format!("Done in {seconds:.1} s.")
     });
+    Ok(())
 }
 
 fn draw(bar: &ProgressBar, moves: &[&MoveStatus]) {
