@@ -3,6 +3,16 @@
 groups:
   - name: hawser-availability
     rules:
+      - alert: HawserClusterDown
+        # Every other rule needs a live node. A job is known for a cluster's by what it reported in the past week.
+        expr: >
+          count by (job) (last_over_time(hawser_ready[1w])) unless count by (job) (hawser_ready)
+          or absent(hawser_ready) unless on () last_over_time(hawser_ready[1w])
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: No node of the cluster can be scraped
+          action: Start the controllers and the brokers. If they run, mend Prometheus's way to their HTTP ports.
       - alert: HawserPartitionsOffline
         expr: max by (job) (hawser_cluster_partitions_offline) > 0
         for: 1m
