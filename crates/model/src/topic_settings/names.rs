@@ -29,7 +29,7 @@ pub enum SettingValue {
         /// Fails with a description of the values that it takes.
         set: fn(&mut TopicSettings, &str) -> Result<(), &'static str>,
     },
-    /// Any value is accepted, since none could make a difference.
+    /// Any value of the default's type is accepted, since none could make a difference.
     Needless { default: &'static str, because: &'static str },
     /// Any other value is refused.
     Fixed { value: &'static str, because: &'static str },
@@ -122,13 +122,16 @@ impl TopicSetting {
         TOPIC_SETTINGS.iter().find(|setting| setting.name == name)
     }
 
-    /// This setting's value on a topic, formatted as Kafka would.
+    /// This setting's value on a topic: as it was written if the topic sets it, and otherwise
+    /// formatted as Kafka would.
     pub fn value_in(&self, settings: &TopicSettings) -> String {
+        if let Some(written) = settings.overrides.get(self.name) {
+            return written.clone();
+        }
         match self.value {
             SettingValue::Honoured { get, .. } => get(settings),
-            SettingValue::Fixed { value, .. } => value.to_owned(),
-            SettingValue::Needless { default, .. } => {
-                settings.overrides.get(self.name).map_or(default, String::as_str).to_owned()
+            SettingValue::Fixed { value, .. } | SettingValue::Needless { default: value, .. } => {
+                value.to_owned()
             }
         }
     }
@@ -147,14 +150,14 @@ impl TopicSettings {
     fn set(&mut self, name: &str, given: &str) -> Result<(), String> {
         let setting =
             TopicSetting::named(name).ok_or_else(|| format!("unknown topic setting {name}"))?;
+        let refusal = |wanted| format!("{name} must be {wanted}, not '{given}'");
         match setting.value {
-            SettingValue::Honoured { set, .. } => {
-                set(self, given).map_err(|wanted| format!("{name} must be {wanted}, not '{given}'"))
-            }
+            SettingValue::Honoured { set, .. } => set(self, given).map_err(refusal),
+            SettingValue::Needless { default, .. } => same_type(default, given).map_err(refusal),
             SettingValue::Fixed { value, because } if !given.eq_ignore_ascii_case(value) => {
                 Err(format!("{name} can only be {value}: {because}"))
             }
-            SettingValue::Fixed { .. } | SettingValue::Needless { .. } => Ok(()),
+            SettingValue::Fixed { .. } => Ok(()),
         }
     }
 }
@@ -179,6 +182,18 @@ const fn needless(
 
 const fn fixed(name: &'static str, value: &'static str, because: &'static str) -> TopicSetting {
     TopicSetting { name, value: SettingValue::Fixed { value, because } }
+}
+
+fn same_type(default: &str, given: &str) -> Parsed<()> {
+    let is_count = |text: &str| text.parse::<i64>().is_ok_and(|number| number >= 0);
+    let is_boolean = |text: &str| text.to_ascii_lowercase().parse::<bool>().is_ok();
+    if is_count(default) && !is_count(given) {
+        return Err("a whole number that is not negative");
+    }
+    if is_boolean(default) && !is_boolean(given) {
+        return Err("true or false");
+    }
+    Ok(())
 }
 
 fn put<T>(field: &mut T, value: Parsed<T>) -> Parsed<()> {
@@ -246,8 +261,27 @@ mod tests {
     fn every_described_value_can_be_set_again() {
         for setting in TOPIC_SETTINGS {
             let value = setting.value_in(&TopicSettings::default());
-            assert_eq!(setting.value_in(&with(setting.name, &value).unwrap()), value);
+            let parsed =
+                TopicSettings { overrides: BTreeMap::new(), ..with(setting.name, &value).unwrap() };
+            assert_eq!(setting.value_in(&parsed), value);
         }
+    }
+
+    #[test]
+    fn a_value_reads_back_as_it_was_written() {
+        for (name, value) in
+            [("cleanup.policy", "delete,compact"), ("min.cleanable.dirty.ratio", "0")]
+        {
+            let setting = TopicSetting::named(name).unwrap();
+            assert_eq!(setting.value_in(&with(name, value).unwrap()), value);
+        }
+    }
+
+    #[test]
+    fn a_setting_that_has_no_effect_still_takes_only_values_of_its_type() {
+        assert!(with("flush.ms", "banana").unwrap_err().contains("whole number"));
+        assert!(with("preallocate", "7").unwrap_err().contains("true or false"));
+        assert!(with("flush.ms", NEVER_MS).is_ok() && with("preallocate", "TRUE").is_ok());
     }
 
     #[test]

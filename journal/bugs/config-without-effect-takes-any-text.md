@@ -1,0 +1,13 @@
+# `flush.ms=banana` was accepted
+
+Fixed. A wrong answer. The review's clients 6.
+
+**How it showed.** The topic configs that have no effect took any text, where Kafka refuses a value of the wrong type.
+
+**Cause.** Their values were not looked at.
+
+**Fix.** Where the default is a number or a boolean, the value must be one too.
+
+**Cost.** A topic that already has such a value keeps it, and the next change of its configs is refused until that one is corrected.
+
+**Tests.** `a_setting_that_has_no_effect_still_takes_only_values_of_its_type`, which fails without the check.
