@@ -9,15 +9,16 @@ use hawser_protocol::peer::admin::{ClockStatus, FeatureStatus, Place, Status, To
 use hawser_protocol::peer::control::ReplicaReport;
 
 use super::index::place;
-use super::mover::describe_move;
+use super::mover::{describe_move, staying_brokers, target_places};
 use super::pending::PendingImage;
+use super::placement::listed_disks;
 use super::progress::ReplicaProgress;
 use super::repair::{Repair, RepairAction, places_of};
 use super::spread::is_as_requested;
 use super::unclean::{
     describe_gaps, gaps_that_no_replica_can_fill, running_candidates, unclean_election_command,
 };
-use crate::rules::{self, Comparison};
+use crate::rules::{self, Comparison, Health};
 
 const LONGEST_LIST: usize = 1000;
 
@@ -189,12 +190,14 @@ impl StatusSources<'_> {
         let Some(fault) = self.progress.fault(self.pending, replica) else {
             return format!("the replica on broker {} to catch up", replica.node);
         };
+        let nowhere = "its replica has nowhere to go; add or undrain a disk or broker";
         match self.repair.action(self.pending, place(replica)) {
             RepairAction::Stay => fault,
             RepairAction::Leave(_) if self.repair.is_unplaceable(id) => {
-                format!(
-                    "{fault}, and its replica has nowhere to go; add or undrain a disk or broker"
-                )
+                format!("{fault}, and {nowhere}")
+            }
+            RepairAction::Grace(_) if !self.has_disk_to_rebuild_on(id, replica) => {
+                format!("{fault}; unless it comes back, {nowhere}")
             }
             RepairAction::Leave(_) => format!("{fault}; its replica waits its turn to be rebuilt"),
             RepairAction::Grace(left) => {
@@ -205,6 +208,14 @@ impl StatusSources<'_> {
                 format!("{fault}; too many brokers are down to rebuild automatically")
             }
         }
+    }
+
+    /// Whether a healthy disk could take the replica's place.
+    fn has_disk_to_rebuild_on(&self, id: PartitionId, replica: &Replica) -> bool {
+        let staying = staying_brokers(&target_places(self.pending.partition(id)), place(replica));
+        let others = self.pending.cluster().brokers().filter(|it| !staying.contains(&it.id));
+        let mut disks = others.flat_map(|broker| listed_disks(self.pending, broker));
+        disks.any(|disk| self.pending.health(disk) == Health::Healthy)
     }
 
     fn move_status(&self, id: PartitionId) -> MoveStatus {

@@ -100,6 +100,18 @@ fn an_absent_brokers_replicas_are_rebuilt_only_after_its_grace() {
 }
 
 #[test]
+fn no_rebuild_is_promised_where_no_broker_could_take_the_replica() {
+    let mut world = impatient(3);
+    world.create_topic("scans", 1);
+
+    world.kill(A);
+    world.run_for(seconds(5));
+
+    let awaited = &world.status().under_replicated[0].waiting_for[0];
+    assert!(awaited.contains("nowhere to go"), "{awaited}");
+}
+
+#[test]
 fn a_repair_is_called_off_if_the_original_is_back_first() {
     let (mut world, scans) = with_a_slow_repair(4);
     world.start(A);
