@@ -4,7 +4,7 @@ Date: 2027-01-04. Status: superseded by [log-structured.md](log-structured.md). 
 The command lines behind its figures were not recorded.
 
 **Decision.** When a disk is busy and its rounds slow down, batches stay in the journal and segments get pointers
-([how](../docs/storage.md#deferring)). Under a heavy fleet load the device then writes 3.2 times what is acknowledged,
+(the store that did so has [since been replaced](log-structured.md)). Under a heavy fleet load the device then writes 3.2 times what is acknowledged,
 instead of 7 times. The price is slower cold history for as long as it is unsorted, and a good deal of code.
 
 ## The problem
