@@ -233,6 +233,10 @@ impl Disks {
     /// Gives each disk one write with all that the step has staged, and then its other commands.
     pub fn submit(&mut self, env: &mut Env) {
         for (&slot, disk) in self.disks.iter_mut().filter(|(_, disk)| disk.working().is_some()) {
+            let level = env.view.cluster.feature_level();
+            if disk.writes().is_new_level(level) {
+                env.out.push(Effect::Disk { slot, command: Command::SetLevel(level) });
+            }
             if let Some((ticket, changes)) = disk.writes().take_staged(env.view.now()) {
                 let witness = env.view.cluster.witness().expect("only a registered broker writes");
                 env.out.push(Effect::Disk {

@@ -21,6 +21,7 @@ use hawser_protocol::batch::{BatchHeader, PREFIX_BYTES};
 pub use self::log::{Log, Source};
 use self::log::{NewSegments, Uncommitted};
 use self::transient::Transient;
+use crate::disk_format::DiskFormat;
 use crate::journal::BLOCK;
 use crate::journal::group_commit::Layout;
 use crate::name::{FileId, JournalId, JournalPosition, Name};
@@ -57,7 +58,7 @@ pub struct Contents {
     /// The journal's files before the head's, and their sizes.
     pub sealed: BTreeMap<JournalId, u64>,
     /// Every file id that has been given out is less than this, which is even.
-    next_file: FileId,
+    pub next_file: FileId,
     /// The disk's *position*: the number of broker writes that it has applied. It leaps ahead when
     /// writes are lost to corruption.
     pub position: u64,
@@ -71,6 +72,7 @@ pub struct Contents {
     /// write clears it.
     pub lost_tails: Vec<ReplicaId>,
     pub logs: BTreeMap<ReplicaId, Log>,
+    pub format: DiskFormat,
 }
 
 hawser_format::schema! {
@@ -78,6 +80,7 @@ hawser_format::schema! {
         0 head: JournalPosition, 1 sealed: BTreeMap<JournalId, u64>, 2 next_file: FileId,
         3 position: u64, 4 witness: Option<Witness>, 5 closed_by: Option<BrokerEpoch>, 6 lossy: bool,
         7 lost_tails: Vec<ReplicaId>, 8 logs: BTreeMap<ReplicaId, Log>,
+        9 format: DiskFormat [since 3],
     }
 }
 
@@ -133,6 +136,7 @@ impl Contents {
     pub fn is_consistent(&self) -> bool {
         let is_known = |id: &FileId| *id < self.next_file;
         self.head.byte.is_multiple_of(BLOCK)
+            && DiskFormat::admits(self.format.level, self)
             && self.sealed.keys().all(|&file| file < self.head.file)
             && self.logs.values().all(|log| {
                 log.is_consistent(self.head) && log.history.segments().keys().all(is_known)
@@ -229,6 +233,10 @@ impl Catalog {
                     contents.lost_tails.clear();
                 }
                 Entry::Continue(next) => next_file = Some(next),
+                Entry::Raise(format) => {
+                    self.contents.format = format;
+                    format.key.into_iter().for_each(|key| self.retire_file_id(key.files_from));
+                }
                 Entry::Sorted(..) | Entry::GroupCommit | Entry::Bare => {}
             }
         }
@@ -323,7 +331,8 @@ impl Catalog {
         let most_files = (self.contents.sealed.len() as u64 / 16).clamp(8, MOST_JOURNAL_FILES);
         let limits = self.policy(replica_id).limits(&self.options);
         let (is_replaying, next_file) = (self.is_replaying, self.contents.next_file);
-        let mut new = NewSegments { limits, most_files, is_replaying, next_file };
+        let keyed_from = self.contents.format.key.map(|key| key.files_from).unwrap_or_default();
+        let mut new = NewSegments { limits, most_files, is_replaying, keyed_from, next_file };
         let changed = self.update(replica_id, |log| change(log, &mut new));
         self.contents.next_file = new.next_file;
         let changed = changed.unwrap_or_else(|| Err("precedes its creation".into()));

@@ -9,7 +9,7 @@
 use std::io;
 
 use bytes::{Buf, BufMut};
-use hawser_format::{FeatureLevel, Format};
+use hawser_format::Format;
 
 use crate::catalog::Contents;
 use crate::checksum::checksum;
@@ -83,7 +83,7 @@ impl CheckpointFiles {
 
     pub fn encode(&mut self, label: &Label, contents: &Contents) -> Vec<u8> {
         self.serial += 1;
-        let stored = hawser_format::encode_with(FeatureLevel::OLDEST, 0, |to| {
+        let stored = hawser_format::encode_with(contents.format.level, 0, |to| {
             to.begin_array(2);
             (self.serial, label.clone()).write(to);
             contents.write(to);

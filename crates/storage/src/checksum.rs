@@ -1,14 +1,4 @@
-//! Checksums, including salted ones that tie bytes to the place where they were written.
-//!
-//! # Invariant
-//!
-//! A salted checksum is valid only on the disk, in the file and at the position for which it was
-//! written. So a search for the next intact frame cannot be fooled by what a client put in a
-//! record.
-
-use hawser_model::DiskId;
-
-use crate::name::Name;
+//! Checksums, and the correction of one flipped bit by them.
 
 pub fn checksum(bytes: &[u8]) -> u32 {
     crc_fast::crc32_iscsi(bytes)
@@ -48,40 +38,6 @@ pub fn decode_despite_flipped_bit<T>(
             None
         })
     })
-}
-
-/// Identifies one file of one disk, and is mixed into its checksums.
-#[derive(Clone, Copy, Debug)]
-pub struct Salt(u64);
-
-impl Salt {
-    pub fn new(disk: DiskId, file: Name) -> Self {
-        Self(scramble(scramble(disk.get()) ^ file.serial()))
-    }
-
-    fn checksum(self, position: u64, bytes: &[u8]) -> u32 {
-        checksum(bytes) ^ (scramble(self.0 ^ position) >> 32) as u32
-    }
-
-    /// Fills the first four bytes with the salted checksum of the rest.
-    pub fn put_checksum(self, position: u64, bytes: &mut [u8]) {
-        let (sum, rest) = bytes.split_at_mut(SALTED_CHECKSUM_BYTES);
-        sum.copy_from_slice(&self.checksum(position, rest).to_le_bytes());
-    }
-
-    /// The bytes after the salted checksum, if they match it.
-    pub fn verify(self, position: u64, bytes: &[u8]) -> Option<&[u8]> {
-        let (sum, rest) = bytes.split_first_chunk()?;
-        (u32::from_le_bytes(*sum) == self.checksum(position, rest)).then_some(rest)
-    }
-}
-
-pub const SALTED_CHECKSUM_BYTES: usize = 4;
-
-fn scramble(value: u64) -> u64 {
-    const GOLDEN_RATIO: u64 = 0x9e37_79b9_7f4a_7c15;
-    let value = value.wrapping_add(GOLDEN_RATIO);
-    (value ^ (value >> 32)).wrapping_mul(GOLDEN_RATIO).rotate_left(29).wrapping_mul(GOLDEN_RATIO)
 }
 
 #[cfg(test)]

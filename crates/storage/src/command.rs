@@ -13,6 +13,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use hawser_format::FeatureLevel;
 use hawser_model::metadata::Witness;
 use hawser_model::{
     BrokerEpoch, LeaderEpoch, Offset, PartitionId, ReplicaId, Retention, Timestamp,
@@ -55,6 +56,9 @@ pub enum Command {
     /// machine's own wall clock is never used for that. Until this is given, nothing expires by
     /// age.
     SetTime(Timestamp),
+    /// Gives the cluster's feature level, at which all later writes are stored. The disk remembers
+    /// it, and ignores a lower one.
+    SetLevel(FeatureLevel),
     /// Sets a replica's retention settings, which are not remembered across a restart. Until this
     /// is given, none of the replica's records expire.
     Retain {

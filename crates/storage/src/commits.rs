@@ -17,11 +17,13 @@ use std::mem::take;
 use std::time::Duration;
 
 use bytes::BytesMut;
+use hawser_format::FeatureLevel;
 use hawser_model::Instant;
 
 pub use self::request::{Answer, Request, Serial};
 use crate::catalog::Catalog;
 use crate::command::Completion;
+use crate::disk_format::DiskFormat;
 use crate::files::Files;
 use crate::fs::is_full;
 use crate::journal::group_commit::{self, Layout};
@@ -61,6 +63,10 @@ pub struct Commits {
     /// group commit that has changes sets it.
     ticks_to_end_marker: Option<u8>,
     buffer: BytesMut,
+    /// The cluster's feature level. No request is written until the disk has reached it.
+    level: FeatureLevel,
+    /// Becomes the disk's key, unless it has one.
+    fresh_secret: [u64; 2],
 }
 
 /// What has been learnt about free space since the last tick.
@@ -83,6 +89,8 @@ pub struct Job {
 
 enum Kind {
     Commit(Request),
+    /// A group commit of one block, which raises the disk's feature level.
+    Raise(DiskFormat),
     /// Makes sure that the open file has space reserved up to this size, in bytes.
     Reserve(u64),
     /// Ends the open file, and goes on in the file `next`.
@@ -117,7 +125,13 @@ impl Commits {
             must_free_space: false,
             ticks_to_end_marker: None,
             buffer: BytesMut::new(),
+            level: catalog.contents.format.level,
+            fresh_secret: catalog.options.fixed_secret.unwrap_or_else(rand::random),
         }
+    }
+
+    pub fn raise_to(&mut self, level: FeatureLevel) {
+        self.level = self.level.max(level);
     }
 
     pub fn submit(&mut self, mut request: Request) {
@@ -201,10 +215,20 @@ impl Commits {
                 return Some(Kind::Reserve(needed + headroom_bytes));
             }
         }
-        if self.waiting.is_empty() || now < pacer.next_commit_at() {
+        let (format, next_file) = (catalog.contents.format, catalog.contents.next_file);
+        let must_raise = format.level < self.level;
+        if self.waiting.is_empty() && !must_raise || now < pacer.next_commit_at() {
             return None;
         } else if self.open.reserved_bytes < needed {
             return Some(Kind::Reserve(needed));
+        } else if must_raise {
+            let from = head.file.at(head.byte + BLOCK);
+            return Some(Kind::Raise(format.raised_to(
+                self.level,
+                self.fresh_secret,
+                from,
+                next_file,
+            )));
         }
         let free_bytes = self.open.reserved_bytes - head.byte - TRAILING_BYTES;
         let mut group = self.waiting.pop_front()?;
@@ -233,6 +257,10 @@ impl Commits {
         (self.open, self.buffer) = (job.open, job.buffer);
         match job.kind {
             Kind::Reserve(_) => {}
+            Kind::Raise(format) => {
+                let records = vec![Record::bare(Entry::Raise(format))];
+                catalog.apply(records, &job.layout).expect("it concerns no replica");
+            }
             Kind::Seal { next, .. } => {
                 catalog.contents.head.byte = job.layout.end;
                 catalog.continue_in(next);
@@ -277,6 +305,10 @@ impl Job {
         };
         match kind {
             Kind::Reserve(bytes) => open.reserve(*bytes)?,
+            Kind::Raise(format) => {
+                *layout = write(&[Record::bare(Entry::Raise(*format))])?;
+                files.folder.set_format(*format);
+            }
             Kind::Commit(group) => {
                 group.arrange();
                 *layout = write(&group.records)?;

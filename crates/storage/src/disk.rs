@@ -74,7 +74,7 @@ impl Disk {
     /// Queues a command. Never waits for I/O, even if the disk hangs.
     pub fn submit(&self, command: Command) {
         let queue = match command {
-            Command::Write { .. } => Some(WorkQueue::Journal),
+            Command::Write { .. } | Command::SetLevel(_) => Some(WorkQueue::Journal),
             Command::Read { .. } | Command::ReadHeaders { .. } | Command::FindTime { .. } => {
                 Some(WorkQueue::Reads)
             }

@@ -5,8 +5,10 @@ use std::io;
 use std::sync::Arc;
 
 use hawser_model::DiskId;
+use parking_lot::RwLock;
 
-use crate::checksum::Salt;
+use crate::disk_format::DiskFormat;
+use crate::frame::Salt;
 use crate::fs::{Access, File, FileSystem, Space, if_found};
 use crate::name::{CHECKPOINT_FILES, Name};
 use crate::opening::Owner;
@@ -25,11 +27,21 @@ hawser_format::schema! {
 pub struct Folder {
     pub fs: Arc<dyn FileSystem>,
     pub label: Label,
+    /// The catalog's, for the jobs that cannot look at the catalog.
+    format: RwLock<DiskFormat>,
 }
 
 impl Folder {
+    pub fn new(fs: Arc<dyn FileSystem>, label: Label, format: DiskFormat) -> Self {
+        Self { fs, label, format: format.into() }
+    }
+
+    pub fn set_format(&self, format: DiskFormat) {
+        *self.format.write() = format;
+    }
+
     pub fn salt(&self, name: Name) -> Salt {
-        Salt::new(self.label.disk, name)
+        Salt::new(self.label.disk, *self.format.read(), name)
     }
 
     pub fn list(&self) -> io::Result<BTreeSet<Name>> {

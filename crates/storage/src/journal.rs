@@ -42,7 +42,8 @@ impl OpenFile {
     ///
     /// A `spare` file is renamed for it. Writing over blocks that have been written before changes
     /// none of the file system's metadata, which on ext4 saves two thirds of an fsync's operations.
-    /// What is left in it cannot be misread, because checksums are salted with the file's number.
+    /// What is left in it cannot be misread, because tags depend on the file's number. Only a
+    /// keyed disk reuses files that have held batches, or a client could leave group commits there.
     pub fn create(
         folder: &Folder,
         id: JournalId,

@@ -7,7 +7,7 @@
 //!
 //! `disk` is the interface, and `recovery` opens it. The state `machine` makes every decision, in
 //! three parts: `commits`, `reads` and `maintenance`, which the `pacer` keeps within what the device
-//! can do. Each part hands out jobs of I/O and takes them back. The formats are in `frame`,
+//! can do. Each part hands out jobs of I/O and takes them back. The formats are in `disk_format`, `frame`,
 //! `record`, `journal`, `segment_file`, `state_file` and `checkpoint`. An `inspection` recovers a
 //! disk without changing it.
 //!
@@ -43,6 +43,7 @@ mod checksum;
 mod command;
 mod commits;
 mod disk;
+mod disk_format;
 mod files;
 mod folder;
 mod frame;
@@ -62,6 +63,7 @@ mod recovered;
 mod recovery;
 mod segment;
 mod segment_file;
+mod signposts;
 mod state_file;
 mod turn;
 mod walk;

@@ -75,6 +75,7 @@ impl Machine {
             Command::Compact { replica_id, order } => {
                 self.maintenance.compactor.add(replica_id, order, after)
             }
+            Command::SetLevel(level) => self.commits.raise_to(level),
             Command::SetTime(time) => self.maintenance.cluster_time = time,
             Command::Retain { replica_id, retention, compaction } => {
                 self.catalog.policies.insert(replica_id, Policy { retention, compaction });

@@ -120,7 +120,11 @@ impl Maintenance {
             retainer: Retainer::default(),
             fills: Fills::default(),
             compactor: Compactor::default(),
-            checkpointer: Checkpointer::new(label.clone(), checkpoint_files),
+            checkpointer: Checkpointer::new(
+                label.clone(),
+                checkpoint_files,
+                catalog.contents.format,
+            ),
             sorter: Sorter::new(catalog, now),
             scrub: Scrub::new(bookmark, label.disk, &catalog.options, now),
             needs_survey: true,

@@ -33,6 +33,9 @@ pub struct Options {
     pub scrub_period: Duration,
     /// The longest pause between one pass of the scrub and the next.
     pub scrub_pause: Duration,
+    /// For simulations, which must be repeatable: the secret that a disk takes for its key. Any
+    /// other disk draws one at random.
+    pub fixed_secret: Option<[u64; 2]>,
 }
 
 impl Default for Options {
@@ -48,6 +51,7 @@ impl Default for Options {
             scrub_bytes_per_second: 2 * MIB,
             scrub_period: Duration::from_secs(3 * 24 * 3600),
             scrub_pause: Duration::from_secs(20),
+            fixed_secret: None,
         }
     }
 }
@@ -66,6 +70,7 @@ impl Options {
             scrub_bytes_per_second: 64 * KIB,
             scrub_period: Duration::from_secs(3600),
             scrub_pause: Duration::from_secs(2),
+            fixed_secret: Some([1, 2]),
         }
     }
 

@@ -7,11 +7,13 @@
 //! producer state, and all that follows it can still be read.
 
 use bytes::Bytes;
+use hawser_format::FeatureLevel;
 use hawser_model::metadata::Witness;
 use hawser_model::{BrokerEpoch, CompactionMarks, LeaderEpoch, Offset, PartitionId, ReplicaId};
 use hawser_protocol::batch::BatchHeader;
 
 use crate::command::{Change, SavedState};
+use crate::disk_format::DiskFormat;
 use crate::name::JournalId;
 use crate::segment::Segment;
 
@@ -39,6 +41,8 @@ pub enum Entry {
     Continue(JournalId),
     /// Only its body matters: padding, a piece of producer state, a part of an index.
     Bare,
+    /// The disk writes in this format from the next group commit on.
+    Raise(DiskFormat),
 }
 
 /// Sums up the broker's writes in one group commit.
@@ -82,6 +86,7 @@ hawser_format::schema! {
         1 Sorted(header: BatchHeader, time_lead: u64),
         2 Replica(replica_id: ReplicaId, entry: LogEntry),
         3 GroupCommit, 4 Writes(writes: Writes), 5 Continue(next: JournalId), 6 Bare,
+        7 Raise(format: DiskFormat) [since 3],
     }
     struct Writes { 0 count: u64, 1 witness: Witness, 2 closed_by: Option<BrokerEpoch> }
     enum LogEntry {
@@ -94,6 +99,11 @@ hawser_format::schema! {
 }
 
 impl Entry {
+    /// The level at which it is written, on a disk that is at `level`.
+    pub fn level(&self, level: FeatureLevel) -> FeatureLevel {
+        if let Self::Raise(format) = self { format.level } else { level }
+    }
+
     pub fn batch_header(&self) -> Option<BatchHeader> {
         match *self {
             Self::Appended(_, header, _) | Self::Sorted(header, _) => Some(header),

@@ -20,6 +20,7 @@ pub use self::verify::walk_past_gaps;
 use crate::catalog::Catalog;
 use crate::checkpoint::{CheckpointFiles, Loaded};
 use crate::commits::{Commits, Request};
+use crate::disk_format::DiskFormat;
 use crate::files::Files;
 use crate::folder::{Folder, Label};
 use crate::fs::{Access, Claim, FileSystem, if_found};
@@ -31,6 +32,7 @@ use crate::name::{JournalId, Name};
 use crate::opening::{OpenError, Owner};
 use crate::options::Options;
 use crate::recovered::Recovered;
+use crate::signposts::Signposts;
 
 /// How far a disk that has lost writes advances its count of writes, so that no count is reported
 /// twice. It is more than any journal holds after its checkpoint.
@@ -73,8 +75,9 @@ pub fn open(
         None => label(&fs, Label { disk: fresh_id, owner: owner.clone() }, &options)?,
     };
     let mut catalog = Catalog::new(contents, options.clone());
-    let mut files =
-        Files { folder: Folder { fs, label }, indexes: Indexes::new(&options), options };
+    let folder = Folder::new(fs, label, catalog.contents.format);
+    let (indexes, signposts) = (Indexes::new(&options), Signposts::new(&options));
+    let mut files = Files { folder, indexes, signposts, options };
     let (folder, mut checkpointed) = (&files.folder, catalog.head().file);
     let listed = folder.list()?;
     let mut next_file = retire_ids(&listed, &mut catalog);
@@ -139,7 +142,7 @@ fn load(fs: &dyn FileSystem, owner: &Owner) -> Result<Option<Loaded>, OpenError>
 }
 
 fn label(fs: &Arc<dyn FileSystem>, label: Label, options: &Options) -> Result<Loaded, OpenError> {
-    let folder = Folder { fs: fs.clone(), label };
+    let folder = Folder::new(fs.clone(), label, DiskFormat::default());
     // An earlier attempt may have come as far as the first journal file.
     if folder.list()?.iter().any(|name| *name != Name::Journal(JournalId(0))) {
         let advice = "it holds data but no checkpoint; empty it to use it as a new disk";
@@ -173,6 +176,7 @@ fn replay<'a>(folder: &'a Folder, catalog: &mut Catalog) -> Result<(Replay<'a>, 
             tracing::error!(disk = %folder.label.disk, "journal abandoned: {illegal}");
             return Ok((replay, true));
         }
+        folder.set_format(catalog.contents.format);
     }
     let is_lossy = replay.has_lost_writes();
     Ok((replay, is_lossy))
@@ -181,7 +185,7 @@ fn replay<'a>(folder: &'a Folder, catalog: &mut Catalog) -> Result<(Replay<'a>, 
 /// Goes on in a new file, and takes a checkpoint there, so that what lies beyond the corruption is
 /// never replayed.
 fn abandon_journal(
-    Files { folder, indexes, options }: &Files,
+    Files { folder, indexes, options, .. }: &Files,
     catalog: &mut Catalog,
     checkpoint_files: &mut CheckpointFiles,
     next: JournalId,

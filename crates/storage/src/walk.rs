@@ -4,8 +4,8 @@
 //! has been moved or deleted meanwhile looks corrupt to the walk. So the walk only reports what it
 //! has met, and the catalog opens a gap only if the batch should still be there.
 //!
-//! In each segment it first reads the segment's own file, which it bisects, and then the part that
-//! is still in the journal, which it finds by the journal files' indexes.
+//! In each segment it first reads the segment's own file, which it bisects if that is keyed, and
+//! then the part that is still in the journal, which it finds by the journal files' indexes.
 //!
 //! # Invariant
 //!
@@ -29,6 +29,7 @@ use crate::name::{FileId, JournalId, Name};
 use crate::record::Entry;
 use crate::segment::{BEFORE_ALL_TIME, Segment, Unsorted};
 use crate::segment_file::greatest_time_through;
+use crate::signposts::Signpost;
 use crate::turn::Turn;
 
 /// Breaks when the walk is over.
@@ -130,6 +131,12 @@ impl Walk {
     }
 }
 
+fn signpost(frame: &Frame) -> Option<Signpost> {
+    let Entry::Sorted(header, lead) = &frame.entry else { return None };
+    let greatest_time = greatest_time_through(header, *lead);
+    Some(Signpost { position: frame.position, base: header.base, greatest_time })
+}
+
 struct Walker<'a> {
     walk: &'a mut Walk,
     files: &'a Files,
@@ -163,21 +170,15 @@ impl Walker<'_> {
         }
     }
 
-    /// Bisects the segment's own file down to the next batch, and reads on from there up to `end`.
+    /// Finds the next batch in the segment's own file, and reads on from there up to `end`.
     fn walk_file(&mut self, segment: &Segment, end: Offset) -> io::Result<Flow> {
         let (name, bytes) = (segment.name(self.walk.replica_id), segment.sorted.bytes);
         let mut scanner = Scanner::open(&self.files.folder, name, self.walk.access, bytes)?;
         let mut cursor = self.cursor_in(segment, false, 0..bytes, segment.start);
         while cursor.high - cursor.low > self.files.options.seek_bytes() {
-            let middle = cursor.low.midpoint(cursor.high);
-            match scanner.search(middle..cursor.high)? {
-                Some(Frame { position, entry: Entry::Sorted(header, lead), .. })
-                    if header.base <= self.next()
-                        || greatest_time_through(&header, lead) < self.walk.earliest =>
-                {
-                    (cursor.low, cursor.offset) = (position, header.base);
-                }
-                _ => cursor.high = middle,
+            match scanner.is_keyed() {
+                true => self.bisect_file(&mut scanner, &mut cursor)?,
+                false => self.follow_frames(&mut scanner, segment, &mut cursor)?,
             }
             if self.turn.is_over() {
                 self.walk.cursor = Some(cursor);
@@ -198,6 +199,53 @@ impl Walker<'_> {
             self.pass(end); // Compaction may have left no batch for the last offsets.
         }
         Ok(flow)
+    }
+
+    /// Halves the part of a keyed file in which the next batch may be.
+    fn bisect_file(&self, scanner: &mut Scanner, cursor: &mut Cursor) -> io::Result<()> {
+        let middle = cursor.low.midpoint(cursor.high);
+        let found = scanner.search(middle..cursor.high)?.as_ref().and_then(signpost);
+        match found.filter(|found| self.may_begin_at(found)) {
+            Some(found) => (cursor.low, cursor.offset) = (found.position, found.base),
+            None => cursor.high = middle,
+        }
+        Ok(())
+    }
+
+    /// Narrows the cursor in a file that is not keyed, without looking into any batch.
+    fn follow_frames(
+        &self,
+        scanner: &mut Scanner,
+        segment: &Segment,
+        cursor: &mut Cursor,
+    ) -> io::Result<()> {
+        let (signposts, from) = (&self.files.signposts, cursor.low);
+        let known = signposts.last(segment.id, |it| self.may_begin_at(it));
+        if let Some(known) = known.filter(|it| (cursor.low..cursor.high).contains(&it.position)) {
+            (cursor.low, cursor.offset) = (known.position, known.base);
+        }
+        scanner.read_ahead_bytes = self.files.options.seek_bytes();
+        let offsets = cursor.offset..segment.sorted.end;
+        let mut rest = Stretch { bytes: cursor.low..cursor.high, offsets };
+        while cursor.low == from || !self.turn.is_over() {
+            let found = match scanner.step(&mut rest)? {
+                Step::Batch(_, frame) => signpost(&frame).filter(|it| self.may_begin_at(it)),
+                Step::Corrupt(..) => continue,
+                Step::End => None,
+            };
+            let Some(found) = found else {
+                cursor.high = cursor.low;
+                break;
+            };
+            (cursor.low, cursor.offset) = (found.position, found.base);
+            signposts.offer(segment.id, found);
+        }
+        Ok(())
+    }
+
+    /// Whether no batch before this one is wanted.
+    fn may_begin_at(&self, batch: &Signpost) -> bool {
+        batch.base <= self.next() || batch.greatest_time < self.walk.earliest
     }
 
     fn walk_journal(

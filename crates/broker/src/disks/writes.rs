@@ -8,7 +8,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use hawser_model::{Instant, ReplicaId};
+use hawser_model::{FeatureLevel, Instant, ReplicaId};
 use hawser_protocol::batch::Batch;
 use hawser_replication::LocalReplica;
 use hawser_storage::{Change, Ticket};
@@ -23,6 +23,8 @@ pub struct Writes {
     awaiting_fsync: VecDeque<Write>,
     fsync_waits: WaitHistogram,
     is_closed: bool,
+    /// The feature level that the disk was last given.
+    level: FeatureLevel,
 }
 
 struct Write {
@@ -66,6 +68,11 @@ impl Writes {
             assert!(!self.is_closed, "the mark of a clean shutdown is a disk's last write");
             self.staged_replicas.push(replica.id);
         }
+    }
+
+    /// Whether the disk has yet to be given this feature level. It then counts as given.
+    pub fn is_new_level(&mut self, level: FeatureLevel) -> bool {
+        std::mem::replace(&mut self.level, level) < level
     }
 
     /// Makes one write of all that is staged, if anything is.

@@ -83,6 +83,8 @@ pub struct NewSegments {
     /// Recovery does not know the limits that ended a segment. So it continues none that has a
     /// file: that file may have been removed since, along with the segment as it really ended.
     pub is_replaying: bool,
+    /// Segments before this one are not continued, because their frames are not keyed.
+    pub keyed_from: FileId,
     pub next_file: FileId,
 }
 
@@ -209,6 +211,7 @@ impl Log {
             let is_near = |it: Unsorted| position.file.0 - it.first.file.0 < new.most_files;
             let continued = self.history.ending_at(header.base).copied().filter(|it| {
                 it.origin == Origin::Append
+                    && it.id >= new.keyed_from
                     && !batch.follows_truncation
                     && !(new.is_replaying && it.sorted.bytes > 0)
                     && it.unsorted.is_none_or(is_near)

@@ -13,8 +13,8 @@ use bytes::Bytes;
 use hawser_model::Offset;
 use hawser_protocol::batch::BatchHeader;
 
-use super::{Frame, MARKER, MOST_HEADER_BYTES, decode};
-use crate::checksum::{SALTED_CHECKSUM_BYTES, Salt, decode_despite_flipped_bit};
+use super::{Frame, MOST_HEADER_BYTES, Salt, decode};
+use crate::checksum::decode_despite_flipped_bit;
 use crate::folder::Folder;
 use crate::fs::{Access, AlignedBuffer, BLOCK_BYTES, File};
 use crate::name::Name;
@@ -62,6 +62,11 @@ impl Scanner {
         Ok(Self { file, salt, access, end, read_ahead_bytes: 0, covered, window })
     }
 
+    /// Whether [`Self::search`] can be trusted within clients' bytes, anywhere in the file.
+    pub fn is_keyed(&self) -> bool {
+        self.salt.scheme(0).is_keyed()
+    }
+
     /// The bytes in the range, unchecked, as far as the file reaches.
     pub fn bytes(&mut self, range: Range<u64>) -> io::Result<Bytes> {
         let within = self.load(range)?;
@@ -105,10 +110,14 @@ impl Scanner {
     pub fn search(&mut self, range: Range<u64>) -> io::Result<Option<Frame>> {
         let (mut from, mut step) = (range.start, SEARCH_BYTES.start);
         while from < range.end {
-            let until = range.end.min(from + step);
+            let scheme = self.salt.scheme(from);
+            let until = range.end.min(from + step).min(self.salt.scheme_end(from));
             let bytes = self.bytes(from..until + MOST_HEADER_BYTES as u64)?;
-            let Some(markers) = bytes.get(SALTED_CHECKSUM_BYTES..) else { break };
-            let candidates = memchr::memchr_iter(MARKER, markers);
+            let Some(markers) = bytes.get(scheme.sum_bytes()..) else { break };
+            let marker = memchr::memmem::Finder::new(scheme.marker());
+            // Markers may overlap, as when both their bytes are the same.
+            let next = |&skip: &usize| Some(skip + 1 + marker.find(&markers[skip + 1..])?);
+            let candidates = std::iter::successors(marker.find(markers), next);
             let found = candidates
                 .take_while(|&skip| from + (skip as u64) < until)
                 .find_map(|skip| decode(self.salt, from + skip as u64, &bytes[skip..])?.ok());

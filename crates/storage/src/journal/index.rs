@@ -17,8 +17,7 @@ use hawser_format::FeatureLevel;
 use hawser_model::{Offset, ReplicaId, Timestamp};
 use hawser_protocol::batch::BatchHeader;
 
-use crate::checksum::Salt;
-use crate::frame::{self, BARE_HEADER_BYTES, Scanner, Stretch};
+use crate::frame::{self, Salt, Scanner, Stretch, bare_header_bytes};
 use crate::record::Entry;
 
 /// A replica's id (8) and the position of its frame (8). The size is fixed so that the directory can
@@ -78,7 +77,7 @@ impl Index {
     }
 
     pub fn encode(&self, salt: Salt) -> BytesMut {
-        let first = (BARE_HEADER_BYTES + self.runs.len() * DIRECTORY_ENTRY_BYTES) as u64;
+        let first = (bare_header_bytes(salt, 0) + self.runs.len() * DIRECTORY_ENTRY_BYTES) as u64;
         let (mut directory, mut frames) = (Vec::new(), BytesMut::new());
         for (replica_id, runs) in &self.runs {
             let body = encode_runs(runs);

@@ -56,6 +56,8 @@ impl<'a> Replay<'a> {
             let to_rewrite = std::mem::take(&mut self.to_rewrite);
             *self = Self { to_rewrite, ..Self::open(self.folder, at.file)? };
         }
+        // The group commit before may have brought the key.
+        self.scanner.salt = self.folder.salt(Name::Journal(at.file));
         let Some(found) = group_commit::read(&mut self.scanner, at.byte)? else {
             let is_cut_short = self.scanner.end < at.byte + BLOCK;
             self.has_lost_writes = !self.is_written || is_cut_short || self.goes_on_after(at)?;

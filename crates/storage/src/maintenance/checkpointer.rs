@@ -17,6 +17,7 @@ use hawser_model::ReplicaId;
 
 use super::context::Context;
 use crate::checkpoint::CheckpointFiles;
+use crate::disk_format::DiskFormat;
 use crate::files::Files;
 use crate::folder::Label;
 use crate::name::{JournalId, Name};
@@ -30,6 +31,8 @@ const LEAST_INLINE_BYTES: u64 = 2048;
 pub struct Checkpointer {
     label: Label,
     files: CheckpointFiles,
+    /// The format of the last checkpoint. A new key must not stay in the journal alone.
+    format: DiskFormat,
     /// Whether to take a checkpoint although no file has been sealed since the last.
     pub is_wanted: bool,
     step: Option<Step>,
@@ -50,12 +53,16 @@ pub enum Job {
 }
 
 impl Checkpointer {
-    pub fn new(label: Label, files: CheckpointFiles) -> Self {
-        Self { label, files, is_wanted: false, step: None, freed: Vec::new() }
+    pub fn new(label: Label, files: CheckpointFiles, format: DiskFormat) -> Self {
+        Self { label, files, format, is_wanted: false, step: None, freed: Vec::new() }
     }
 
     pub fn has_work(&self, cx: &Context) -> bool {
-        self.is_wanted || self.step.is_some() || cx.commits.checkpointed < cx.catalog.head().file
+        let has_new_format = self.format != cx.catalog.contents.format;
+        self.is_wanted
+            || has_new_format
+            || self.step.is_some()
+            || cx.commits.checkpointed < cx.catalog.head().file
     }
 
     pub fn next_job(&mut self, cx: &mut Context) -> Job {
@@ -74,7 +81,7 @@ impl Checkpointer {
                 return job;
             }
         }
-        (self.is_wanted, self.step) = (false, None);
+        (self.is_wanted, self.step, self.format) = (false, None, cx.catalog.contents.format);
         for unused in cx.catalog.survey().unused {
             cx.catalog.contents.sealed.remove(&unused);
             self.freed.push(unused);
@@ -106,10 +113,18 @@ impl Checkpointer {
                 (self.files, self.is_wanted) = (files, self.is_wanted || !had_space);
                 if had_space {
                     cx.commits.checkpointed = head;
-                    cx.commits.spares.extend(self.freed.drain(..).map(|id| (id, cx.now.instant)));
+                    self.freed.drain(..).for_each(|id| free(id, cx));
                 }
             }
         }
+    }
+}
+
+/// Without a key, clients' bytes in a reused file could pass for its group commits.
+fn free(id: JournalId, cx: &mut Context) {
+    match cx.catalog.contents.format.key {
+        Some(_) => cx.commits.spares.push_back((id, cx.now.instant)),
+        None => cx.catalog.garbage.extend([Name::Index(id), Name::Journal(id)]),
     }
 }
 

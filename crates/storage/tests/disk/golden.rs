@@ -4,21 +4,19 @@ use std::path::Path;
 use std::time::Duration;
 use std::{env, fs};
 
+use hawser_format::FeatureLevel;
 use hawser_model::{LeaderEpoch, Offset};
 use hawser_storage::fs::{Access, FileSystem};
 use hawser_storage::{Change, Options, SavedState};
 
 use crate::rig::{REPLICA, Rig, batches, offsets, quiet};
 
-/// Under `tests/golden`. Its number is the feature level. To write it again, delete it and run this
-/// test with `HAWSER_UPDATE_GOLDEN=1`, which is allowed only until that level has been released.
-const DISK: &str = "disk.2";
 const LARGE_STATE: [u8; 2100] = [0; 2100];
 
 /// It has every kind of file, and batches that are backfilled, sorted, in a sealed journal file,
 /// beyond the checkpoint, and uncommitted.
-fn write_disk() {
-    let mut rig = Rig::with(Options { scrub_bytes_per_second: 1, ..quiet() });
+fn write_disk(level: FeatureLevel) {
+    let mut rig = Rig::at_level(level, Options { scrub_bytes_per_second: 1, ..quiet() });
     let (at, start) = (Offset::new(3), Offset::new(1));
     let state = SavedState::Full(LARGE_STATE.to_vec().into());
     rig.write(Change::Jump { replica_id: REPLICA, at, start, state });
@@ -37,16 +35,22 @@ fn write_disk() {
     ]);
     rig.pass(Duration::from_secs(3));
     for name in rig.files("") {
-        hawser_golden::check_bytes(&format!("{DISK}/{name}"), &rig.contents(&name));
+        hawser_golden::check_bytes(&format!("disk.{level}/{name}"), &rig.contents(&name));
     }
 }
 
 #[test]
 fn a_disk_that_an_earlier_build_wrote_still_opens() {
-    let folder = Path::new("tests/golden").join(DISK);
+    (FeatureLevel::OLDEST.get()..=FeatureLevel::NEWEST.get()).map(FeatureLevel::new).for_each(open);
+}
+
+/// To write a level's disk again, delete it and run the test with `HAWSER_UPDATE_GOLDEN=1`, which
+/// is allowed only until that level has been released.
+fn open(level: FeatureLevel) {
+    let folder = Path::new("tests/golden").join(format!("disk.{level}"));
     if env::var_os("HAWSER_UPDATE_GOLDEN").is_some() && !folder.exists() {
         fs::create_dir_all(&folder).unwrap();
-        write_disk();
+        write_disk(level);
     }
     let mut rig = Rig::keeping_in(".journal", Options::tiny());
     rig.memory.wipe();

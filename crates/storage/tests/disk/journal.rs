@@ -6,7 +6,7 @@ use hawser_model::{BrokerEpoch, Offset, ReplicaId};
 use hawser_storage::fs::BLOCK_BYTES;
 use hawser_storage::{Change, Options, WorkQueue};
 
-use crate::rig::{REPLICA, Rig, batch, batches, offsets, partition};
+use crate::rig::{REPLICA, Rig, batch, batches, offsets, partition, quiet};
 
 /// Flips a bit in the header of the group commit that holds this record.
 fn corrupt_group_commit(rig: &Rig, offset: u64) {
@@ -202,7 +202,7 @@ fn one_flipped_bit_costs_nothing_in_the_last_group_commit_or_in_an_uncommitted_b
 #[test]
 fn corrupted_framing_makes_the_disk_lossy_until_the_next_write() {
     for corrupted in 0..11 {
-        let mut rig = Rig::new();
+        let mut rig = Rig::with(Options { journal_file_bytes: 1 << 20, ..quiet() });
         (0..12).for_each(|n| rig.append(n..n + 1));
         corrupt_group_commit(&rig, corrupted);
 

@@ -3,6 +3,7 @@
 mod compaction;
 mod corrupt;
 mod faults;
+mod forgery;
 mod golden;
 mod journal;
 mod maintenance;

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use hawser_format::FeatureLevel;
 use hawser_model::{DiskId, NodeId, Now};
 use hawser_storage::fs::{BLOCK_BYTES, FileSystem, MemoryFileSystem};
 use hawser_storage::{Disk, OpenError, Options, Owner, Recovered, check_owner};
@@ -95,7 +96,8 @@ fn stamp_with_a_later_level(rig: &Rig, name: &str, at: usize) {
 fn an_intact_entry_of_a_newer_build_is_refused_and_the_disk_left_untouched() {
     const GROUP_COMMIT_HEADER_BYTES: usize = 32;
     for frame in [0, GROUP_COMMIT_HEADER_BYTES] {
-        let mut rig = Rig::new();
+        // Frames of this level can be made without the disk's key.
+        let mut rig = Rig::at_level(FeatureLevel::OLDEST, quiet());
         rig.append(0..1);
         let (name, at) = rig.find(".journal", 0);
         let start = at as usize / BLOCK_BYTES * BLOCK_BYTES;

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use hawser_format::FeatureLevel;
 use hawser_model::metadata::{Position, Witness};
 use hawser_model::{DiskId, Now};
 use hawser_model::{
@@ -89,11 +90,16 @@ impl Rig {
     }
 
     pub fn with(options: Options) -> Self {
+        Self::at_level(FeatureLevel::NEWEST, options)
+    }
+
+    pub fn at_level(level: FeatureLevel, options: Options) -> Self {
         let memory = MemoryFileSystem::new();
         let faulty = FaultyFileSystem::new(Arc::new(memory.clone()));
         let (now, heard, disk, ticket) = Default::default();
         let mut rig = Self { memory, faulty, options, now, heard, disk, ticket };
         rig.restart();
+        rig.submit(Command::SetLevel(level));
         rig.write(Change::Create { replica_id: REPLICA, partition: partition(REPLICA) });
         rig
     }

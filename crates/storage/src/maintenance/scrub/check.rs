@@ -90,9 +90,13 @@ impl SegmentCheck {
         found: &mut Vec<Corruption>,
     ) -> io::Result<u64> {
         let (name, rest) = (self.segment.name(self.replica_id), &mut self.rest);
-        let (from, mut scanner) =
-            (rest.bytes.start, Scanner::open(&files.folder, name, Access::Direct, rest.bytes.end)?);
+        let mut scanner = Scanner::open(&files.folder, name, Access::Direct, rest.bytes.end)?;
         scanner.read_ahead_bytes = bytes;
+        if !self.is_aligned && !scanner.is_keyed() {
+            // A search could find a frame that a client has forged.
+            (rest.bytes.start, self.is_aligned) = (0, true);
+        }
+        let from = rest.bytes.start;
         if !std::mem::replace(&mut self.is_aligned, true) {
             let first = scanner.search(rest.bytes.clone())?;
             let first =

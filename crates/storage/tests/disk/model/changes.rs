@@ -13,12 +13,12 @@ use crate::rig::{batch, partition};
 
 const REPLICAS: u64 = 5;
 
-/// Also applies it to the reference.
-pub fn draw(random: &mut SmallRng, reference: &mut Reference) -> Change {
+/// Also applies it to the reference. Records are filled with `filler`, unless that is empty.
+pub fn draw(random: &mut SmallRng, reference: &mut Reference, filler: &[u8]) -> Change {
     let replica_id = ReplicaId::new(random.random_range(0..REPLICAS));
     let change = match reference.logs.get_mut(&replica_id) {
         None => Change::Create { replica_id, partition: partition(replica_id) },
-        Some(log) => draw_for(random, replica_id, log),
+        Some(log) => draw_for(random, replica_id, log, filler),
     };
     reference.apply(change.clone(), random.random());
     change
@@ -29,7 +29,7 @@ fn saved_state(random: &mut SmallRng) -> SavedState {
     kind(state(random))
 }
 
-fn draw_for(random: &mut SmallRng, replica_id: ReplicaId, log: &mut Log) -> Change {
+fn draw_for(random: &mut SmallRng, replica_id: ReplicaId, log: &mut Log, filler: &[u8]) -> Change {
     match random.random_range(0..100) {
         0 => Change::Delete { replica_id },
         1..6 => Change::Truncate { replica_id, end: boundary(random, &log.batches, log.committed) },
@@ -40,7 +40,7 @@ fn draw_for(random: &mut SmallRng, replica_id: ReplicaId, log: &mut Log) -> Chan
         }
         22..26 => {
             let from = log.end();
-            log.batches.extend(batches(random, from, 20));
+            log.batches.extend(batches(random, from, 20, filler));
             log.jumped_over.push(from..log.end());
             let start =
                 if random.random_bool(0.2) { between(random, from, log.end()) } else { log.start };
@@ -51,7 +51,7 @@ fn draw_for(random: &mut SmallRng, replica_id: ReplicaId, log: &mut Log) -> Chan
         }
         26..29 => Change::Trim { replica_id, start: between(random, log.start, log.committed) },
         _ => {
-            let batches = batches(random, log.end(), 4);
+            let batches = batches(random, log.end(), 4, filler);
             let all: Vec<Batch> = log.batches.iter().chain(&batches).cloned().collect();
             Change::Append { replica_id, batches, committed: boundary(random, &all, log.committed) }
         }
@@ -68,7 +68,7 @@ fn boundary(random: &mut SmallRng, batches: &[Batch], least: Offset) -> Offset {
     *ends.chain([least]).collect::<Vec<_>>().choose(random).unwrap()
 }
 
-fn batches(random: &mut SmallRng, mut base: Offset, most: usize) -> Vec<Batch> {
+fn batches(random: &mut SmallRng, mut base: Offset, most: usize, filler: &[u8]) -> Vec<Batch> {
     let mut batches = Vec::new();
     // Stretches of the log have large batches.
     let usual_size = if base.get() / 60 % 3 == 1 { 1200 } else { 40 };
@@ -81,7 +81,9 @@ fn batches(random: &mut SmallRng, mut base: Offset, most: usize) -> Vec<Batch> {
             1..10 => 1500,
             _ => usual_size,
         };
-        batches.push(batch(base, &times, &vec![random.random(); size]));
+        let plain = [random.random()];
+        let value = if filler.is_empty() { &plain } else { filler }.iter().copied().cycle();
+        batches.push(batch(base, &times, &Vec::from_iter(value.take(size))));
         base = base + records;
     }
     batches

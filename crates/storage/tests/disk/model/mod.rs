@@ -15,9 +15,10 @@ use std::panic::RefUnwindSafe;
 use std::sync::Arc;
 use std::time::Duration;
 
+use hawser_format::FeatureLevel;
 use hawser_model::{BrokerEpoch, DiskId, Now, Offset, ReplicaId, Timestamp};
 use hawser_protocol::peer::backfill::Chunk;
-use hawser_storage::fs::MemoryFileSystem;
+use hawser_storage::fs::{BLOCK_BYTES, FileSystem, MemoryFileSystem};
 use hawser_storage::{
     Change, Command, Disk, Options, Priority, ReadId, Ticket, TimeQuery, WorkQueue,
 };
@@ -138,6 +139,8 @@ struct World {
     /// The ranges that the disk has reported missing, by replica instance.
     admitted: Vec<(u64, Range<Offset>)>,
     has_journal_corrupted: bool,
+    /// When the disk is next given the newest feature level. Until then it writes at the oldest.
+    writes_until_raised: usize,
 }
 
 impl World {
@@ -159,6 +162,7 @@ impl World {
             questions: BTreeMap::new(),
             admitted: Vec::new(),
             has_journal_corrupted: false,
+            writes_until_raised: [0, 0, 20, 100, 300][seed as usize % 5],
         }
     }
 
@@ -217,6 +221,10 @@ impl World {
     fn step(&mut self, work_queues: &WorkQueues) {
         match self.random.random_range(0..100) {
             _ if self.fs.has_died() => {}
+            _ if self.references.len() > self.writes_until_raised => {
+                work_queues.disk.submit(Command::SetLevel(FeatureLevel::NEWEST));
+                self.writes_until_raised += 100;
+            }
             90.. if self.is_wide => self.step_widely(work_queues),
             0..22 => self.write_at_random(work_queues),
             22..30 => self.ask(work_queues),
@@ -260,13 +268,21 @@ impl World {
     fn write_at_random(&mut self, work_queues: &WorkQueues) {
         let mut next = Reference { closed_by: None, ..self.latest().clone() };
         let count = self.random.random_range(0..4);
+        let filler = if self.random.random_bool(0.2) { self.own_frames() } else { Vec::new() };
         let mut changes: Vec<_> =
-            (0..count).map(|_| changes::draw(&mut self.random, &mut next)).collect();
+            (0..count).map(|_| changes::draw(&mut self.random, &mut next, &filler)).collect();
         if self.random.random_bool(0.05) {
             changes.push(Change::Close { broker_epoch: BrokerEpoch::new(self.random.random()) });
             next.apply(changes.last().unwrap().clone(), 0);
         }
         self.write(work_queues, changes, next);
+    }
+
+    /// The frames of some file of this disk, from the start of a block on.
+    fn own_frames(&mut self) -> Vec<u8> {
+        let file = self.fs.files().into_iter().choose(&mut self.random);
+        let mut bytes = file.and_then(|(name, _)| self.fs.read(&name).ok()).unwrap_or_default();
+        bytes.split_off(self.random.random_range(0..=bytes.len()) / BLOCK_BYTES * BLOCK_BYTES)
     }
 
     fn write(&mut self, work_queues: &WorkQueues, changes: Vec<Change>, next: Reference) {

@@ -1,0 +1,130 @@
+//! What a client puts in a record is never taken for the disk's own frames.
+//!
+//! The forger has a twin of the disk, which has the same id and differs only in its secret. It
+//! copies the twin's files into a record, so that each frame lies at the place that it was made for.
+
+use hawser_format::FeatureLevel;
+use hawser_model::Offset;
+use hawser_protocol::batch::Batch;
+use hawser_storage::{Change, Command, Options, WorkQueue};
+
+use crate::rig::{REPLICA, Rig, batch, batches, quiet};
+
+const LEVELS: [FeatureLevel; 2] = [FeatureLevel::OLDEST, FeatureLevel::NEWEST];
+const VALUE_BYTES: usize = 40_000;
+
+fn disk(level: FeatureLevel) -> Rig {
+    Rig::at_level(level, Options { segment_bytes: 1 << 20, ..quiet() })
+}
+
+fn twin(level: FeatureLevel) -> Rig {
+    Rig::at_level(level, Options { fixed_secret: Some([3, 4]), ..disk(level).options })
+}
+
+fn append(batches: Vec<Batch>) -> Change {
+    let committed = batches.last().unwrap().header.end();
+    Change::Append { replica_id: REPLICA, batches, committed }
+}
+
+/// A disk with ten honest records and then one with this value.
+fn victim(level: FeatureLevel, value: &[u8]) -> Rig {
+    let mut rig = disk(level);
+    rig.append(0..10);
+    rig.write(append(vec![batch(Offset::new(10), &[10], value)]));
+    rig
+}
+
+/// The bytes of `forged` that lie where a victim's last value does in its first file of this kind.
+fn forged_value(level: FeatureLevel, kind: &str, forged: &[u8]) -> Vec<u8> {
+    let mut trial = victim(level, &[b'V'; VALUE_BYTES]);
+    if kind == ".segment" {
+        trial.checkpoint();
+    }
+    let file = trial.contents(&trial.files(kind)[0]);
+    let at = file.windows(100).position(|it| it == [b'V'; 100]).unwrap();
+    forged[at..].iter().copied().chain(std::iter::repeat(0)).take(VALUE_BYTES).collect()
+}
+
+#[test]
+fn frames_in_a_record_never_replace_the_history_before_it() {
+    for level in LEVELS {
+        let mut twin = twin(level);
+        twin.write(append(Vec::from_iter(
+            (0..10).map(|n| batch(Offset::new(n), &[0], &[7; 4000])),
+        )));
+        twin.checkpoint();
+        let forged = twin.contents(&twin.files(".segment")[0]);
+        let mut rig = victim(level, &forged_value(level, ".segment", &forged));
+        rig.checkpoint();
+        assert_eq!(rig.files(".segment"), twin.files(".segment"));
+
+        // What was planted at an earlier level stays harmless after it.
+        for _ in 0..2 {
+            for offset in (0..10).rev() {
+                assert_eq!(
+                    rig.read(offset..offset + 1),
+                    Ok(batches(offset..offset + 1)),
+                    "{level}"
+                );
+            }
+            rig.submit(Command::SetLevel(FeatureLevel::NEWEST));
+            rig.run();
+            rig.restart();
+        }
+    }
+}
+
+/// Writes a trim in each group commit until the journal has this file, and then `more` times.
+fn trim_into(rig: &mut Rig, file: &str, more: usize, start: u64) {
+    let trim = || Change::Trim { replica_id: REPLICA, start: Offset::new(start) };
+    while rig.files(file).is_empty() {
+        rig.write(trim());
+    }
+    (0..more).for_each(|_| rig.write(trim()));
+}
+
+#[test]
+fn group_commits_in_a_record_are_never_replayed_from_a_reused_file() {
+    const THIRD_FILE: &str = "00000002.journal";
+    for level in LEVELS {
+        let mut twin = twin(level);
+        twin.append(0..10);
+        trim_into(&mut twin, THIRD_FILE, 13, 10);
+        let mut rig = victim(level, &forged_value(level, ".journal", &twin.contents(THIRD_FILE)));
+        rig.checkpoint();
+        trim_into(&mut rig, THIRD_FILE, 6, 0);
+
+        let found = rig.restart();
+
+        assert_eq!((found.lossy, found.replicas[0].start), (false, Offset::ZERO), "{level}");
+    }
+}
+
+#[test]
+fn a_disk_keeps_its_level_and_all_its_batches_through_a_power_loss_at_any_step_of_the_raise() {
+    let mut rig = disk(FeatureLevel::OLDEST);
+    rig.append(0..5);
+    rig.checkpoint();
+    rig.append(5..10);
+    let image = rig.memory.image();
+    for operations in 0.. {
+        rig.memory.restore(&image);
+        rig.restart();
+        rig.memory.die_after(operations);
+        rig.submit(Command::SetLevel(FeatureLevel::NEWEST));
+        rig.queue(vec![append(batches(10..15))]);
+        while rig.work(WorkQueue::Journal) {}
+        let durable = if rig.is_all_durable() { 15 } else { 10 };
+        rig.checkpoint();
+        let has_died = rig.memory.has_died();
+
+        let found = rig.restart();
+
+        let committed = found.replicas[0].committed.get();
+        assert!(!found.lossy && committed >= durable, "after {operations}");
+        assert_eq!(rig.read(0..committed), Ok(batches(0..committed)), "after {operations}");
+        if !has_died {
+            return assert_ne!(rig.find(".segment", 9).0, rig.find(".segment", 10).0);
+        }
+    }
+}
