@@ -17,7 +17,8 @@ took any error but a full disk for a failure. A stranger could cause the shortag
 | Keep spare descriptors, and close one when another is needed | Not built. Another thread can take it first, and it does nothing for a lowered limit or for ENOMEM |
 | Repeat the call, in a wrapper around the file system | Chosen. To the code above, a shortage is a slow call, which it must bear anyway |
 
-Only calls that change nothing when they fail are repeated. A write or an fsync that fails with ENOMEM still retires its disk.
+Only calls that change nothing when they fail are repeated. A write or an fsync that fails with ENOMEM takes its disk offline,
+and the node [opens it again](bugs/memory-shortage-failed-disks-for-good.md) by itself.
 
 A disk whose writes wait too long must still give up its leaders, or a shortage that lasts would stop their partitions for good.
 So it is judged as before, but is shown as *starved* and not as stalled, which sends the operator to the right limit.

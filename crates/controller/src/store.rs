@@ -20,7 +20,9 @@ use std::sync::Arc;
 
 use hawser_format::{FeatureLevel, Format, Unreadable};
 use hawser_model::NodeId;
-use hawser_storage::fs::{Access, BLOCK_BYTES, Claim, File, FileSystem, is_full};
+use hawser_storage::fs::{
+    Access, BLOCK_BYTES, BadSectorFileSystem, Claim, File, FileSystem, is_full,
+};
 use hawser_storage::{OpenError, Owner};
 
 use self::files::Files;
@@ -87,6 +89,7 @@ impl Store {
         snapshot_bytes: u64,
         pause: Option<fn()>,
     ) -> Result<(Self, Stored), OpenError> {
+        let fs = BadSectorFileSystem::over(fs);
         let claim = fs.lock().map_err(|error| match error.kind() {
             io::ErrorKind::WouldBlock => OpenError::Refused("another process is using it".into()),
             _ => failed(error),
@@ -100,6 +103,11 @@ impl Store {
         Ok((Self { files, label, file, end, pause, _claim: claim }, stored))
     }
 
+    /// Whether a folder with these files holds a store.
+    pub fn is_among(names: &[String]) -> bool {
+        files::current(names).is_some()
+    }
+
     pub fn persist(&mut self, write: Write) -> io::Result<()> {
         if write.snapshot.is_some() {
             (self.file, self.end) =
@@ -111,6 +119,12 @@ impl Store {
             self.file.write_at(self.end, &frame).and_then(|()| self.file.sync())
         })?;
         self.end += frame.len() as u64;
+        if self.file.is_deleted()? {
+            tracing::warn!("restoring the metadata log, which has been deleted");
+            let mut bytes = vec![0; self.end as usize];
+            self.file.read_at(0, &mut bytes)?;
+            self.file = until_it_fits(self.pause, || self.files.replace(&bytes))?;
+        }
         Ok(())
     }
 }
@@ -395,6 +409,24 @@ mod tests {
         fs.flip_bit(LOG, 8 * (4 * BLOCK_BYTES as u64 + 100));
         assert_eq!(terms(&fs), [1]);
         assert!(kept_a_corrupted_file(&fs));
+    }
+
+    #[test]
+    fn an_unreadable_sector_leaves_an_older_log_and_the_evidence() {
+        let fs = disk_with([append(1, 1), append(2, 2), append(3, 3)]);
+        fs.spoil_block(LOG, 4 * BLOCK_BYTES as u64);
+        assert_eq!(terms(&fs), [1]);
+        assert!(kept_a_corrupted_file(&fs));
+    }
+
+    #[test]
+    fn a_log_that_is_deleted_while_it_is_open_is_restored_by_the_next_write() {
+        let fs = disk_with([append(1, 1)]);
+        let (mut store, _) = open(&fs, 1).unwrap();
+        fs.remove(LOG).and_then(|()| fs.sync_folder()).unwrap();
+        store.persist(append(2, 2)).unwrap();
+        fs.power_loss(0);
+        assert_eq!(terms(&fs), [1, 2]);
     }
 
     #[test]

@@ -36,6 +36,8 @@ pub struct Health {
     /// `None` if the node does not have that role.
     pub broker: Option<Phase>,
     pub controller: Option<Phase>,
+    /// Where the controller keeps its store.
+    pub controller_folder: Option<PathBuf>,
     pub disks: Vec<DiskHealth>,
 }
 

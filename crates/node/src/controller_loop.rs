@@ -5,15 +5,14 @@
 //!
 //! Writes reach the controller's store in order, on a thread of their own. Once a write has failed,
 //! the controller sends no more messages. The node stays up to report the failure, and to serve as
-//! a broker if it has that role.
+//! a broker if it has that role. When the store is opened again, a new controller starts from it, as
+//! after a restart.
 
-use std::io;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use hawser_controller::{Controller, Effect, Event, Settings, Store, Stored, Write};
+use hawser_controller::{Controller, Effect, Event, Settings, Stored, Write};
 use hawser_model::metadata;
-use hawser_storage::fs::RetryingFileSystem;
 use hawser_storage::{OpenError, Owner};
 use tokio::sync::oneshot;
 
@@ -21,17 +20,16 @@ use crate::api::Phase;
 use crate::authenticator::Authenticator;
 use crate::clock::{self, Alarm};
 use crate::config::Role;
-use crate::disks::folders::Folders;
+use crate::controller_store::{ControllerStore, Failure, Session};
 use crate::inspector::Inspector;
 use crate::lifecycle::Lifecycle;
 use crate::mailbox::Mailbox;
 use crate::metrics::Metrics;
 use crate::peers::Peers;
-use crate::{shortage, threads};
+use crate::shortage;
 
 /// How long a stopping active controller tries to hand over its leadership.
 const HAND_OVER_TIMEOUT: Duration = Duration::from_millis(500);
-const FULL_DISK_RETRY: Duration = Duration::from_millis(250);
 
 pub struct ControllerLoop {
     pub owner: Owner,
@@ -46,39 +44,43 @@ pub struct ControllerLoop {
 }
 
 impl ControllerLoop {
-    pub async fn run(self, folders: Arc<Folders>) {
-        let (opened, stored) = oneshot::channel();
-        let (writes, to_persist) = mpsc::channel();
-        let (failed, failure) = oneshot::channel();
-        let (owner, events) = (self.owner.clone(), self.events.clone());
-        let snapshot_bytes = self.settings.snapshot_bytes;
-        let keep_store = move || {
-            let folder = folders.vetted(folders.controller().expect("a controller has a folder"));
-            let wait = |error: &io::Error| shortage::wait("use the controller's disk", error);
-            let folder = Arc::new(RetryingFileSystem::new(folder, wait));
-            let pause = || std::thread::sleep(FULL_DISK_RETRY);
-            let outcome = Store::open_with(folder, &owner, snapshot_bytes, Some(pause)).and_then(
-                |(store, stored)| {
-                    let _ = opened.send(stored);
-                    persist(store, &to_persist, &events)
-                },
-            );
-            outcome.err().map(|error| failed.send(error));
-        };
-        threads::spawn_when_possible("store", keep_store);
-
-        tokio::select! {
-            biased;
-            Ok(error) = failure => self.retire(error),
-            Some(()) = self.decide(stored, &writes) => {
-                self.lifecycle.advance(Role::Controller, Phase::Stopped);
-            }
-        }
-        self.metrics.active_controller.set(0);
-        let mut ignored = Vec::new();
+    pub async fn run(self, store: Arc<ControllerStore>) {
         loop {
-            self.events.receive(&mut ignored).await;
-            ignored.clear();
+            let Session { stored, writes, failure } = store.open(self.events.clone());
+            let failure = tokio::select! {
+                biased;
+                Ok(failure) = failure => Some(failure),
+                Some(()) = self.decide(stored, &writes) => None,
+            };
+            self.metrics.active_controller.set(0);
+            match failure {
+                Some(Failure::Interrupted(error)) => {
+                    shortage::report("write to the controller's disk", &error);
+                    self.lifecycle.advance(Role::Controller, Phase::Failed);
+                    self.ignore_events_until(tokio::time::sleep(shortage::REOPENING_INTERVAL))
+                        .await;
+                }
+                Some(Failure::Lasting(error)) => {
+                    let asked = store.reopening.notified();
+                    self.retire(error);
+                    self.ignore_events_until(asked).await;
+                }
+                None => {
+                    self.lifecycle.advance(Role::Controller, Phase::Stopped);
+                    self.ignore_events_until(std::future::pending()).await;
+                }
+            }
+            self.lifecycle.start_controller_again();
+        }
+    }
+
+    async fn ignore_events_until(&self, end: impl Future<Output = ()>) {
+        let (mut end, mut ignored) = (std::pin::pin!(end), Vec::new());
+        loop {
+            tokio::select! {
+                () = self.events.receive(&mut ignored) => ignored.clear(),
+                () = &mut end => return self.events.receive_now(&mut ignored),
+            }
         }
     }
 
@@ -144,26 +146,12 @@ impl ControllerLoop {
             }
             OpenError::Failed(reason) => {
                 tracing::error!(
-                    "the controller's disk has failed; repair it and restart: {reason}"
+                    "the controller's disk has failed; repair it, and then restart the node or \
+                     use `hawser disk open`: {reason}"
                 );
                 self.metrics.disk_failures.inc();
                 self.lifecycle.advance(Role::Controller, Phase::Failed);
             }
         }
     }
-}
-
-fn persist(
-    mut store: Store,
-    writes: &mpsc::Receiver<Write>,
-    events: &Mailbox<Event>,
-) -> Result<(), OpenError> {
-    for first in writes {
-        let waiting: Vec<_> = writes.try_iter().collect();
-        let count = 1 + waiting.len();
-        let write = waiting.into_iter().fold(first, Write::followed_by);
-        store.persist(write).map_err(|error| OpenError::Failed(error.to_string()))?;
-        events.send_all((0..count).map(|_| Event::Persisted));
-    }
-    Ok(())
 }

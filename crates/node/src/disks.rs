@@ -3,19 +3,21 @@
 //! # Invariant
 //!
 //! Only a disk's own threads ever wait for it. A disk's `Opening` event reaches the broker before
-//! its `Opened` or `Unreadable` event, and those come before any of its completions.
+//! its `Opened` or `Unreadable` event, and those come before any of its completions. No two sessions
+//! that have not failed are of disks with the same id.
 
 pub mod folders;
 
-use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 
 use anyhow::{Result, ensure};
 use hawser_broker::{DiskEvent, DiskSlot, Event, RecoveredDisk, Settings};
-use hawser_model::{DiskId, Nonce};
+use hawser_model::{DiskId, Nonce, Now};
 use hawser_storage::fs::RetryingFileSystem;
-use hawser_storage::{Command, Completion, Disk, OpenError, Options, Owner, WorkQueue};
+use hawser_storage::{
+    Command, Completion, Disk, OpenError, Options, Owner, WorkQueue, check_owner,
+};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
@@ -25,7 +27,7 @@ use crate::config::Config;
 use crate::mailbox::Mailbox;
 use crate::metrics::Metrics;
 use crate::pace::Rest;
-use crate::{clock, shortage, threads};
+use crate::{clock, process, shortage, threads};
 
 pub struct Disks {
     owner: Owner,
@@ -43,6 +45,8 @@ pub struct Disks {
 struct DiskSession {
     path: PathBuf,
     phase: DiskPhase,
+    /// `None` until its label has been read.
+    id: Option<DiskId>,
     /// The disk's I/O threads own it, so that a failed disk releases its folder once they have
     /// ended.
     disk: Weak<Disk>,
@@ -84,6 +88,7 @@ impl Disks {
         sessions.push(DiskSession {
             path: path.into(),
             phase: DiskPhase::Recovering,
+            id: None,
             disk: Weak::new(),
         });
         drop(sessions);
@@ -94,7 +99,7 @@ impl Disks {
             (Arc::clone(self), path.to_owned(), oneshot::channel());
         let started = threads::spawn_small(format!("open-{}", slot.0), move || {
             let released = if is_reopening { disks.folders.await_release(&path) } else { Ok(()) };
-            let opened = released.and_then(|()| disks.recover(slot, &path));
+            let opened = released.and_then(|()| disks.start(slot, &path));
             if let Err(error) = &opened {
                 disks.give_up(slot, error.to_string());
             }
@@ -124,42 +129,85 @@ impl Disks {
         disks
     }
 
-    fn recover(self: &Arc<Self>, slot: DiskSlot, path: &Path) -> Result<(), OpenError> {
-        let (now, fresh_id) = (clock::now(), DiskId::new(rand::random()));
-        let events = self.events.clone();
-        let wait = move |error: &io::Error| {
-            events.send(Event::Disk { slot, event: DiskEvent::Shortage });
-            shortage::wait("use a disk", error);
+    /// Recovers the disk and starts its threads.
+    fn start(self: &Arc<Self>, slot: DiskSlot, path: &Path) -> Result<(), OpenError> {
+        let (disk, found, folder) = loop {
+            let events = self.events.clone();
+            let report = move || events.send(Event::Disk { slot, event: DiskEvent::Shortage });
+            let folder = self.folders.for_use(path, "use a disk", report.clone())?;
+            match process::contain_panic(|| self.recover(slot, &folder))? {
+                Err(error) if folder.was_interrupted() => shortage::wait_to_reopen(&error),
+                recovered => {
+                    break recovered.map(|(disk, found)| (Arc::new(disk), found, folder))?;
+                }
+            }
+            report();
         };
-        let folder = Arc::new(RetryingFileSystem::new(self.folders.vetted(path), wait));
-        let (disk, recovered) =
-            Disk::open(folder, &self.owner, fresh_id, self.options.clone(), now)?;
-
-        let found = Box::new(RecoveredDisk::new(recovered, &self.settings)?);
-        let disk = Arc::new(disk);
-        let session =
-            DiskSession { path: path.into(), phase: DiskPhase::Open, disk: Arc::downgrade(&disk) };
-        self.sessions.lock()[slot.0 as usize] = session;
-        self.report(slot, DiskEvent::Opened(found));
+        let mut sessions = self.sessions.lock();
+        let session = &mut sessions[slot.0 as usize];
+        (session.phase, session.disk) = (DiskPhase::Open, Arc::downgrade(&disk));
+        drop(sessions);
+        self.report(slot, DiskEvent::Opened(Box::new(found)));
         for work_queue in WorkQueue::ALL {
-            let (disks, disk) = (Arc::clone(self), Arc::clone(&disk));
-            let name = format!("{work_queue:?}-{}", slot.0).to_lowercase();
-            threads::spawn_when_possible(&name, move || {
-                disks.run_work_queue(slot, &disk, work_queue)
+            let (disks, disk, folder) = (Arc::clone(self), Arc::clone(&disk), Arc::clone(&folder));
+            let (name, path) = (format!("{work_queue:?}-{}", slot.0), path.to_owned());
+            threads::spawn_when_possible(&name.to_lowercase(), move || {
+                let failure = disks.run_work_queue(slot, disk, work_queue);
+                if let Some(reason) = failure.filter(|_| folder.was_interrupted()) {
+                    shortage::wait_to_reopen(&reason);
+                    // This is refused if an operator was quicker.
+                    drop(disks.open(&path));
+                }
             });
         }
         Ok(())
     }
 
-    fn run_work_queue(&self, slot: DiskSlot, disk: &Disk, work_queue: WorkQueue) {
-        let mut completions = Vec::new();
+    fn recover(
+        &self,
+        slot: DiskSlot,
+        folder: &Arc<RetryingFileSystem>,
+    ) -> Result<(Disk, RecoveredDisk), OpenError> {
+        let id = check_owner(folder.clone(), &self.owner)?;
+        let id = id.unwrap_or_else(|| DiskId::new(rand::random()));
+        self.reserve_id(slot, id)?;
+        let (disk, recovered) =
+            Disk::open(folder.clone(), &self.owner, id, self.options.clone(), clock::now())?;
+        if recovered.disk != id {
+            return Err(OpenError::Failed(
+                "another disk took its place while it was opened".into(),
+            ));
+        }
+        Ok((disk, RecoveredDisk::new(recovered, &self.settings)?))
+    }
+
+    fn reserve_id(&self, slot: DiskSlot, id: DiskId) -> Result<(), OpenError> {
+        let mut sessions = self.sessions.lock();
+        sessions[slot.0 as usize].id = None;
+        let mut live = sessions.iter().filter(|it| !matches!(it.phase, DiskPhase::Failed(_)));
+        if let Some(twin) = live.find(|it| it.id == Some(id)) {
+            return Err(OpenError::Refused(folders::is_a_copy_of(&twin.path)));
+        }
+        sessions[slot.0 as usize].id = Some(id);
+        Ok(())
+    }
+
+    /// Returns once the disk has failed: with the reason, if it was this queue that reported it.
+    fn run_work_queue(
+        &self,
+        slot: DiskSlot,
+        disk: Arc<Disk>,
+        work_queue: WorkQueue,
+    ) -> Option<String> {
+        let (mut completions, mut failure) = (Vec::new(), None);
         loop {
             let now = clock::now();
-            let worked = disk.work(work_queue, now, &mut completions);
+            let worked = work(&disk, work_queue, now, &mut completions);
             let has_fsynced = completions.iter().any(|it| matches!(it, Completion::Durable { .. }));
             for completion in &completions {
                 if let Completion::Failed { reason } = completion {
                     self.note_failure(slot, reason);
+                    failure = Some(reason.clone());
                 }
             }
             let event = |completion| Event::Disk { slot, event: DiskEvent::Completed(completion) };
@@ -168,7 +216,7 @@ impl Disks {
                 self.between_fsyncs.after_round(now.instant);
             }
             if !worked && !disk.wait(work_queue, clock::now()) {
-                return;
+                return failure;
             }
         }
     }
@@ -185,5 +233,38 @@ impl Disks {
 
     fn report(&self, slot: DiskSlot, event: DiskEvent) {
         self.events.send(Event::Disk { slot, event });
+    }
+}
+
+/// Like [`Disk::work`], but a panic fails the disk.
+fn work(disk: &Disk, work_queue: WorkQueue, now: Now, out: &mut Vec<Completion>) -> bool {
+    process::contain_panic(|| disk.work(work_queue, now, out)).unwrap_or_else(|error| {
+        out.clear();
+        out.extend(disk.fail().then(|| Completion::Failed { reason: error.to_string() }));
+        false
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use hawser_model::NodeId;
+    use hawser_storage::fs::{Fault, FaultyFileSystem, MemoryFileSystem};
+
+    use super::*;
+
+    #[test]
+    fn a_panic_in_a_disks_work_takes_only_that_disk_offline() {
+        let faults = FaultyFileSystem::new(Arc::new(MemoryFileSystem::new()));
+        let files = RetryingFileSystem::new(Arc::new(faults.clone()), |_| panic!("a bug"));
+        let (owner, now) = (Owner { cluster: "c".into(), node: NodeId::new(1) }, Now::default());
+        let (disk, _) =
+            Disk::open(Arc::new(files), &owner, DiskId::new(1), Options::tiny(), now).unwrap();
+        faults.inject(Fault::Shortage).unwrap();
+
+        let mut heard = Vec::new();
+        while work(&disk, WorkQueue::Maintenance, now, &mut heard) {}
+
+        assert!(matches!(heard[..], [Completion::Failed { .. }]), "{heard:?}");
+        assert!(!disk.wait(WorkQueue::Reads, now));
     }
 }

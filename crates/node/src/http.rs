@@ -21,7 +21,8 @@ use tokio::runtime::Handle;
 
 pub use self::guard::Guard;
 pub use self::listener::serve;
-use crate::api::{self, DiskToOpen, Health, Injection};
+use crate::api::{self, DiskToOpen, Health, Injection, Phase};
+use crate::controller_store::ControllerStore;
 use crate::disks::Disks;
 use crate::disks::folders::Folders;
 use crate::lifecycle::Lifecycle;
@@ -41,6 +42,7 @@ pub struct Http {
     pub lifecycle: Lifecycle,
     pub metrics: Arc<Metrics>,
     pub folders: Arc<Folders>,
+    pub store: Option<Arc<ControllerStore>>,
     pub broker: Option<(Arc<Relay>, Arc<Disks>)>,
     pub status_collector: Arc<StatusCollector>,
     pub helpers: Handle,
@@ -104,6 +106,7 @@ async fn health(State(node): Node) -> Json<Health> {
         ready: state.is_ready(),
         broker: state.broker,
         controller: state.controller,
+        controller_folder: node.store.as_ref().and_then(|store| store.folder()),
         disks: node.broker.iter().flat_map(|(_, disks)| disks.health()).collect(),
     })
 }
@@ -131,8 +134,15 @@ async fn open_disk(State(node): Node, Json(disk): Json<DiskToOpen>) -> Result<Js
         return Err(refuse("give the folder's absolute path on the broker's machine"));
     }
     let path: std::path::PathBuf = disk.path.components().collect();
-    let outcome = node.broker()?.1.open(&path).map_err(refuse)?;
-    outcome.await.map_err(refuse)?.map(Json).map_err(refuse)
+    let has_failed = node.lifecycle.state().controller == Some(Phase::Failed);
+    let store = node.store.as_ref().filter(|store| has_failed && store.may_be_on(&path));
+    // The broker's part of the disk may be working, or the node may have no broker.
+    let opening = node.broker().and_then(|(_, disks)| disks.open(&path).map_err(refuse));
+    if store.is_none() || opening.is_ok() {
+        opening?.await.map_err(refuse)?.map_err(refuse)?;
+    }
+    store.inspect(|store| store.reopening.notify_waiters());
+    Ok(Json(()))
 }
 
 async fn inject(State(node): Node, Json(injection): Json<Injection>) -> Result<Json<()>, Refusal> {

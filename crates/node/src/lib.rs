@@ -25,6 +25,7 @@ mod clock;
 pub mod config;
 mod console;
 mod controller_loop;
+mod controller_store;
 mod disks;
 mod eviction_pool;
 mod http;
@@ -48,5 +49,5 @@ mod status_query;
 mod threads;
 mod tls;
 
-pub use node::run;
+pub use node::{check, run};
 pub use tls::crypto_provider;

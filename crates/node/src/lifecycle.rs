@@ -30,7 +30,7 @@ impl Lifecycle {
         self.0.borrow().clone()
     }
 
-    /// A role only ever moves on to later phases.
+    /// Moves a role on to a later phase, and never back.
     pub fn advance(&self, role: Role, phase: Phase) {
         self.0.send_modify(|state| {
             let current = match role {
@@ -39,6 +39,11 @@ impl Lifecycle {
             };
             *current = current.map(|current| current.max(phase));
         });
+    }
+
+    /// For a controller that had failed, and whose store is opened again.
+    pub fn start_controller_again(&self) {
+        self.0.send_modify(|state| state.controller = Some(Phase::Starting));
     }
 
     pub fn set_impaired(&self, is_impaired: bool) {

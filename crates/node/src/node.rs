@@ -21,6 +21,7 @@ use crate::authenticator::Authenticator;
 use crate::config::{Config, Role};
 use crate::console::Console;
 use crate::controller_loop::ControllerLoop;
+use crate::controller_store::ControllerStore;
 use crate::disks::Disks;
 use crate::disks::folders::Folders;
 use crate::http::{self, Guard, Http};
@@ -61,12 +62,21 @@ pub fn run(config: &Config) -> Result<()> {
     outcome
 }
 
+/// Reads the secrets and certificates that the configuration names, as a start does. It binds no
+/// port and touches no disk, so the node may be running.
+pub fn check(config: &Config) -> Result<()> {
+    Tls::start(config)?;
+    secrets::node_secret(config)?;
+    Authenticator::start(config, threads::spawn_pool("helper", 1)?, Arc::default()).map(drop)
+}
+
 struct Node<'a> {
     config: &'a Config,
     owner: Owner,
     roles: Roles,
     machines: Machines,
     folders: Arc<Folders>,
+    store: Option<Arc<ControllerStore>>,
     peers: Arc<Peers>,
     tls: Option<Arc<Tls>>,
     authenticator: Option<Arc<Authenticator>>,
@@ -127,10 +137,14 @@ impl<'a> Node<'a> {
             control,
         };
         let metrics = Arc::new(Metrics::default());
+        let owner = Owner { cluster: config.cluster.clone(), node: config.id };
+        let folders = Folders::new(config);
+        let store = || ControllerStore::new(config, owner.clone(), Arc::clone(&folders));
         Ok(Self {
             config,
-            owner: Owner { cluster: config.cluster.clone(), node: config.id },
-            folders: Folders::new(config),
+            store: roles.controller.is_some().then(store),
+            owner,
+            folders,
             peers: Peers::new(
                 config,
                 roles.clone(),
@@ -166,6 +180,7 @@ impl<'a> Node<'a> {
             lifecycle: self.lifecycle.clone(),
             metrics: Arc::clone(&self.metrics),
             folders: Arc::clone(&self.folders),
+            store: self.store.clone(),
             broker,
             status_collector,
             helpers: self.helpers.clone(),
@@ -184,7 +199,9 @@ impl<'a> Node<'a> {
     }
 
     fn start_controller(&self) -> Result<()> {
-        let Some(events) = self.roles.controller.clone() else { return Ok(()) };
+        let Some((events, store)) = self.roles.controller.clone().zip(self.store.clone()) else {
+            return Ok(());
+        };
         let controller = ControllerLoop {
             owner: self.owner.clone(),
             contacts: self.config.contacts(),
@@ -196,7 +213,7 @@ impl<'a> Node<'a> {
             lifecycle: self.lifecycle.clone(),
             metrics: Arc::clone(&self.metrics),
         };
-        threads::spawn_event_loop("controller")?.spawn(controller.run(Arc::clone(&self.folders)));
+        threads::spawn_event_loop("controller")?.spawn(controller.run(store));
         Ok(())
     }
 

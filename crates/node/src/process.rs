@@ -1,8 +1,11 @@
 //! What concerns the whole process: its limits, its signals, and how it dies.
 
 use std::backtrace::Backtrace;
+use std::cell::Cell;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
+use hawser_storage::OpenError;
 use rustix::fs::Mode;
 use rustix::process::{Resource, Rlimit, Signal, getpid, getrlimit, kill_process, setrlimit};
 use rustix::time::{ClockId, clock_gettime};
@@ -10,6 +13,8 @@ use tokio::signal::unix::{self, SignalKind};
 
 use crate::lifecycle::{Lifecycle, State};
 use crate::{log, open_files};
+
+thread_local!(static IS_CONTAINED: Cell<bool> = const { Cell::new(false) });
 
 /// Starts the log, makes panics abort, and raises the limit on open files. Returns that limit.
 pub fn prepare(log_level: tracing::Level) -> u64 {
@@ -31,9 +36,21 @@ fn abort_on_panic() {
         let (name, trace) = (thread.name().unwrap_or("?"), Backtrace::force_capture());
         tracing::error!("thread {name} {}", panic.to_string().replace('\n', " "));
         trace.to_string().lines().for_each(|frame| tracing::error!("{frame}"));
-        log::finish();
-        std::process::abort();
+        if !IS_CONTAINED.get() {
+            log::finish();
+            std::process::abort();
+        }
     }));
+}
+
+/// Runs work that touches the state of one disk and nothing else. If it panics, the process goes on,
+/// and the caller must take that disk offline: what a disk holds would set off the same bug at every
+/// start, and must not keep the node's other disks from serving.
+pub fn contain_panic<T>(work: impl FnOnce() -> T) -> Result<T, OpenError> {
+    let was_contained = IS_CONTAINED.replace(true);
+    let outcome = catch_unwind(AssertUnwindSafe(work));
+    IS_CONTAINED.set(was_contained);
+    outcome.map_err(|_| OpenError::Failed("it set off a bug, which the node's log shows".into()))
 }
 
 fn raise_open_file_limit() -> u64 {

@@ -3,7 +3,7 @@
 //! # Invariant
 //!
 //! A shortage is temporary, so the thread that meets one waits and tries again. No disk or
-//! connection is failed because of it.
+//! connection stays failed because of it.
 
 use std::fmt::Display;
 use std::sync::LazyLock;
@@ -13,6 +13,8 @@ use std::time::Duration;
 use crate::log::LogThrottle;
 
 pub const RETRY_INTERVAL: Duration = Duration::from_millis(50);
+/// Longer, since opening a disk takes a recovery.
+pub const REOPENING_INTERVAL: Duration = Duration::from_secs(1);
 
 static COMPLAINTS: LazyLock<LogThrottle> = LazyLock::new(LogThrottle::default);
 static COUNT: AtomicU64 = AtomicU64::new(0);
@@ -31,6 +33,13 @@ pub fn report(attempt: &str, error: &dyn Display) {
 pub fn wait(attempt: &str, error: &dyn Display) {
     report(attempt, error);
     std::thread::sleep(RETRY_INTERVAL);
+}
+
+/// For a disk whose write or fsync a shortage has interrupted. That cannot be repeated, so the disk
+/// is opened again once this returns.
+pub fn wait_to_reopen(error: &dyn Display) {
+    report("write to a disk", error);
+    std::thread::sleep(REOPENING_INTERVAL);
 }
 
 pub fn count() -> u64 {

@@ -301,7 +301,8 @@ impl Job {
     pub fn run(&mut self, files: &Files) -> io::Result<()> {
         let Self { open, head, layout, buffer, kind } = self;
         let mut write = |records: &[Record]| {
-            group_commit::write(&files.folder, &*open.file, *head, records, buffer)
+            let layout = group_commit::write(&files.folder, &*open.file, *head, records, buffer)?;
+            open.restore_if_deleted(&files.folder, head.file.at(layout.end)).map(|()| layout)
         };
         match kind {
             Kind::Reserve(bytes) => open.reserve(*bytes)?,

@@ -4,19 +4,20 @@
 //!
 //! No lock is held during I/O. The first error other than a lack of free space takes the disk
 //! offline. The failure is reported once, no work queue starts any more work, and nothing else is
-//! reported after it.
+//! reported after it. Once a thread has panicked within the state machine, no other takes a job
+//! from it, so what that left half done never reaches the device.
 
 use std::io;
 use std::mem::take;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, MutexGuard};
 
 use hawser_model::{DiskId, Instant, Now};
-use parking_lot::{Condvar, Mutex, MutexGuard};
+use parking_lot::{Condvar, Mutex};
 
 use crate::command::{Command, Completion};
 use crate::files::Files;
-use crate::fs::{Claim, FileSystem, is_full};
+use crate::fs::{BadSectorFileSystem, Claim, FileSystem, is_full};
 use crate::machine::{Machine, Outcome};
 use crate::opening::{OpenError, Owner};
 use crate::options::Options;
@@ -26,7 +27,8 @@ use crate::work_queue::WorkQueue;
 
 pub struct Disk {
     files: Files,
-    machine: Mutex<Machine>,
+    /// Unlike the other locks, this one remembers a panic.
+    machine: std::sync::Mutex<Machine>,
     /// Commands wait here, so that whoever submits one never waits for the state machine.
     inbox: Mutex<Vec<Command>>,
     bells: [Bell; WorkQueue::ALL.len()],
@@ -54,17 +56,10 @@ impl Disk {
     ) -> Result<(Self, Recovered), OpenError> {
         let _claim = recovery::claim(&*fs)?;
         let Opened { files, machine, recovered } =
-            recovery::open(fs, owner, fresh_id, &options, now)?;
+            recovery::open(BadSectorFileSystem::over(fs), owner, fresh_id, &options, now)?;
         let (inbox, bells, has_failed, is_stopped) = Default::default();
-        let disk = Self {
-            files,
-            machine: Mutex::new(machine),
-            inbox,
-            bells,
-            has_failed,
-            is_stopped,
-            _claim,
-        };
+        let disk =
+            Self { files, machine: machine.into(), inbox, bells, has_failed, is_stopped, _claim };
         // Recovery has queued a group commit. It is written now, so that what is about to be
         // reported can never be mistaken for a torn tail.
         while disk.do_job(WorkQueue::Journal, now, &mut Vec::new())? {}
@@ -94,23 +89,33 @@ impl Disk {
         }
         let earlier = out.len();
         let worked = self.do_job(queue, now, out);
-        if self.has_failed.fetch_or(worked.is_err(), Ordering::AcqRel) {
-            out.truncate(earlier);
-            return false;
+        match worked {
+            Ok(worked) if !self.has_failed.load(Ordering::Acquire) => worked || out.len() > earlier,
+            Err(error) if self.fail() => {
+                out.push(Completion::Failed { reason: error.to_string() });
+                true
+            }
+            _ => {
+                out.truncate(earlier);
+                false
+            }
         }
-        if let Err(error) = &worked {
-            out.push(Completion::Failed { reason: error.to_string() });
-            self.stop();
-        }
-        worked.unwrap_or(true) || out.len() > earlier
+    }
+
+    /// Takes the disk offline. Returns true if it had not failed yet, and the caller is the one to
+    /// report that.
+    pub fn fail(&self) -> bool {
+        let is_first = !self.has_failed.swap(true, Ordering::AcqRel);
+        self.stop();
+        is_first
     }
 
     /// When an idle queue must be run again even if no command comes: for the next tick, or for
     /// work that the pacer is holding back. For the journal this may be in the past.
     pub fn next_turn(&self, queue: WorkQueue) -> Option<Instant> {
         match queue {
-            WorkQueue::Journal => Some(self.machine.lock().next_commit_at()),
-            WorkQueue::Maintenance => Some(self.machine.lock().next_maintenance_at()),
+            WorkQueue::Journal => Some(self.machine.lock().ok()?.next_commit_at()),
+            WorkQueue::Maintenance => Some(self.machine.lock().ok()?.next_maintenance_at()),
             WorkQueue::Reads => None,
         }
     }
@@ -142,7 +147,7 @@ impl Disk {
     }
 
     fn do_job(&self, queue: WorkQueue, now: Now, out: &mut Vec<Completion>) -> io::Result<bool> {
-        let mut machine = self.machine(out);
+        let mut machine = self.machine(out)?;
         let job = machine.next_job(queue, now, out);
         let is_paced = queue == WorkQueue::Journal && now.instant < machine.next_commit_at();
         let Some(mut job) = job else {
@@ -160,7 +165,7 @@ impl Disk {
         };
         let took = self.files.folder.fs.stopwatch() - began_at;
 
-        let mut machine = self.machine(out);
+        let mut machine = self.machine(out)?;
         machine.finish(job, Outcome { began: now, took, had_space }, out);
         let roused = machine.roused_by(queue);
         drop(machine);
@@ -169,11 +174,12 @@ impl Disk {
     }
 
     /// The state machine, with every command that has been submitted.
-    fn machine(&self, out: &mut Vec<Completion>) -> MutexGuard<'_, Machine> {
-        let mut machine = self.machine.lock();
+    fn machine(&self, out: &mut Vec<Completion>) -> io::Result<MutexGuard<'_, Machine>> {
+        let poisoned = |_| io::Error::other("one of its threads has panicked");
+        let mut machine = self.machine.lock().map_err(poisoned)?;
         let commands = take(&mut *self.inbox.lock());
         commands.into_iter().for_each(|command| machine.accept(command, out));
-        machine
+        Ok(machine)
     }
 
     fn ring(&self, queue: WorkQueue) {

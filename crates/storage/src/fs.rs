@@ -7,6 +7,7 @@
 //! sector of any write, and any change of name, may be lost. A rename is atomic.
 
 mod aligned;
+mod bad_sectors;
 mod faulty;
 mod memory;
 mod overlay;
@@ -19,6 +20,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub use aligned::{AlignedBuffer, BLOCK_BYTES};
+pub use bad_sectors::BadSectorFileSystem;
 pub use faulty::{Fault, FaultyFileSystem};
 pub use memory::{Image, MemoryFileSystem};
 pub use overlay::OverlayFileSystem;
@@ -49,7 +51,7 @@ pub trait FileSystem: Send + Sync {
     /// [shortage](is_shortage) only if the fsync itself was never attempted.
     fn sync_folder(&self) -> io::Result<()>;
 
-    /// Fails if the folder is gone, or may no longer be read and written.
+    /// Fails if the folder is gone, is no longer the one at its path, or may no longer be read and written.
     fn space(&self) -> io::Result<Space>;
 
     /// A monotonic clock, to measure how long I/O has taken. By default it stands still.
@@ -86,6 +88,11 @@ pub trait File: Send + Sync {
     /// Makes the file's bytes and size durable, but not its name.
     fn sync(&self) -> io::Result<()>;
 
+    /// Whether no name leads to the file any more. It can still be read and written.
+    fn is_deleted(&self) -> io::Result<bool> {
+        Ok(false)
+    }
+
     /// Hints that writeback of these bytes should start, and that they need not stay in the page
     /// cache.
     fn release(&self, _range: Range<u64>) {}
@@ -119,6 +126,17 @@ pub type Claim = Box<dyn Send + Sync>;
 /// Whether an error means that there is no free space, as opposed to a broken disk.
 pub fn is_full(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+}
+
+/// The error of an fsync.
+#[derive(Debug, thiserror::Error)]
+#[error("an fsync failed: {0}")]
+struct SyncFailure(io::Error);
+
+/// A failed fsync may have dropped data whatever its error code, so it never counts as a full disk,
+/// or as a shortage that can be waited out.
+fn sync_failure(error: io::Error) -> io::Error {
+    io::Error::other(SyncFailure(error))
 }
 
 /// For a write that the disk can do without while it has no free space.

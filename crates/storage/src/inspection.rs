@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use crate::catalog::Catalog;
 use crate::checkpoint::CheckpointFiles;
 use crate::files::Files;
-use crate::fs::{Claim, OverlayFileSystem};
+use crate::fs::{BadSectorFileSystem, Claim, FileSystem, OverlayFileSystem, RealFileSystem};
 use crate::opening::{OpenError, Owner};
 use crate::options::Options;
 use crate::recovered::{Recovered, RecoveredReplica};
@@ -33,7 +33,11 @@ pub struct Inspection {
 
 impl Inspection {
     pub fn of(folder: &Path) -> Result<Self, OpenError> {
-        let fs = Arc::new(OverlayFileSystem::new(folder));
+        Self::of_files(Arc::new(RealFileSystem::read_only(folder)))
+    }
+
+    pub fn of_files(fs: Arc<dyn FileSystem>) -> Result<Self, OpenError> {
+        let fs = Arc::new(OverlayFileSystem::new(BadSectorFileSystem::over(fs)));
         let _claim = recovery::claim(&*fs)?;
         let unlabelled =
             || OpenError::Failed("it has no checkpoint, so is no broker's disk".into());

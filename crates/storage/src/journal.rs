@@ -24,11 +24,13 @@ use bytes::BytesMut;
 pub use self::index::Run;
 pub use self::indexes::Indexes;
 use crate::folder::Folder;
-use crate::fs::{BLOCK_BYTES, File, if_found, unless_full};
-use crate::name::{JournalId, Name};
+use crate::fs::{Access, BLOCK_BYTES, File, if_found, unless_full};
+use crate::name::{JournalId, JournalPosition, Name};
 use crate::options::Options;
 
 pub const BLOCK: u64 = BLOCK_BYTES as u64;
+/// The name of a journal file while it is being restored.
+const DRAFT: &str = "journal.draft";
 
 /// The file that is being written.
 #[derive(Clone)]
@@ -73,6 +75,27 @@ impl OpenFile {
             unless_full(file.resize(end))?;
         }
         file.sync()
+    }
+
+    /// If somebody has deleted the file, copies its first `end` bytes from the descriptor to a new
+    /// file of its name, and goes on in that.
+    pub fn restore_if_deleted(&mut self, folder: &Folder, end: JournalPosition) -> io::Result<()> {
+        if !self.file.is_deleted()? {
+            return Ok(());
+        }
+        folder.inspect()?;
+        let name = Name::Journal(end.file).to_string();
+        tracing::warn!(disk = %folder.label.disk, name, "restoring the open journal file");
+        let mut bytes = vec![0; end.byte as usize];
+        self.file.read_at(0, &mut bytes)?;
+        let file = folder.fs.create(DRAFT, Access::Buffered)?;
+        file.write_at(0, &bytes)?;
+        let mut copy = Self { file, reserved_bytes: 0 };
+        copy.reserve(self.reserved_bytes)?;
+        folder.fs.rename(DRAFT, &name)?;
+        folder.fs.sync_folder()?;
+        *self = copy;
+        Ok(())
     }
 
     /// Makes sure that the first `bytes` of the file can be written however full the disk gets.

@@ -23,7 +23,7 @@ use crate::commits::{Commits, Request};
 use crate::disk_format::DiskFormat;
 use crate::files::Files;
 use crate::folder::{Folder, Label};
-use crate::fs::{Access, Claim, FileSystem, if_found};
+use crate::fs::{Access, BadSectorFileSystem, Claim, FileSystem};
 use crate::journal::replay::Replay;
 use crate::journal::{Indexes, OpenFile, keep_standby};
 use crate::machine::Machine;
@@ -44,13 +44,11 @@ pub struct Opened {
     pub recovered: Recovered,
 }
 
-/// Whether the owner may open the disk, as far as can be told without writing to it.
-pub fn check_owner(fs: &dyn FileSystem, owner: &Owner) -> Result<(), OpenError> {
-    if if_found(fs.list())?.is_some() {
-        let _claim = claim(fs)?;
-        load(fs, owner)?;
-    }
-    Ok(())
+/// Whether the owner may open the disk, as far as can be told without writing to it. Returns the
+/// disk's id, unless it is new.
+pub fn check_owner(fs: Arc<dyn FileSystem>, owner: &Owner) -> Result<Option<DiskId>, OpenError> {
+    let _claim = claim(&*fs)?;
+    Ok(load(&*BadSectorFileSystem::over(fs), owner)?.map(|loaded| loaded.label.disk))
 }
 
 pub fn claim(fs: &dyn FileSystem) -> Result<Claim, OpenError> {

@@ -46,6 +46,8 @@ enum Kind {
     Full,
     /// Let no file be opened, as if the process were out of file descriptors
     Shortage,
+    /// Fail fsyncs as if the kernel were out of memory
+    OutOfMemory,
     /// Flip bits in stored files, once
     FlipBits {
         /// Only in files whose names contain this
@@ -74,6 +76,7 @@ pub fn run(Arguments { http, disk, kind, login }: Arguments) -> Result<()> {
         Kind::Slow { delay_ms } => Fault::Slow { delay_ms },
         Kind::Full => Fault::Full,
         Kind::Shortage => Fault::Shortage,
+        Kind::OutOfMemory => Fault::OutOfMemory,
         Kind::FlipBits { pattern, count, seed } => Fault::FlipBits { pattern, count, seed },
         Kind::PowerCut => return node.post(api::POWER_CUT, &()),
     };

@@ -13,7 +13,7 @@ pub struct Arguments {
     /// Override one setting of the file
     #[arg(long, value_name = "KEY=VALUE")]
     set: Vec<Override>,
-    /// Check the configuration, and exit
+    /// Check the configuration and the secrets and certificates that it names, and exit
     #[arg(long)]
     check: bool,
 }
@@ -23,5 +23,5 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     let mut source = Source::read(&path)?;
     source.apply(&arguments.set);
     let config = source.to_config(path.parent().context("the configuration is not a file")?)?;
-    if arguments.check { Ok(()) } else { hawser_node::run(&config) }
+    if arguments.check { hawser_node::check(&config) } else { hawser_node::run(&config) }
 }

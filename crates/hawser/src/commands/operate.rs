@@ -2,12 +2,16 @@
 
 mod progress;
 
+use std::path::Path;
+
 use anyhow::{Context, Result, bail, ensure};
 use hawser_model::metadata::DiskState;
 use hawser_model::{DiskId, NodeId};
+use hawser_node::api::{self, Health};
+use hawser_protocol::kafka::messages::BrokerId;
 use hawser_protocol::peer::admin::{MoveStatus, Operation, Place, Plan, Status};
 
-use crate::remote::Target;
+use crate::remote::{Brokers, Target};
 use crate::show;
 
 #[derive(clap::Subcommand)]
@@ -146,6 +150,9 @@ fn drain(arguments: &Drain) -> Result<()> {
     if arguments.undo {
         return options.begin(Operation::Undrain { broker, disk });
     }
+    if let Some(disk) = disk {
+        spare_controller_store(&options.target, Place { broker, disk })?;
+    }
     let is_drained =
         |place: Place| place.broker == broker && disk.is_none_or(|it| it == place.disk);
     let is_ours = |moving: &MoveStatus| moving.plan.leaving.iter().copied().any(is_drained);
@@ -157,13 +164,39 @@ fn drain(arguments: &Drain) -> Result<()> {
     })
 }
 
+/// Refuses to drain a disk that holds a working controller's store, which a drain does not move.
+fn spare_controller_store(target: &Target, Place { broker, disk }: Place) -> Result<()> {
+    let status = target.status()?;
+    let disks = status.brokers.iter().filter(|it| it.id == broker).flat_map(|it| &it.disks);
+    let in_use = disks.into_iter().find(|it| it.id == disk && it.state.is_in_use());
+    let is_controller = status.controllers.iter().any(|it| it.id == broker);
+    let Some(path) = in_use.filter(|_| is_controller).map(|it| Path::new(&it.path)) else {
+        return Ok(());
+    };
+    let ask = || {
+        let address = Brokers::of(target)?.http_address(BrokerId(broker.get().try_into()?))?;
+        target.http(&address)?.get::<Health>(api::HEALTH)
+    };
+    let health = ask().context("cannot find out whether the controller's store is on that disk")?;
+    match health.controller_folder.filter(|folder| folder.parent() == Some(path)) {
+        Some(folder) => bail!(
+            "{0} also holds the cluster's metadata, which a drain does not move. Stop node \
+             {broker}, move the folder {1} to the top of another of its disks, start the node, and \
+             drain again",
+            path.display(),
+            folder.display()
+        ),
+        None => Ok(()),
+    }
+}
+
 fn find_disk(target: &Target, broker: NodeId, path: &str) -> Result<DiskId> {
     let status = target.status()?;
     let found = status.brokers.iter().find(|it| it.id == broker);
     let disks = &found.with_context(|| format!("there is no broker {broker}"))?.disks;
-    let mut matching = disks.iter().filter(|disk| {
-        disk.state != DiskState::Replaced && std::path::Path::new(&disk.path).ends_with(path)
-    });
+    let mut matching = disks
+        .iter()
+        .filter(|disk| disk.state != DiskState::Replaced && Path::new(&disk.path).ends_with(path));
     match (matching.next(), matching.next()) {
         (Some(disk), None) => Ok(disk.id),
         _ => bail!(

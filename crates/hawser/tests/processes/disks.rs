@@ -1,6 +1,7 @@
 //! Disks that are refused, broken, hung and repaired.
 
 use std::fs;
+use std::path::PathBuf;
 
 use anyhow::Result;
 use hawser_harness::{Cluster, Node, Ports, wait_until};
@@ -67,6 +68,113 @@ fn a_disk_that_failed_comes_back_with_its_data_and_no_restart() -> Result<()> {
 
     cluster.hawser(&["fault", "--http", &node.http, "heal"])?;
     cluster.hawser(&["disk", "open", "--http", &node.http, node.disks[0].to_str().unwrap()])?;
+    client::write(cluster.bootstrap(), "after")?;
+    client::expect(cluster.bootstrap(), &["before", "after"])?;
+    cluster.finish()
+}
+
+#[test]
+fn disks_whose_fsyncs_ran_out_of_memory_come_back_unaided() -> Result<()> {
+    let cluster = one_broker().disks(1).set("testing.fault_injection", true).start()?;
+    client::write(cluster.bootstrap(), "before")?;
+    for node in cluster.nodes() {
+        cluster.hawser(&["fault", "--http", &node.http, "out-of-memory"])?;
+    }
+    std::thread::scope(|scope| {
+        let write = scope.spawn(|| client::write(cluster.bootstrap(), "during"));
+        for node in cluster.nodes() {
+            wait_until("an fsync to fail", || node.log_text().contains("an fsync failed"))?;
+        }
+        for node in cluster.nodes() {
+            cluster.hawser(&["fault", "--http", &node.http, "heal"])?;
+        }
+        write.join().unwrap()
+    })?;
+    client::expect(cluster.bootstrap(), &["before", "during"])?;
+    cluster.finish()
+}
+
+#[test]
+fn a_copy_of_an_open_disk_and_a_mistyped_path_are_refused() -> Result<()> {
+    let mut cluster = one_broker().disks(1).start()?;
+    client::write(cluster.bootstrap(), "before")?;
+    cluster.terminate(1)?;
+    let (disk, copy) = (cluster.node(1).disks[0].clone(), cluster.dir().join("copy"));
+    fs::create_dir(&copy)?;
+    for (path, bytes) in contents(&disk) {
+        fs::write(copy.join(path.file_name().unwrap()), bytes)?;
+    }
+    let (untouched, both) = (contents(&copy), format!("{},{}", copy.display(), disk.display()));
+    let mut with_both = hawser();
+    with_both.args(&cluster.node(1).command[1..]).arg(format!("--set=disks={both}"));
+    assert!(complaint_of(&mut with_both).contains("a copy of the other"));
+    cluster.restart(1)?;
+    client::write(cluster.bootstrap(), "after")?;
+
+    let (open, mistyped) =
+        (["disk", "open", "--http", &cluster.node(1).http], cluster.dir().join("dsik"));
+    assert!(complaint_of(hawser().args(open).arg(&copy)).contains("a copy of the other"));
+    assert!(complaint_of(hawser().args(open).arg(&mistyped)).contains("must be mounted"));
+
+    assert!(contents(&copy) == untouched && !mistyped.exists());
+    client::expect(cluster.bootstrap(), &["before", "after"])?;
+    cluster.finish()
+}
+
+/// Makes node 1 of a new cluster its only controller too.
+fn start_standalone(cluster: &mut Cluster, disks: &[&PathBuf]) -> Result<()> {
+    let controllers = format!("--set=controllers=1@{}", cluster.node(1).peer);
+    let disks = Vec::from_iter(disks.iter().map(|it| it.to_str().unwrap())).join(",");
+    cluster.spawn_with(1, |command| {
+        command.args([
+            "--set=roles=broker,controller",
+            &controllers,
+            &format!("--set=disks={disks}"),
+        ]);
+    })?;
+    cluster.wait_until_ready(1)
+}
+
+#[test]
+fn the_disk_with_the_controllers_store_is_retired_only_once_that_has_been_moved() -> Result<()> {
+    let mut cluster = one_broker().start()?;
+    cluster.down()?;
+    cluster.wipe(1)?;
+    let (old, new) = (&cluster.node(1).disks[0].clone(), &cluster.node(1).disks[1].clone());
+    let bootstrap = cluster.bootstrap().to_owned();
+    let drain = ["drain", "1", "--disk", "disk-0", "-b", &bootstrap];
+    start_standalone(&mut cluster, &[old, new])?;
+    client::write(&bootstrap, "before")?;
+    assert!(complaint_of(hawser().args(drain)).contains("the cluster's metadata"));
+
+    cluster.terminate(1)?;
+    fs::rename(old.join("controller"), new.join("controller"))?;
+    start_standalone(&mut cluster, &[old, new])?;
+    cluster.hawser(&drain)?;
+    cluster.terminate(1)?;
+    start_standalone(&mut cluster, &[new])?;
+
+    client::expect(&bootstrap, &["before"])?;
+    cluster.finish()
+}
+
+#[test]
+fn a_controller_whose_disk_failed_comes_back_with_no_restart() -> Result<()> {
+    let mut cluster = one_broker().disks(1).set("testing.fault_injection", true).start()?;
+    cluster.down()?;
+    cluster.wipe(1)?;
+    let disk = cluster.node(1).disks[0].clone();
+    start_standalone(&mut cluster, &[&disk])?;
+    let node = cluster.node(1);
+    client::write(cluster.bootstrap(), "before")?;
+    cluster.hawser(&["fault", "--http", &node.http, "eio"])?;
+    wait_until("both to fail", || {
+        disk_states(node) == ["failed"] && node.log_text().contains("controller's disk has failed")
+    })?;
+
+    cluster.hawser(&["fault", "--http", &node.http, "heal"])?;
+    cluster.hawser(&["disk", "open", "--http", &node.http, disk.to_str().unwrap()])?;
+
     client::write(cluster.bootstrap(), "after")?;
     client::expect(cluster.bootstrap(), &["before", "after"])?;
     cluster.finish()

@@ -9,7 +9,7 @@ use anyhow::Result;
 use hawser_harness::{Cluster, PATIENCE, wait_until};
 use serde_json::json;
 
-use crate::{client, one_broker};
+use crate::{client, complaint_of, hawser, one_broker};
 
 #[test]
 fn a_broker_that_is_not_ready_refuses_clients_but_answers_http() -> Result<()> {
@@ -41,6 +41,29 @@ fn systemd_is_told_once_clients_can_connect() -> Result<()> {
     let length = systemd.recv(&mut message)?;
     assert_eq!(&message[..length], b"READY=1\n");
     TcpStream::connect(cluster.bootstrap())?;
+    cluster.finish()
+}
+
+#[test]
+fn the_check_of_a_running_nodes_configuration_reads_the_files_that_it_names() -> Result<()> {
+    let cluster = one_broker().start()?;
+    let check = |settings: &[&str]| {
+        let mut check = hawser();
+        check.args(&cluster.node(1).command[1..]).arg("--check");
+        check.args(settings.iter().flat_map(|setting| ["--set", setting]));
+        check
+    };
+    assert!(check(&[]).status()?.success());
+    let secret = cluster.dir().join("secret");
+    fs::write(&secret, "0123456789abcdef".repeat(4))?;
+    let secret = format!("security.node_secret_file={}", secret.display());
+    for settings in [
+        &["security.node_secret_file=missing"][..],
+        &["security.sasl=SCRAM-SHA-512", &secret, "security.admin_password_file=missing"],
+        &["tls.certificate=missing", "tls.key=missing"],
+    ] {
+        assert!(complaint_of(&mut check(settings)).contains("cannot read"), "{settings:?}");
+    }
     cluster.finish()
 }
 

@@ -1,20 +1,22 @@
 //! The file system under each of a node's folders: the real one, unless a test asks otherwise.
 
-use std::io::ErrorKind;
+use std::collections::BTreeMap;
+use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use hawser_storage::fs::{Fault, FaultyFileSystem, FileSystem, MemoryFileSystem, RealFileSystem};
+use hawser_storage::fs::{Fault, FaultyFileSystem, FileSystem, MemoryFileSystem};
+use hawser_storage::fs::{RealFileSystem, RetryingFileSystem, is_shortage};
 use hawser_storage::{OpenError, Owner, check_owner};
 use parking_lot::Mutex;
 
 use crate::config::{Config, Role, Testing};
-use crate::threads;
+use crate::{process, shortage, threads};
 
-/// Where a node with both roles keeps the controller's store, within its first disk.
-const CONTROLLER_FOLDER: &str = "controller";
+/// Where a node with both roles keeps the controller's store, within one of its disks.
+pub const CONTROLLER_FOLDER: &str = "controller";
 /// How long a starting node waits for the check of its disks' labels. A slower disk does not hold
 /// up the others.
 const VETTING_TIMEOUT: Duration = Duration::from_secs(1);
@@ -26,7 +28,6 @@ const STILL_HELD: &str = "another node has it, or an operation from before it fa
 
 pub struct Folders {
     testing: Testing,
-    controller: Option<PathBuf>,
     /// The disks of the configuration come first, in order.
     folders: Mutex<Vec<Folder>>,
 }
@@ -34,6 +35,8 @@ pub struct Folders {
 #[derive(Clone)]
 struct Folder {
     path: PathBuf,
+    /// Only a folder that the configuration names is made, since any other path may be mistyped.
+    is_made_if_missing: bool,
     files: Arc<dyn FileSystem>,
     faults: Option<FaultyFileSystem>,
     vetting: Arc<tokio::sync::Mutex<()>>,
@@ -41,18 +44,35 @@ struct Folder {
 
 impl Folders {
     pub fn new(config: &Config) -> Arc<Self> {
-        let first = &config.disks[0];
-        let controller = config.has_role(Role::Controller).then(|| {
-            if config.has_role(Role::Broker) {
-                first.join(CONTROLLER_FOLDER)
-            } else {
-                first.clone()
-            }
-        });
-        let folders =
-            Self { testing: config.testing.clone(), controller, folders: Mutex::default() };
-        config.disks.iter().chain(&folders.controller).for_each(|path| drop(folders.folder(path)));
-        Arc::new(folders)
+        let has_both_roles = config.has_role(Role::Controller) && config.has_role(Role::Broker);
+        let for_store = config.disks.iter().map(|disk| disk.join(CONTROLLER_FOLDER));
+        let paths = config.disks.iter().cloned().chain(for_store.filter(|_| has_both_roles));
+        let is_made_if_missing = config.testing.memory_disks.is_none();
+        let folder =
+            |path: PathBuf| Folder { is_made_if_missing, ..Folder::new(&path, &config.testing) };
+        let folders = Mutex::new(paths.map(folder).collect());
+        Arc::new(Self { testing: config.testing.clone(), folders })
+    }
+
+    /// The file system of a folder that is about to be opened, which waits out shortages.
+    /// `attempt` is for the log, and `on_shortage` is called before each wait.
+    pub fn for_use(
+        &self,
+        path: &Path,
+        attempt: &'static str,
+        on_shortage: impl Fn() + Send + Sync + 'static,
+    ) -> io::Result<Arc<RetryingFileSystem>> {
+        let files = self.vetted(path);
+        let wait = move |error: &io::Error| {
+            on_shortage();
+            shortage::wait(attempt, error);
+        };
+        while self.folder(path).is_made_if_missing
+            && let Err(error) = RealFileSystem::create_folder(path)
+        {
+            if is_shortage(&error) { wait(&error) } else { return Err(error) }
+        }
+        Ok(Arc::new(RetryingFileSystem::new(files, wait)))
     }
 
     /// The file system of a folder. Blocks until [`Self::vet`] has finished with that folder, since
@@ -84,12 +104,8 @@ impl Folders {
         folders[index].clone()
     }
 
-    pub fn controller(&self) -> Option<&Path> {
-        self.controller.as_deref()
-    }
-
-    /// Checks each folder's label, and fails if one belongs to another node or cluster. This runs
-    /// before anything is written to any of them.
+    /// Checks each folder's label, and fails if one belongs to another node or cluster, or is a copy
+    /// of another. This runs before anything is written to any of them.
     pub fn vet(&self, owner: &Owner) -> Result<()> {
         let (sender, verdicts) = mpsc::channel();
         for Folder { path, files, vetting, .. } in self.folders.lock().clone() {
@@ -97,14 +113,21 @@ impl Folders {
             let vetting = vetting.try_lock_owned()?;
             threads::spawn_small("vet".to_owned(), move || {
                 let _vetting = vetting;
-                let _ = sender.send((path, check_owner(&*files, &owner)));
+                let verdict = process::contain_panic(|| check_owner(files, &owner));
+                let _ = sender.send((path, verdict.flatten()));
             })?;
         }
         drop(sender);
-        let deadline = Instant::now() + VETTING_TIMEOUT;
+        let (deadline, mut paths) = (Instant::now() + VETTING_TIMEOUT, BTreeMap::new());
         while let Ok(verdict) = verdicts.recv_timeout(deadline.duration_since(Instant::now())) {
-            if let (path, Err(OpenError::Refused(reason))) = verdict {
-                bail!(refusal(&path, &reason));
+            match verdict {
+                (path, Err(OpenError::Refused(reason))) => bail!(refusal(&path, &reason)),
+                (path, Ok(Some(id))) => {
+                    if let Some(twin) = paths.insert(id, path.clone()) {
+                        bail!(refusal(&path, &is_a_copy_of(&twin)));
+                    }
+                }
+                _ => {}
             }
         }
         Ok(())
@@ -121,16 +144,25 @@ impl Folders {
         };
         tracing::warn!(?disk, ?fault, "injecting a fault");
         let chosen = folders.iter().filter(|folder| folder.path.starts_with(root));
-        let outcomes: Vec<_> = chosen
-            .flat_map(|folder| &folder.faults)
-            .map(|faults| faults.inject(fault.clone()))
-            .collect();
-        Ok(outcomes.into_iter().collect::<std::io::Result<()>>()?)
+        let inject = |folder: &Folder| match folder.faults.as_ref()?.inject(fault.clone()) {
+            // Most disks have no such folder.
+            Err(_) if folder.path.ends_with(CONTROLLER_FOLDER) && !folder.path.exists() => None,
+            outcome => Some(outcome),
+        };
+        Ok(Vec::from_iter(chosen.filter_map(inject)).into_iter().collect::<io::Result<()>>()?)
     }
 }
 
 pub fn refusal(path: &Path, reason: &str) -> String {
     format!("refusing the disk {}: {reason}", path.display())
+}
+
+pub fn is_a_copy_of(twin: &Path) -> String {
+    format!(
+        "it has the same id as {}, so one is a copy of the other; keep to the one that was used \
+         last, and empty the other to use it as a new disk",
+        twin.display()
+    )
 }
 
 impl Folder {
@@ -144,7 +176,8 @@ impl Folder {
         }
         let faults = testing.fault_injection.then(|| FaultyFileSystem::new(Arc::clone(&files)));
         let files = faults.clone().map_or(files, |faults| Arc::new(faults));
-        Self { path: path.to_owned(), files, faults, vetting: Arc::default() }
+        let (path, vetting) = (path.to_owned(), Arc::default());
+        Self { path, is_made_if_missing: false, files, faults, vetting }
     }
 }
 
@@ -156,7 +189,7 @@ mod tests {
     fn reopening_waits_for_the_failed_disks_last_thread() {
         let dir = tempfile::tempdir().unwrap();
         let (testing, folders) = Default::default();
-        let folders = Folders { testing, controller: None, folders };
+        let folders = Folders { testing, folders };
         let files = folders.vetted(dir.path());
         let claim = files.lock().unwrap();
         std::thread::spawn(move || {

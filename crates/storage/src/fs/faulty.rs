@@ -16,7 +16,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use serde::{Deserialize, Serialize};
 
-use super::{Access, BLOCK_BYTES, Claim, File, FileSystem, Space};
+use super::{Access, BLOCK_BYTES, Claim, File, FileSystem, Space, sync_failure};
 
 /// Each lasts until the next is injected, except for `FlipBits`, which happens once.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,6 +41,8 @@ pub enum Fault {
     Full,
     /// The process is out of file descriptors: nothing can be opened, but open files work.
     Shortage,
+    /// The kernel is out of memory: fsyncs fail, although the device is sound.
+    OutOfMemory,
     /// Flips `count` bits in the written parts of files whose names contain `pattern`.
     FlipBits { pattern: String, count: u32, seed: u64 },
 }
@@ -138,6 +140,7 @@ impl FaultyFileSystem {
     fn admit_sync(&self) -> io::Result<()> {
         match self.admit_transfer()? {
             Fault::FailFsync | Fault::LoseUnsynced => Err(eio()),
+            Fault::OutOfMemory => Err(sync_failure(rustix::io::Errno::NOMEM.into())),
             _ => Ok(()),
         }
     }
@@ -291,6 +294,10 @@ impl File for FaultyFile {
 
     fn prefetch(&self, range: Range<u64>) {
         self.inner.prefetch(range);
+    }
+
+    fn is_deleted(&self) -> io::Result<bool> {
+        self.inner.is_deleted()
     }
 
     fn is_cached(&self, position: u64) -> bool {

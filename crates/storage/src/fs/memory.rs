@@ -14,6 +14,7 @@ use std::time::Duration;
 use parking_lot::{Mutex, MutexGuard};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use rustix::io::Errno;
 
 use self::content::Content;
 use super::{Access, BLOCK_BYTES, Claim, File, FileSystem, Space};
@@ -136,6 +137,21 @@ impl MemoryFileSystem {
     pub fn flip_bit(&self, name: &str, bit: u64) {
         if let Some(inode) = self.folder.lock().names.get(name) {
             inode.lock().flip_bit(bit);
+        }
+    }
+
+    /// Turns the block that holds this position into zeros.
+    pub fn blank_block(&self, name: &str, position: u64) {
+        if let Some(inode) = self.folder.lock().names.get(name) {
+            inode.lock().blank_block(position as usize);
+        }
+    }
+
+    /// Makes the block that holds this position a bad sector: it returns `EIO` until all of it is
+    /// written.
+    pub fn spoil_block(&self, name: &str, position: u64) {
+        if let Some(inode) = self.folder.lock().names.get(name) {
+            inode.lock().spoil_block(position as usize);
         }
     }
 
@@ -310,6 +326,13 @@ impl MemoryFile {
         assert!(self.access == Access::Buffered || misaligned == 0, "misaligned direct I/O");
     }
 
+    fn check_dividing(&self, position: u64) -> io::Result<()> {
+        match self.inode.lock().can_divide_at(position as usize) {
+            true => Ok(()),
+            false => Err(Errno::IO.into()),
+        }
+    }
+
     fn greatest_size(&self, folder: &Folder) -> u64 {
         let free_bytes = folder.free_bytes();
         free_bytes.saturating_add(self.inode.lock().cached.len() as u64)
@@ -323,6 +346,9 @@ impl File for MemoryFile {
         let content = self.inode.lock();
         let rest = content.cached.get(position as usize..).unwrap_or_default();
         let size = rest.len().min(buffer.len());
+        if !content.is_readable(position as usize..position as usize + size) {
+            return Err(Errno::IO.into());
+        }
         buffer[..size].copy_from_slice(&rest[..size]);
         Ok(size)
     }
@@ -331,6 +357,8 @@ impl File for MemoryFile {
         self.check_alignment(position, bytes);
         let folder = self.operate()?;
         let fits = self.greatest_size(&folder).saturating_sub(position).min(bytes.len() as u64);
+        self.check_dividing(position)?;
+        self.check_dividing(position + fits)?;
         self.inode.lock().write(position as usize, &bytes[..fits as usize], self.access);
         if fits < bytes.len() as u64 {
             return Err(io::ErrorKind::StorageFull.into());
@@ -348,6 +376,7 @@ impl File for MemoryFile {
         if size > self.greatest_size(&folder) {
             return Err(io::ErrorKind::StorageFull.into());
         }
+        self.check_dividing(size)?;
         self.inode.lock().resize(size as usize);
         Ok(())
     }
@@ -356,5 +385,9 @@ impl File for MemoryFile {
         let _folder = self.operate()?;
         self.inode.lock().sync();
         Ok(())
+    }
+
+    fn is_deleted(&self) -> io::Result<bool> {
+        Ok(!self.fs.folder.lock().names.values().any(|inode| Arc::ptr_eq(inode, &self.inode)))
     }
 }

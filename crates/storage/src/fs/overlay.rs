@@ -1,21 +1,19 @@
-//! A real folder that only seems to change, so that a disk can be recovered without being touched.
+//! A folder that only seems to change, so that a disk can be recovered without being touched.
 //!
 //! # Invariant
 //!
-//! Files are opened for reading only. What is written stays in memory, and is laid over them.
+//! The files beneath are only read. What is written stays in memory, and is laid over them.
 
 use std::collections::BTreeMap;
 use std::io;
-use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 
-use super::{Access, Claim, File, FileSystem, RealFileSystem, Space};
+use super::{Access, Claim, File, FileSystem, Space};
 
 pub struct OverlayFileSystem {
-    folder: PathBuf,
+    beneath: Arc<dyn FileSystem>,
     /// The changes to each file that has been opened or created.
     edits: Mutex<BTreeMap<String, Arc<Mutex<Edits>>>>,
 }
@@ -30,21 +28,19 @@ struct Edits {
 }
 
 struct OverlayFile {
-    real: Option<std::fs::File>,
+    real: Option<Arc<dyn File>>,
     edits: Arc<Mutex<Edits>>,
 }
 
 impl OverlayFileSystem {
-    pub fn new(folder: impl Into<PathBuf>) -> Self {
-        Self { folder: folder.into(), edits: Mutex::default() }
+    pub fn new(beneath: Arc<dyn FileSystem>) -> Self {
+        Self { beneath, edits: Mutex::default() }
     }
 }
 
 impl FileSystem for OverlayFileSystem {
     fn lock(&self) -> io::Result<Claim> {
-        let folder = std::fs::File::open(&self.folder)?;
-        folder.try_lock_shared()?;
-        Ok(Box::new(folder))
+        self.beneath.lock()
     }
 
     fn create(&self, name: &str, _: Access) -> io::Result<Arc<dyn File>> {
@@ -54,19 +50,19 @@ impl FileSystem for OverlayFileSystem {
     }
 
     fn open(&self, name: &str, _: Access) -> io::Result<Arc<dyn File>> {
-        let (path, mut all) = (self.folder.join(name), self.edits.lock());
+        let (open, mut all) = (|| self.beneath.open(name, Access::Buffered), self.edits.lock());
         if !all.contains_key(name) {
-            let size = path.metadata()?.len();
+            let size = open()?.size()?;
             let edits = Edits { size, real_bytes: size, writes: Vec::new() };
             all.insert(name.to_owned(), Arc::new(Mutex::new(edits)));
         }
         let edits = Arc::clone(&all[name]);
-        let real = (edits.lock().real_bytes > 0).then(|| std::fs::File::open(path)).transpose()?;
+        let real = (edits.lock().real_bytes > 0).then(open).transpose()?;
         Ok(Arc::new(OverlayFile { real, edits }))
     }
 
     fn list(&self) -> io::Result<Vec<String>> {
-        let mut names = RealFileSystem::new(&self.folder).list()?;
+        let mut names = self.beneath.list()?;
         names.extend(self.edits.lock().keys().cloned());
         names.sort_unstable();
         names.dedup();
@@ -99,7 +95,7 @@ impl File for OverlayFile {
         let up_to = |end: u64| end.saturating_sub(position).min(capacity) as usize;
         buffer.fill(0);
         if let Some(real) = &self.real {
-            real.read_exact_at(&mut buffer[..up_to(edits.real_bytes)], position)?;
+            real.read_at(position, &mut buffer[..up_to(edits.real_bytes)])?;
         }
         for (at, bytes) in &edits.writes {
             let covered = &mut buffer[up_to(*at)..up_to(at + bytes.len() as u64)];
@@ -139,12 +135,13 @@ impl File for OverlayFile {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::fs::RealFileSystem;
 
     #[test]
     fn writes_and_cuts_show_through_the_overlay_and_not_on_the_disk() -> io::Result<()> {
         let folder = tempfile::tempdir()?;
         std::fs::write(folder.path().join("file"), "abcdef")?;
-        let overlay = OverlayFileSystem::new(folder.path());
+        let overlay = OverlayFileSystem::new(Arc::new(RealFileSystem::read_only(folder.path())));
         let file = overlay.open("file", Access::Buffered)?;
         file.write_at(1, b"XYZ")?;
         file.resize(3)?;

@@ -1,43 +1,58 @@
 //! The real file system: one of the operating system's directories.
 //!
-//! Files are found by path each time, so a folder that is deleted or unmounted is noticed.
+//! # Invariant
+//!
+//! While the folder is locked, every file is found through the locked folder's descriptor, and never
+//! by its path. So a disk that is mounted over that path later is not touched. No fsync succeeds once
+//! the path leads elsewhere, since the next start would not find the bytes.
 
-use std::fs::{self, OpenOptions};
+use std::fs;
 use std::io;
 use std::ops::Range;
-use std::os::unix::fs::{FileExt, PermissionsExt};
-use std::path::PathBuf;
-use std::sync::Arc;
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use super::{Access, BLOCK_BYTES, Claim, File, FileSystem, Space};
+use parking_lot::Mutex;
+use rustix::fs::{AtFlags, FileType, Mode, OFlags};
+
+use super::{Access, BLOCK_BYTES, Claim, File, FileSystem, Space, sync_failure};
 
 const OWNER_AND_GROUP_MAY_WRITE: u32 = 0o220;
+/// Less the process's umask.
+const NEW_FILE_MODE: Mode = Mode::from_bits_truncate(0o666);
 
 pub struct RealFileSystem {
-    folder: PathBuf,
+    path: PathBuf,
+    /// The claim owns the descriptor, so that a disk which has failed can be unmounted.
+    locked: Mutex<Weak<Directory>>,
+    is_read_only: bool,
     made_at: Instant,
 }
 
+/// An open folder, and the path that led to it.
+struct Directory {
+    handle: fs::File,
+    path: PathBuf,
+}
+
 impl RealFileSystem {
-    /// Touches nothing. The folder is created, if need be, when it is locked.
-    pub fn new(folder: impl Into<PathBuf>) -> Self {
-        Self { folder: folder.into(), made_at: Instant::now() }
+    /// Touches nothing.
+    pub fn new(path: impl Into<PathBuf>) -> Self {
+        let (path, locked) = (path.into(), Mutex::default());
+        Self { path, locked, is_read_only: false, made_at: Instant::now() }
     }
 
-    fn open_file(&self, name: &str, access: Access, create: bool) -> io::Result<Arc<dyn File>> {
-        let mut options = OpenOptions::new();
-        options.read(true).write(true).create(create).truncate(create);
-        let file = options.open(self.folder.join(name))?;
-        if access == Access::Direct {
-            bypass_cache(&file);
-        }
-        Ok(Arc::new(RealFile { file, access }))
+    /// Opens files only for reading, and shares its lock with other readers.
+    pub fn read_only(path: impl Into<PathBuf>) -> Self {
+        Self { is_read_only: true, ..Self::new(path) }
     }
 
-    /// Each parent is opened first, so that a shortage cannot come between a change and its fsync.
-    fn create_folder(&self) -> io::Result<()> {
-        let folder = std::path::absolute(&self.folder)?;
+    /// Makes a folder and its parents, durably, if they are missing. Each parent is opened first, so
+    /// that a shortage cannot come between a change and its fsync.
+    pub fn create_folder(path: &Path) -> io::Result<()> {
+        let folder = std::path::absolute(path)?;
         let missing = Vec::from_iter(folder.ancestors().take_while(|folder| !folder.exists()));
         for folder in missing.into_iter().rev() {
             let parent = fs::File::open(folder.parent().unwrap_or(folder))?;
@@ -46,29 +61,83 @@ impl RealFileSystem {
         }
         Ok(())
     }
+
+    /// The locked folder, or else whichever the path leads to now.
+    fn directory(&self) -> io::Result<Arc<Directory>> {
+        let locked = self.locked.lock().upgrade();
+        locked.map_or_else(|| Directory::open(&self.path), Ok)
+    }
+
+    fn open_file(&self, name: &str, access: Access, flags: OFlags) -> io::Result<Arc<dyn File>> {
+        let directory = self.directory()?;
+        let rights = if self.is_read_only { OFlags::RDONLY } else { OFlags::RDWR };
+        let flags = flags | rights | OFlags::CLOEXEC;
+        let open = || rustix::fs::openat(&directory.handle, name, flags, NEW_FILE_MODE);
+        let file = fs::File::from(rustix::io::retry_on_intr(open)?);
+        if access == Access::Direct {
+            bypass_cache(&file);
+        }
+        Ok(Arc::new(RealFile { file, access, directory: Arc::downgrade(&directory) }))
+    }
+}
+
+impl Directory {
+    fn open(path: &Path) -> io::Result<Arc<Self>> {
+        let flags = OFlags::RDONLY | OFlags::DIRECTORY | OFlags::CLOEXEC;
+        let handle = rustix::io::retry_on_intr(|| rustix::fs::open(path, flags, Mode::empty()))?;
+        Ok(Arc::new(Self { handle: handle.into(), path: path.to_owned() }))
+    }
+
+    /// Fails unless its path still leads to this folder.
+    fn check_path(&self) -> io::Result<fs::Metadata> {
+        let (own, at_path) = (self.handle.metadata()?, fs::metadata(&self.path)?);
+        if (own.dev(), own.ino()) != (at_path.dev(), at_path.ino()) {
+            return Err(io::Error::other(
+                "its path now leads to another folder, as after a mount, and that one has not \
+                 been touched; use `hawser disk open` if it is the right one",
+            ));
+        }
+        Ok(own)
+    }
 }
 
 impl FileSystem for RealFileSystem {
     fn lock(&self) -> io::Result<Claim> {
-        self.create_folder()?;
-        let folder = fs::File::open(&self.folder)?;
-        folder.try_lock()?;
-        Ok(Box::new(folder))
+        let directory = Directory::open(&self.path)?;
+        match self.is_read_only {
+            true => directory.handle.try_lock_shared()?,
+            false => directory.handle.try_lock()?,
+        }
+        let mut locked = self.locked.lock();
+        // The holder of an earlier claim would go on in the new folder.
+        if locked.strong_count() > 0 {
+            return Err(io::ErrorKind::WouldBlock.into());
+        }
+        *locked = Arc::downgrade(&directory);
+        Ok(Box::new(directory))
     }
 
     fn create(&self, name: &str, access: Access) -> io::Result<Arc<dyn File>> {
-        self.open_file(name, access, true)
+        self.open_file(name, access, OFlags::CREATE | OFlags::TRUNC)
     }
 
     fn open(&self, name: &str, access: Access) -> io::Result<Arc<dyn File>> {
-        self.open_file(name, access, false)
+        self.open_file(name, access, OFlags::empty())
     }
 
     fn list(&self) -> io::Result<Vec<String>> {
-        let mut names = Vec::new();
-        for entry in fs::read_dir(&self.folder)? {
+        let (directory, mut names) = (self.directory()?, Vec::new());
+        for entry in rustix::fs::Dir::read_from(&directory.handle)? {
             let entry = entry?;
-            if !entry.file_type()?.is_dir() {
+            let kind = match entry.file_type() {
+                FileType::Unknown => {
+                    let flags = AtFlags::SYMLINK_NOFOLLOW;
+                    let status = rustix::fs::statat(&directory.handle, entry.file_name(), flags)?;
+                    FileType::from_raw_mode(status.st_mode)
+                }
+                kind => kind,
+            };
+            if kind != FileType::Directory {
                 names.push(entry.file_name().to_string_lossy().into_owned());
             }
         }
@@ -77,15 +146,16 @@ impl FileSystem for RealFileSystem {
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        fs::rename(self.folder.join(from), self.folder.join(to))
+        let directory = self.directory()?;
+        Ok(rustix::fs::renameat(&directory.handle, from, &directory.handle, to)?)
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
-        fs::remove_file(self.folder.join(name))
+        Ok(rustix::fs::unlinkat(&self.directory()?.handle, name, AtFlags::empty())?)
     }
 
     fn sync_folder(&self) -> io::Result<()> {
-        fs::File::open(&self.folder)?.sync_all().map_err(sync_failure)
+        self.directory()?.handle.sync_all().map_err(sync_failure)
     }
 
     fn stopwatch(&self) -> Duration {
@@ -93,12 +163,12 @@ impl FileSystem for RealFileSystem {
     }
 
     fn space(&self) -> io::Result<Space> {
-        let folder = fs::File::open(&self.folder)?;
+        let directory = self.directory()?;
         // The superuser could write regardless, but whoever took the permission away meant it.
-        if folder.metadata()?.permissions().mode() & OWNER_AND_GROUP_MAY_WRITE == 0 {
+        if directory.check_path()?.permissions().mode() & OWNER_AND_GROUP_MAY_WRITE == 0 {
             return Err(io::ErrorKind::PermissionDenied.into());
         }
-        let stats = rustix::fs::fstatvfs(&folder)?;
+        let stats = rustix::fs::fstatvfs(&directory.handle)?;
         Ok(Space {
             total_bytes: stats.f_blocks.saturating_mul(stats.f_frsize),
             free_bytes: stats.f_bavail.saturating_mul(stats.f_frsize),
@@ -106,16 +176,10 @@ impl FileSystem for RealFileSystem {
     }
 }
 
-/// A failed fsync may have dropped data whatever its error code, so it never counts as a full disk
-/// or as a shortage.
-fn sync_failure(error: io::Error) -> io::Error {
-    io::Error::other(format!("an fsync failed: {error}"))
-}
-
 /// A file system that has no direct I/O refuses the flag, and the file stays buffered.
 #[cfg(target_os = "linux")]
 fn bypass_cache(file: &fs::File) {
-    let _ = rustix::fs::fcntl_setfl(file, rustix::fs::OFlags::DIRECT);
+    let _ = rustix::fs::fcntl_setfl(file, OFlags::DIRECT);
 }
 
 #[cfg(not(target_os = "linux"))]
@@ -124,6 +188,7 @@ fn bypass_cache(_file: &fs::File) {}
 struct RealFile {
     file: fs::File,
     access: Access,
+    directory: Weak<Directory>,
 }
 
 impl File for RealFile {
@@ -163,7 +228,12 @@ impl File for RealFile {
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.file.sync_data().map_err(sync_failure)
+        self.file.sync_data().map_err(sync_failure)?;
+        self.directory.upgrade().map_or(Ok(()), |directory| directory.check_path().map(drop))
+    }
+
+    fn is_deleted(&self) -> io::Result<bool> {
+        Ok(self.file.metadata()?.nlink() == 0)
     }
 
     /// Linux starts to write the dirty pages, without waiting, and drops the clean ones.

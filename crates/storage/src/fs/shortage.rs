@@ -5,16 +5,18 @@
 //! A call that can be repeated without harm never fails for a shortage: it is repeated until the
 //! shortage has passed. So the code above never takes one for a failed disk, a missing file or
 //! corruption. A write, a resize or an fsync is never repeated, whatever its error, since nobody
-//! knows what a failed one left behind.
+//! knows what a failed one left behind. Recovery finds that out, so a disk that a shortage has
+//! [interrupted](RetryingFileSystem::was_interrupted) in that way can be opened again.
 
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use rustix::io::Errno;
 
-use super::{Access, Claim, File, FileSystem, Space};
+use super::{Access, Claim, File, FileSystem, Space, SyncFailure, is_full};
 
 const SHORTAGES: [Errno; 5] =
     [Errno::MFILE, Errno::NFILE, Errno::NOMEM, Errno::NOBUFS, Errno::NOLCK];
@@ -35,16 +37,30 @@ struct RetryingFile {
 }
 
 #[derive(Clone)]
-struct Retrier(Arc<dyn Fn(&io::Error) + Send + Sync>);
+struct Retrier {
+    pause: Arc<dyn Fn(&io::Error) + Send + Sync>,
+    was_interrupted: Arc<AtomicBool>,
+}
 
 impl Retrier {
     fn run<T>(&self, mut call: impl FnMut() -> io::Result<T>) -> io::Result<T> {
         loop {
             match call() {
-                Err(error) if is_shortage(&error) => (self.0)(&error),
-                outcome => return outcome,
+                Err(error) if is_shortage(&error) => (self.pause)(&error),
+                outcome => return self.watch(outcome),
             }
         }
+    }
+
+    /// For a call that cannot be repeated.
+    fn watch<T>(&self, outcome: io::Result<T>) -> io::Result<T> {
+        outcome.inspect_err(|error| {
+            let will_pass = match error.get_ref().and_then(|inner| inner.downcast_ref()) {
+                Some(SyncFailure(cause)) => is_shortage(cause) || is_full(cause),
+                None => is_shortage(error),
+            };
+            self.was_interrupted.fetch_or(will_pass, Ordering::AcqRel);
+        })
     }
 }
 
@@ -54,7 +70,13 @@ impl RetryingFileSystem {
         inner: Arc<dyn FileSystem>,
         pause: impl Fn(&io::Error) + Send + Sync + 'static,
     ) -> Self {
-        Self { inner, retrier: Retrier(Arc::new(pause)) }
+        Self { inner, retrier: Retrier { pause: Arc::new(pause), was_interrupted: Arc::default() } }
+    }
+
+    /// Whether a write or an fsync has failed for a shortage, or an fsync for lack of free space.
+    /// Neither says that the disk is bad.
+    pub fn was_interrupted(&self) -> bool {
+        self.retrier.was_interrupted.load(Ordering::Acquire)
     }
 
     fn wrap(&self, inner: Arc<dyn File>) -> Arc<dyn File> {
@@ -111,19 +133,19 @@ impl File for RetryingFile {
     }
 
     fn write_at(&self, position: u64, bytes: &[u8]) -> io::Result<()> {
-        self.inner.write_at(position, bytes)
+        self.retrier.watch(self.inner.write_at(position, bytes))
     }
 
     fn resize(&self, size: u64) -> io::Result<()> {
-        self.inner.resize(size)
+        self.retrier.watch(self.inner.resize(size))
     }
 
     fn allocate(&self, size: u64) -> io::Result<()> {
-        self.inner.allocate(size)
+        self.retrier.watch(self.inner.allocate(size))
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.inner.sync()
+        self.retrier.watch(self.inner.sync())
     }
 
     fn release(&self, range: Range<u64>) {
@@ -132,6 +154,10 @@ impl File for RetryingFile {
 
     fn prefetch(&self, range: Range<u64>) {
         self.inner.prefetch(range);
+    }
+
+    fn is_deleted(&self) -> io::Result<bool> {
+        self.retrier.run(|| self.inner.is_deleted())
     }
 
     fn is_cached(&self, position: u64) -> bool {
@@ -157,5 +183,9 @@ mod tests {
 
         faults.inject(Fault::FailFsync).unwrap();
         assert!(file.sync().is_err() && files.sync_folder().is_err());
+        assert!(!files.was_interrupted());
+
+        faults.inject(Fault::OutOfMemory).unwrap();
+        assert!(files.sync_folder().is_err() && files.was_interrupted());
     }
 }

@@ -192,9 +192,7 @@ impl Sorter {
             let due = segments.filter(|it| it.unsorted.is_some_and(|it| it.first.file < before));
             to_copy.extend(due.map(|segment| (replica_id, segment.id)));
         }
-        if self.is_sparse {
-            to_read.clear();
-        }
+        to_read.retain(|(_, bytes)| !self.is_sparse && !bytes.is_empty());
         Some(Pass { before, to_read, to_copy })
     }
 }

@@ -57,6 +57,53 @@ fn a_blanked_stretch_costs_only_the_batches_that_it_touches() {
 }
 
 #[test]
+fn an_unreadable_sector_costs_only_the_batches_in_it_and_they_are_repaired() {
+    for place in PLACES {
+        let mut rig = settled(Rig::keeping_in(place, Options::tiny()));
+        let (name, at) = rig.find(place, 20);
+        rig.memory.spoil_block(&name, at);
+
+        rig.pass(A_PASS_OF_THE_SCRUB);
+
+        let lost = rig.take_corruption();
+        let (from, to) = (lost[0].start.get(), lost[lost.len() - 1].end.get());
+        assert!((from..to).contains(&20) && to - from <= 15, "{lost:?}");
+        rig.fill(from..to);
+        assert_eq!(rig.read(0..60), Ok(batches(0..60)));
+    }
+}
+
+#[test]
+fn an_unreadable_sector_in_any_other_file_costs_nothing() {
+    for kind in ["a.checkpoint", "b.checkpoint", ".index", "scrub", "standby"] {
+        let mut rig = settled(Rig::keeping_in(".journal", Options::tiny()));
+        rig.pass(A_PASS_OF_THE_SCRUB);
+        rig.memory.spoil_block(&rig.files(kind)[0], 0);
+
+        assert_eq!(rig.restart().replicas[0].missing, [], "{kind}");
+        rig.pass(3 * A_PASS_OF_THE_SCRUB);
+        assert_eq!(rig.read(0..60), Ok(batches(0..60)), "{kind}");
+    }
+}
+
+#[test]
+fn a_journal_file_that_is_cut_to_nothing_is_sorted_as_a_gap() {
+    let mut rig = Rig::keeping_in(".journal", quiet());
+    for range in [0..20, 20..40, 40..60] {
+        rig.append(range);
+        rig.checkpoint();
+    }
+    rig.shorten(&rig.find(".journal", 30).0, 0);
+    rig.options = quiet();
+
+    assert_eq!(rig.restart().replicas[0].missing, [offsets(20..40)]);
+    rig.checkpoint();
+
+    rig.fill(20..40);
+    assert_eq!(rig.read(0..60), Ok(batches(0..60)));
+}
+
+#[test]
 fn every_flipped_bit_of_a_segment_is_found() {
     let mut rig = Rig::new();
     rig.append(0..3);

@@ -38,11 +38,14 @@ fn another_nodes_or_clusters_disk_is_refused_and_left_untouched() {
     for other in
         [Owner { node: NodeId::new(2), ..owner() }, Owner { cluster: "dock".into(), ..owner() }]
     {
-        assert!(matches!(check_owner(&rig.memory, &other), Err(OpenError::Refused(_))));
+        assert!(matches!(
+            check_owner(Arc::new(rig.memory.clone()), &other),
+            Err(OpenError::Refused(_))
+        ));
         assert!(matches!(open(&rig.memory, &other, 2), Err(OpenError::Refused(_))));
     }
 
-    assert!(check_owner(&rig.memory, &owner()).is_ok());
+    assert!(check_owner(Arc::new(rig.memory.clone()), &owner()).is_ok());
     assert!(contents(&rig.memory) == before);
 }
 

@@ -12,7 +12,7 @@ use hawser_storage::fs::{
     Access, AlignedBuffer, Fault, FaultyFileSystem, FileSystem, RealFileSystem,
 };
 use hawser_storage::{Change, Command, Completion, Disk, OpenError, Options, Priority, WorkQueue};
-use hawser_storage::{ReadId, Ticket, check_owner};
+use hawser_storage::{Inspection, ReadId, Ticket, check_owner};
 
 use crate::rig::{REPLICA, batches, offsets, owner, partition, witness};
 
@@ -81,7 +81,7 @@ fn a_log_outlives_its_process_beside_files_that_are_not_ours() {
             );
         }
         running.wait_until_durable(2001);
-        let second = check_owner(&RealFileSystem::new(folder.path()), &owner());
+        let second = check_owner(Arc::new(RealFileSystem::new(folder.path())), &owner());
         assert!(matches!(second, Err(OpenError::Refused(_))));
     });
 
@@ -118,12 +118,62 @@ fn a_folder_that_is_moved_away_or_closed_fails_its_disk() {
     for harm in harms {
         let parent = tempfile::tempdir().unwrap();
         let path = parent.path().join("disk-0");
+        fs::create_dir(&path).unwrap();
         run(RealFileSystem::new(&path), |running| {
             harm(&path);
             running.wait_for(|it| matches!(it, Completion::Failed { .. }));
         });
         let _ = fs::set_permissions(&path, fs::Permissions::from_mode(0o700));
     }
+}
+
+/// To a process, a mount is another folder at the same path.
+#[test]
+fn a_disk_that_is_mounted_over_an_open_one_is_not_touched() {
+    let parent = tempfile::tempdir().unwrap();
+    let [path, device, hidden] = ["disk-0", "device", "hidden"].map(|it| parent.path().join(it));
+    let create = || Change::Create { replica_id: REPLICA, partition: partition(REPLICA) };
+    let contents = |folder: &Path| {
+        let fs = RealFileSystem::new(folder);
+        Vec::from_iter(fs.list().unwrap().into_iter().map(|name| (fs.read(&name).unwrap(), name)))
+    };
+    [&path, &device].into_iter().for_each(|folder| fs::create_dir(folder).unwrap());
+    run(RealFileSystem::new(&device), |running| {
+        running.write(1, create());
+        running.wait_until_durable(1);
+    });
+    let (before, files) = (contents(&device), RealFileSystem::new(&path));
+    let claim = files.lock().unwrap();
+    let journal = files.create("00000000.journal", Access::Buffered).unwrap();
+
+    fs::rename(&path, &hidden).unwrap();
+    fs::rename(&device, &path).unwrap();
+
+    files.create("a.checkpoint", Access::Buffered).unwrap().write_at(0, b"new").unwrap();
+    files.rename("a.checkpoint", "b.checkpoint").unwrap();
+    files.remove("b.checkpoint").unwrap();
+    assert!(journal.sync().is_err() && files.space().is_err() && files.lock().is_err());
+    assert!(contents(&path) == before);
+    drop(claim);
+    assert!(files.lock().is_ok() && files.space().is_ok());
+}
+
+#[test]
+fn an_open_journal_file_that_is_deleted_is_restored_before_the_next_write_is_acknowledged() {
+    let folder = tempfile::tempdir().unwrap();
+    run(RealFileSystem::new(folder.path()), |running| {
+        running.write(1, Change::Create { replica_id: REPLICA, partition: partition(REPLICA) });
+        running.wait_until_durable(1);
+        fs::remove_file(folder.path().join("00000000.journal")).unwrap();
+        let (batches, committed) = (batches(0..5), Offset::new(5));
+        running.write(2, Change::Append { replica_id: REPLICA, batches, committed });
+        running.wait_until_durable(2);
+    });
+
+    let found = Inspection::of(folder.path()).unwrap().recovered;
+
+    assert!(!found.lossy && found.replicas[0].missing.is_empty());
+    assert_eq!(found.replicas[0].committed, Offset::new(5));
 }
 
 #[test]

@@ -1,10 +1,12 @@
 //! One file in memory: what readers see, and what would survive a power loss.
 
+use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 
 use rand::Rng;
 
-use crate::fs::Access;
+use crate::fs::{Access, BLOCK_BYTES};
 
 const SECTOR_BYTES: usize = 512;
 
@@ -13,6 +15,8 @@ pub struct Content {
     pub cached: Vec<u8>,
     pub durable: Arc<Vec<u8>>,
     unsynced: Vec<Unsynced>,
+    /// The blocks, by number, that cannot be read until they are written.
+    unreadable: BTreeSet<usize>,
 }
 
 enum Unsynced {
@@ -22,15 +26,18 @@ enum Unsynced {
 
 impl Content {
     pub fn of(durable: Arc<Vec<u8>>) -> Self {
-        Self { cached: durable.to_vec(), durable, unsynced: Vec::new() }
+        Self { cached: durable.to_vec(), durable, ..Self::default() }
     }
 
     pub fn write(&mut self, position: usize, bytes: &[u8], access: Access) {
+        let written = blocks(position..position + bytes.len());
+        self.unreadable.retain(|block| !written.contains(block));
         write(&mut self.cached, position, bytes);
         self.unsynced.push(Unsynced::Write { position, bytes: bytes.to_vec(), access });
     }
 
     pub fn resize(&mut self, size: usize) {
+        self.unreadable.retain(|block| block * BLOCK_BYTES < size);
         self.cached.resize(size, 0);
         self.unsynced.push(Unsynced::Resize(size));
     }
@@ -61,6 +68,29 @@ impl Content {
         }
     }
 
+    /// Zeroes the block that holds this position.
+    pub fn blank_block(&mut self, position: usize) {
+        let start = position - position % BLOCK_BYTES;
+        for bytes in [&mut self.cached, Arc::make_mut(&mut self.durable)] {
+            bytes.iter_mut().skip(start).take(BLOCK_BYTES).for_each(|byte| *byte = 0);
+        }
+    }
+
+    pub fn spoil_block(&mut self, position: usize) {
+        self.blank_block(position);
+        self.unreadable.extend((position < self.cached.len()).then_some(position / BLOCK_BYTES));
+    }
+
+    pub fn is_readable(&self, bytes: Range<usize>) -> bool {
+        self.unreadable.range(blocks(bytes)).next().is_none()
+    }
+
+    /// Whether a change may begin or end at this position. To change a part of a block, the kernel
+    /// first reads it.
+    pub fn can_divide_at(&self, position: usize) -> bool {
+        position.is_multiple_of(BLOCK_BYTES) || self.is_readable(position..position + 1)
+    }
+
     fn settle(&mut self, mut survives: impl FnMut() -> bool) {
         for change in self.unsynced.drain(..) {
             let durable = Arc::make_mut(&mut self.durable);
@@ -81,6 +111,11 @@ impl Content {
             }
         }
     }
+}
+
+/// The numbers of the blocks that hold these bytes.
+fn blocks(bytes: Range<usize>) -> Range<usize> {
+    if bytes.is_empty() { 0..0 } else { bytes.start / BLOCK_BYTES..bytes.end.div_ceil(BLOCK_BYTES) }
 }
 
 fn write(file: &mut Vec<u8>, position: usize, bytes: &[u8]) {

@@ -1,0 +1,180 @@
+//! Finds the controller's store among the node's disks, and runs it on a thread of its own.
+//!
+//! # Invariant
+//!
+//! The store is used wherever it is, whatever the order of the disks. A new one is made only if
+//! every disk has been read and none has one.
+
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
+
+use hawser_controller::{Event, Store, Stored, Write};
+use hawser_storage::fs::{FileSystem, RetryingFileSystem, if_found};
+use hawser_storage::{OpenError, Owner};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, oneshot};
+
+use crate::config::{Config, Role};
+use crate::disks::folders::{CONTROLLER_FOLDER, Folders};
+use crate::mailbox::Mailbox;
+use crate::{process, shortage, threads};
+
+const FULL_DISK_RETRY: Duration = Duration::from_millis(250);
+/// Once a store has been found, a disk that takes longer than this is not searched for a second.
+const SEARCH_TIMEOUT: Duration = Duration::from_secs(1);
+const ATTEMPT: &str = "use the controller's disk";
+
+pub struct ControllerStore {
+    owner: Owner,
+    disks: Vec<PathBuf>,
+    shares_disks_with_broker: bool,
+    snapshot_bytes: u64,
+    folders: Arc<Folders>,
+    /// Where the store is, or was when it failed.
+    folder: Mutex<Option<PathBuf>>,
+    /// Asks for a store that has failed to be opened again.
+    pub reopening: Notify,
+}
+
+/// Why the store has stopped.
+pub enum Failure {
+    /// By a shortage, which says nothing about the disk.
+    Interrupted(OpenError),
+    Lasting(OpenError),
+}
+
+/// One use of the store, from when it is opened until it fails.
+pub struct Session {
+    pub stored: oneshot::Receiver<Stored>,
+    pub writes: mpsc::Sender<Write>,
+    /// Comes after the session's last [`Event::Persisted`], once the folder is unlocked.
+    pub failure: oneshot::Receiver<Failure>,
+}
+
+impl ControllerStore {
+    pub fn new(config: &Config, owner: Owner, folders: Arc<Folders>) -> Arc<Self> {
+        Arc::new(Self {
+            owner,
+            disks: config.disks.clone(),
+            shares_disks_with_broker: config.has_role(Role::Broker),
+            snapshot_bytes: config.controller.snapshot_bytes,
+            folders,
+            folder: Mutex::default(),
+            reopening: Notify::new(),
+        })
+    }
+
+    pub fn folder(&self) -> Option<PathBuf> {
+        self.folder.lock().clone()
+    }
+
+    pub fn may_be_on(&self, disk: &Path) -> bool {
+        self.disks.iter().any(|it| it == disk)
+    }
+
+    pub fn open(self: &Arc<Self>, events: Mailbox<Event>) -> Session {
+        let (opened, stored) = oneshot::channel();
+        let (writes, to_persist) = mpsc::channel();
+        let (failed, failure) = oneshot::channel();
+        let this = Arc::clone(self);
+        threads::spawn_when_possible("store", move || {
+            let files = match this.files() {
+                Ok(files) => files,
+                Err(error) => return drop(failed.send(Failure::Lasting(error))),
+            };
+            let outcome = process::contain_panic(|| {
+                let pause = || std::thread::sleep(FULL_DISK_RETRY);
+                let (store, stored) =
+                    Store::open_with(files.clone(), &this.owner, this.snapshot_bytes, Some(pause))?;
+                let _ = opened.send(stored);
+                persist(store, &to_persist, &events)
+            });
+            let Err(error) = outcome.flatten() else { return };
+            let _ = failed.send(match files.was_interrupted() {
+                true => Failure::Interrupted(error),
+                false => Failure::Lasting(error),
+            });
+        });
+        Session { stored, writes, failure }
+    }
+
+    fn files(&self) -> Result<Arc<RetryingFileSystem>, OpenError> {
+        let folder = self.find()?;
+        *self.folder.lock() = Some(folder.clone());
+        Ok(self.folders.for_use(&folder, ATTEMPT, || {})?)
+    }
+
+    fn find(&self) -> Result<PathBuf, OpenError> {
+        let (found, unreadable) = self.search();
+        match (&found[..], unreadable) {
+            ([folder], _) if self.shares_disks_with_broker && self.disks.contains(folder) => {
+                Err(OpenError::Refused(format!(
+                    "a node that is a broker too keeps the controller's files in {}; move the \
+                     `metadata.*` files there",
+                    folder.join(CONTROLLER_FOLDER).display()
+                )))
+            }
+            ([folder], _) => Ok(folder.clone()),
+            ([], Some(error)) => Err(error),
+            ([], None) if self.shares_disks_with_broker => {
+                Ok(self.disks[0].join(CONTROLLER_FOLDER))
+            }
+            ([], None) => Ok(self.disks[0].clone()),
+            ([one, another, ..], _) => Err(OpenError::Failed(format!(
+                "both {} and {} hold a controller's store; move the one that is not wanted away",
+                one.display(),
+                another.display()
+            ))),
+        }
+    }
+
+    /// The folders that hold a store, and the error of one that could not be read. Each is read on a
+    /// thread of its own, since its disk may hang.
+    fn search(&self) -> (Vec<PathBuf>, Option<OpenError>) {
+        let (sender, answers) = mpsc::channel();
+        for folder in self.disks.iter().flat_map(|it| [it.clone(), it.join(CONTROLLER_FOLDER)]) {
+            let (sender, folders) = (sender.clone(), Arc::clone(&self.folders));
+            threads::spawn_when_possible("search", move || {
+                let wait = |error: &std::io::Error| shortage::wait(ATTEMPT, error);
+                let names = if_found(RetryingFileSystem::new(folders.vetted(&folder), wait).list());
+                let has_store = names.map(|names| names.is_some_and(|it| Store::is_among(&it)));
+                let _ = sender.send((folder, has_store));
+            });
+        }
+        drop(sender);
+        let (mut found, mut unreadable) = (Vec::new(), None);
+        let deadline = Instant::now() + SEARCH_TIMEOUT;
+        loop {
+            let answer = match found.is_empty() {
+                true => answers.recv().ok(),
+                false => answers.recv_timeout(deadline.duration_since(Instant::now())).ok(),
+            };
+            match answer {
+                Some((folder, Ok(has_store))) => found.extend(has_store.then_some(folder)),
+                Some((folder, Err(error))) => {
+                    unreadable = Some(OpenError::Failed(format!(
+                        "its store may be in {}, which cannot be read: {error}",
+                        folder.display()
+                    )));
+                }
+                None => return (found, unreadable),
+            }
+        }
+    }
+}
+
+fn persist(
+    mut store: Store,
+    writes: &mpsc::Receiver<Write>,
+    events: &Mailbox<Event>,
+) -> Result<(), OpenError> {
+    for first in writes {
+        let waiting: Vec<_> = writes.try_iter().collect();
+        let count = 1 + waiting.len();
+        let write = waiting.into_iter().fold(first, Write::followed_by);
+        store.persist(write)?;
+        events.send_all((0..count).map(|_| Event::Persisted));
+    }
+    Ok(())
+}
