@@ -17,6 +17,9 @@ use crate::Log;
 
 /// The assumed size of a record until the first chunk has arrived.
 const GUESSED_RECORD_BYTES: u64 = 1024;
+/// In a run of offsets that compaction has emptied, each window spans at least this part of the run
+/// so far. The number of windows then grows only with the logarithm of the run's length.
+const EMPTY_RUN_SHARE: u64 = 16;
 
 #[derive(Debug, Default)]
 pub struct Backfill {
@@ -28,6 +31,8 @@ pub struct Backfill {
     failed: Vec<ReplicaId>,
     done_bytes: u64,
     done_offsets: u64,
+    /// How many offsets have been fetched since the last chunk that had a batch.
+    empty_run: u64,
 }
 
 impl Backfill {
@@ -37,7 +42,8 @@ impl Backfill {
             return Some(begun);
         }
         let newest = gaps.next_back()?;
-        let window = (window_bytes / self.bytes_per_offset()).max(1);
+        let filling_a_segment = (window_bytes / self.bytes_per_offset()).max(1);
+        let window = filling_a_segment.max(self.empty_run / EMPTY_RUN_SHARE);
         Some(newest.start + (newest.end - newest.start).saturating_sub(window)..newest.end)
     }
 
@@ -78,7 +84,9 @@ impl Backfill {
         self.source = Some(source);
         self.failed.clear();
         self.done_bytes += chunk.size() as u64;
-        self.done_offsets += chunk.range.end - chunk.range.start;
+        let offsets = chunk.range.end - chunk.range.start;
+        self.done_offsets += offsets;
+        self.empty_run = if chunk.batches.is_empty() { self.empty_run + offsets } else { 0 };
     }
 
     pub fn failed_by(&mut self, source: ReplicaId) {

@@ -246,7 +246,9 @@ impl Checks {
                         batch.header.end() <= high_watermark,
                         "{id} served beyond its watermark"
                     );
-                    if self.stands_for_given_up_offsets(id, &batch) {
+                    if self.stands_for_given_up_offsets(id, &batch)
+                        || self.stands_for_removed_offsets(id, &batch)
+                    {
                         continue;
                     }
                     self.served(id, self.original(id, &batch));

@@ -60,6 +60,16 @@ impl Checks {
         self.may_lack(id, entry, Timestamp::new(i64::MIN))
     }
 
+    /// Whether this is an empty batch in the place of one that compaction may have removed.
+    pub(super) fn stands_for_removed_offsets(&self, id: PartitionId, batch: &Batch) -> bool {
+        let offset = batch.header.base;
+        let original = self.history(id).and_then(|history| history.from(offset).next());
+        *batch == Batch::empty_at(offset, batch.header.epoch)
+            && original.is_some_and(|it| {
+                it.base <= offset && it.epoch == batch.header.epoch && self.may_lack_whole(id, it)
+            })
+    }
+
     /// Whether these offsets are the very next that a reader at this position should be given.
     pub fn comes_next(&self, id: PartitionId, position: Offset, offsets: &Range<Offset>) -> bool {
         let due = self.history(id).into_iter().flat_map(|history| history.from(position));

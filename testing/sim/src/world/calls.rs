@@ -8,7 +8,7 @@ use hawser_model::{NodeId, Offset, PartitionId, ProducerEpoch, ProducerId, Seque
 use hawser_protocol::batch::{Batch, Builder, Stamp, Submitted};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::client::Call;
-use hawser_protocol::kafka::messages::ProduceRequest;
+use hawser_protocol::kafka::messages::{FetchRequest, FetchResponse, ProduceRequest};
 use hawser_protocol::peer::admin::{self, Operation, Rejection};
 
 use super::{Client, PATIENCE, Port, Reply, Sim};
@@ -177,6 +177,20 @@ impl Sim {
             pending.0.take();
             sim.call((client, node), &request, 13, WRITE_TIMEOUT * 3);
             sim.receipt(&pending)
+        }
+    }
+
+    /// A connection for fetches, which a fetch session needs.
+    pub fn connection_to(
+        &mut self,
+        node: NodeId,
+    ) -> impl Fn(&mut Self, &FetchRequest) -> FetchResponse + use<> {
+        let pending = Pending::default();
+        let client = self.add_client(pending.clone());
+        move |sim, request| {
+            pending.0.take();
+            sim.call((client, node), request, 16, WRITE_TIMEOUT);
+            sim.finish::<FetchRequest>(&pending).expect("the fetch is answered")
         }
     }
 

@@ -3,6 +3,7 @@
 
 mod clocks;
 mod compaction;
+mod consumers;
 mod controllers;
 mod disks;
 mod groups;

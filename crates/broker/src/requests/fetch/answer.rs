@@ -109,7 +109,7 @@ impl Answer {
         match (self.reads.remove(&place), outcome) {
             (Some((records, share)), Outcome::Read(mut chunk)) => {
                 if chunk.batches.is_empty() {
-                    chunk.batches.extend(empty_batch_for_write_off(cx, &records, chunk.range.end));
+                    chunk.batches.extend(empty_batch_before(cx, &records, chunk.range.end));
                 }
                 *result = Ok(fetched(cx, &records, share.of(chunk.batches), self.committed_only));
             }
@@ -135,28 +135,31 @@ fn choose_sources(
     open: &Open,
     in_doubt: bool,
 ) -> Vec<(Wanted, Source)> {
-    let (mut remaining_bytes, mut last_served) = (open.max_bytes, None);
+    let (mut remaining_bytes, mut first_served) = (open.max_bytes, None);
     let (mut sources, mut idle) = (Vec::new(), Vec::new());
     for (place, wanted, look) in
         look_over(cx, fetches.get(key), &open.reader, open.is_full || in_doubt)
     {
-        let share =
-            Share { bytes: remaining_bytes.min(wanted.max_bytes), is_first: last_served.is_none() };
+        let share = Share {
+            bytes: remaining_bytes.min(wanted.max_bytes),
+            is_first: first_served.is_none(),
+        };
         if let Look::Nothing { partition, bounds, .. } = look {
             idle.push((place, partition, Some(bounds)));
         }
         let source = source_for(cx, look, share, in_doubt);
         let has_new_bounds = fetches.session(key).tell(place, source.bounds());
         if let bytes @ 1.. = source.bytes() {
-            (remaining_bytes, last_served) = (remaining_bytes.saturating_sub(bytes), Some(place));
+            remaining_bytes = remaining_bytes.saturating_sub(bytes);
+            first_served.get_or_insert(place);
         }
         if open.is_full || has_new_bounds || !source.has_only_bounds() {
             sources.push((wanted, source));
         }
     }
     if fetches.get(key).id != 0 {
-        if let Some(place) = last_served {
-            fetches.session(key).rotate_past(place);
+        if let Some(place) = first_served {
+            fetches.session(key).send_to_back(place);
         }
         fetches.watch(key, idle);
     }
@@ -242,11 +245,10 @@ fn fetched(
 }
 
 /// A consumer moves past an offset only when it receives a batch that reaches that offset. So if a
-/// read finds only offsets whose records an unclean election lost, an empty batch stands in for
-/// them.
-fn empty_batch_for_write_off(cx: &Context, records: &Records, end: Offset) -> Option<Batch> {
-    let last = Offset::new(end.get().checked_sub(1)?);
-    cx.view.cluster.partition(records.partition).filter(|it| it.has_written_off(last))?;
+/// read finds only offsets whose records compaction removed or an unclean election lost, an empty
+/// batch stands in for them.
+fn empty_batch_before(cx: &Context, records: &Records, end: Offset) -> Option<Batch> {
+    let last = Offset::new(end.min(records.range.end).get().checked_sub(1)?);
     let epoch = cx.replicas().log(records.replica_id)?.epochs().at(last);
     Some(Batch::empty_at(last, epoch.unwrap_or_default()))
 }

@@ -14,7 +14,7 @@ use hawser_model::{NodeId, Offset, PartitionId, ReplicaId};
 use hawser_protocol::batch::Batch;
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::fetch::{Bounds, Fetched, Refusal};
-use hawser_replication::{Follower, Log};
+use hawser_replication::{Follower, Leader, Log};
 
 use super::session::{Reader, Wanted};
 use crate::requests::context::Context;
@@ -85,7 +85,7 @@ fn look_at(
     if offset > log.end() {
         return Ok(Look::PastTheEnd(leading.replica_id));
     }
-    if let Some(nearer) = nearer_broker(cx, named, reader) {
+    if let Some(nearer) = nearer_broker(cx, leading.leader, reader) {
         let redirect =
             Fetched { bounds: log.bounds(), read_from: Some(nearer), ..Fetched::default() };
         return Ok(Look::Now(Ok(redirect)));
@@ -114,11 +114,19 @@ fn is_in_readers_rack(view: &View, node: NodeId, reader: &Reader) -> bool {
     !reader.rack.is_empty() && rack() == Some(&reader.rack)
 }
 
-/// An in-sync follower in the consumer's rack, unless the leader is in that rack too (KIP-392).
-fn nearer_broker(cx: &Context, named: Named, reader: &Reader) -> Option<NodeId> {
-    let is_near = |&node: &NodeId| is_in_readers_rack(cx.view, node, reader);
-    let mut in_sync = named.partition.in_sync().map(|replica| replica.node);
-    in_sync.find(is_near).filter(|_| !is_near(&cx.view.config.id))
+/// A follower in the consumer's rack, unless the leader is in that rack too (KIP-392). It must be one
+/// that would serve the consumer, or the two would send it back and forth. No follower does while
+/// the controllers are down.
+fn nearer_broker(cx: &Context, leader: &Leader, reader: &Reader) -> Option<NodeId> {
+    let is_near = |node: NodeId| is_in_readers_rack(cx.view, node, reader);
+    if reader.rack.is_empty() || is_near(cx.view.config.id) || cx.is_controller_unreachable() {
+        return None;
+    }
+    let serving = leader.peers().iter().filter(|peer| {
+        peer.replica.state == ReplicaState::InSync
+            && peer.progress().is_some_and(|progress| progress.adopted && progress.complete)
+    });
+    serving.map(|peer| peer.replica.node).find(|&node| is_near(node))
 }
 
 /// This broker's follower, if the consumer is a debugging replica, or if the leader would redirect

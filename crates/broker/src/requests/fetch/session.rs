@@ -138,10 +138,12 @@ impl Session {
             .is_some_and(|it| std::mem::replace(&mut it.told, bounds) != bounds)
     }
 
-    /// Moves the partitions that were served to the back of the queue, so that none is starved.
-    pub fn rotate_past(&mut self, last_served: Place) {
-        let served = self.due.iter().position(|&place| place == last_served);
-        self.due.rotate_left(served.map_or(0, |position| position + 1));
+    /// Moves the partition that came first in a response to the back of the queue. Only the first is
+    /// sure to be sent a batch, however large, so every partition must come first in its turn.
+    pub fn send_to_back(&mut self, first_served: Place) {
+        let position = self.due.iter().position(|&place| place == first_served);
+        let removed = position.and_then(|position| self.due.remove(position));
+        self.due.extend(removed);
     }
 
     fn make_due(&mut self, place: Place) {

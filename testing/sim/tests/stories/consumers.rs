@@ -1,0 +1,120 @@
+//! A consumer that is below the high watermark always gets further.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use hawser_model::Offset;
+use hawser_protocol::kafka::messages::FetchRequest;
+use hawser_sim::clients::requests::{self, NO_EPOCH, Want};
+
+use crate::compaction::EAGER;
+use crate::stage::*;
+
+fn from(offset: u64, max_bytes: i32) -> Want {
+    Want { offset: Offset::new(offset), leader_epoch: NO_EPOCH, max_bytes }
+}
+
+/// One key, written so often that compaction leaves a long run of offsets with no record.
+fn with_an_emptied_start() -> (Sim, PartitionId) {
+    let mut sim = Sim::with(short_memory(4));
+    let settings = [EAGER[0], EAGER[1], EAGER[2], ("segment.bytes", "1")];
+    let places = sim.create_partition_with([A, B, C], &settings);
+    let mut truck = sim.sender(places);
+    for place in 0..1000 {
+        sim.write(&truck.pack_keyed("truck-7", Some(&place.to_string())));
+    }
+    sim.run_for(seconds(5));
+    (sim, places)
+}
+
+#[test]
+fn a_fetch_in_a_long_run_of_removed_offsets_moves_the_consumer_on() {
+    let (mut sim, places) = with_an_emptied_start();
+    configure(&mut sim, A, places, "cleanup.policy", "delete");
+    reassign(&mut sim, places, [D, B, C]);
+    assert_eq!(sim.run_until_led_by_another_than(places, A), D);
+    sim.run_for(seconds(1));
+
+    let mut position = 0;
+    while position < 1000 {
+        let batches = sim.fetch_at(D, places, position).unwrap();
+        position = batches.last().expect("an answer with no batch").header.end().get();
+    }
+    assert_eq!(sim.consume(places), ["999"]);
+}
+
+#[test]
+fn a_long_run_of_removed_offsets_is_not_backfilled_one_offset_at_a_time() {
+    let (mut sim, places) = with_an_emptied_start();
+    let messages = Rc::new(Cell::new(0));
+    let counted = Rc::clone(&messages);
+    sim.lose(move |packet| {
+        counted.update(|it| it + usize::from(packet.from == D && is_backfill(packet)));
+        false
+    });
+
+    reassign(&mut sim, places, [D, B, C]);
+    sim.run_until_led_by_another_than(places, A);
+    assert!(messages.get() < 200, "{} requests for 1,000 offsets", messages.get());
+}
+
+#[test]
+fn a_batch_over_the_partitions_limit_is_delivered_although_its_neighbours_are_busy() {
+    let mut sim = Sim::with(Setup::default());
+    let partitions = [(); 3].map(|()| sim.create_partition([A, B, C]));
+    for (id, bytes) in partitions.into_iter().zip([10, 2000, 20]) {
+        sim.write(&Parcel::plain(id, &"x".repeat(bytes)));
+    }
+    // The consumer never moves on, so the small partitions have a batch for every answer.
+    let targets = partitions.map(|id| sim.target(id));
+    let wants = Vec::from_iter(targets.iter().map(|target| (target, from(0, 1000))));
+    let consumer = sim.connection_to(A);
+    let full = requests::fetch(&wants, millis(100)).with_session_epoch(0);
+    let session = consumer(&mut sim, &full).session_id;
+
+    let is_delivered = (1..=3).any(|epoch| {
+        let next = FetchRequest::default().with_session_id(session).with_session_epoch(epoch);
+        let topics = consumer(&mut sim, &next).responses;
+        let mut records = topics.iter().flat_map(|it| &it.partitions[0].records);
+        records.any(|bytes| bytes.len() > 2000)
+    });
+    assert!(is_delivered);
+}
+
+/// The broker to which [`A`] sends a consumer in [`B`]'s rack, if any.
+fn redirection(sim: &mut Sim, scans: PartitionId) -> Option<i32> {
+    let fetch = requests::fetch(&[(&sim.target(scans), from(0, 1000))], millis(100));
+    let answer = sim.request(A, &fetch.with_rack_id("rack-2".into()), 16).unwrap();
+    Some(answer.responses[0].partitions[0].preferred_read_replica.0).filter(|&id| id >= 0)
+}
+
+fn in_three_racks() -> (Sim, PartitionId) {
+    let (mut sim, scans, mut truck) = three_replicas_in(Setup { racks: 3, ..Setup::default() });
+    sim.write(&truck.pack("parcel"));
+    assert_eq!(redirection(&mut sim, scans), Some(2));
+    (sim, scans)
+}
+
+#[test]
+fn without_controllers_the_leader_itself_serves_a_consumer_from_another_rack() {
+    let (mut sim, scans) = in_three_racks();
+    Setup::default().controllers().for_each(|node| sim.kill(node, Crash));
+    sim.run_for(seconds(5));
+
+    assert_eq!(redirection(&mut sim, scans), None);
+}
+
+#[test]
+fn a_consumer_is_not_sent_to_a_follower_that_does_not_follow() {
+    let (mut sim, scans) = in_three_racks();
+    sim.kill(A, Crash);
+    sim.run_until_led_by_another_than(scans, A);
+    sim.start(A);
+    sim.lose(|packet| (packet.from, packet.to) == (B, A) && is_pull(packet));
+    lead_again(&mut sim, scans, A);
+    sim.run_until(|sim| sim.is_ready(A));
+    sim.run_for(millis(200));
+
+    assert_eq!(sim.state(scans, B), Some(InSync));
+    assert_eq!(redirection(&mut sim, scans), None);
+}
