@@ -48,6 +48,8 @@ const SMALL_BYTES: u64 = 2 << 10;
 /// After a request that fills a step by itself, none but writes is admitted for this many times as
 /// long as that step took.
 const REST_PER_WORK: u32 = 3;
+/// Bounds that rest, since a step also seems long if the process was paused during it.
+const LONGEST_REST: Duration = Duration::from_secs(3);
 pub const ADMIN_AT_ONCE: u64 = 4;
 /// A Fetch request larger than this keeps its ticket while it waits for records, and so may wait
 /// only for [`SHORT_POLL_MS`].
@@ -313,7 +315,7 @@ impl<W> Admission<W> {
         let step = &mut self.step;
         step.admitted_bytes -= std::mem::take(&mut step.delivered_bytes);
         if std::mem::take(&mut step.was_filled_by_one) {
-            step.rests_until = now + took * REST_PER_WORK;
+            step.rests_until = now + LONGEST_REST.min(took * REST_PER_WORK);
         }
         (step.rests_until > now).then_some(step.rests_until)
     }

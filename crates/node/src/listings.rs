@@ -7,7 +7,8 @@
 //! # Invariant
 //!
 //! A step takes no further listing once it has spent [`TIME_PER_STEP`] on them, and the steps after
-//! it take none for longer than that one did. Nothing more is read from a connection until its
+//! it take none for longer than that one did, up to [`LONGEST_REST`].
+//! Nothing more is read from a connection until its
 //! listing is answered, so its requests stay in order, and connections take turns.
 
 use std::collections::VecDeque;
@@ -20,6 +21,8 @@ use hawser_protocol::kafka::messages::ApiKey;
 
 const TIME_PER_STEP: Duration = Duration::from_millis(10);
 const REST_PER_WORK: u32 = 2;
+/// A listing that seems to have taken longer than half of this was held up by a pause of the process.
+const LONGEST_REST: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct Listings {
@@ -74,7 +77,7 @@ impl Listings {
             let now = clock();
             let spent = now - *began.get_or_insert(now);
             if spent >= TIME_PER_STEP {
-                self.rests_until = now + spent * REST_PER_WORK;
+                self.rests_until = now + LONGEST_REST.min(spent * REST_PER_WORK);
             }
             if now < self.rests_until {
                 return None;
@@ -135,6 +138,13 @@ mod tests {
             assert_eq!(step(&mut listings, &clock, cost), 0);
         }
         assert_eq!(clock.get() - Instant::default(), 7 * cost);
+    }
+
+    #[test]
+    fn a_pause_of_the_process_during_a_listing_is_not_followed_by_a_longer_rest() {
+        let (mut listings, clock) = (waiting(2), Cell::default());
+        assert_eq!(step(&mut listings, &clock, Duration::from_secs(60)), 1);
+        assert_eq!(listings.next_due(), Some(clock.get() + LONGEST_REST));
     }
 
     #[test]

@@ -248,3 +248,16 @@ fn floods_of_admin_requests_and_of_bulk_requests_do_not_shut_each_other_out() {
         assert!(served.iter().all(|&count| count >= 5), "{served:?} of sizes {sizes:?}");
     }
 }
+
+#[test]
+fn a_pause_of_the_process_during_a_large_request_is_not_followed_by_a_longer_rest() {
+    let (mut queue, now) = (Admission::new(MEMORY_BYTES, QUEUE_TIME), Instant::default());
+    let key = ApiKey::Metadata;
+    queue.wait(Demand::of(Some(key), 4 * MIB, false).unwrap(), &mut Account::default(), ());
+    let header = Header { key, version: 0, correlation_id: 0, client_id: None };
+    let mut request = Request { header, body: RequestBody::Metadata(Default::default()) };
+    let ((), ticket) = queue.admit_next(now).unwrap();
+    queue.deliver(ticket, &mut request);
+
+    assert_eq!(queue.end_step(Duration::from_secs(60), now), Some(now + LONGEST_REST));
+}
