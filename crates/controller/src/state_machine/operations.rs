@@ -57,15 +57,16 @@ impl Operator<'_> {
         let operations = as_many_as_fit(operations);
         let savepoint = self.dry_run.then(|| pending.begin_savepoint());
         let mut plans = Vec::new();
-        // Reassignments come by the thousand, and share one account of the free space on each disk.
-        let is_reassignment =
-            |operation: &Operation| matches!(operation, Operation::Reassign { .. });
-        for run in operations.chunk_by(|a, b| is_reassignment(a) && is_reassignment(b)) {
+        // Moves come by the thousand. They share one `Mover`, since making it walks all moves.
+        let is_move = |operation: &Operation| {
+            matches!(operation, Operation::Reassign { .. } | Operation::MoveToDisk { .. })
+        };
+        for run in operations.chunk_by(|a, b| is_move(a) && is_move(b)) {
             match run {
                 [operation] => {
                     plans.push(pending.all_or_nothing(|it| self.carry_out(it, operation)))
                 }
-                _ => plans.extend(reassign_all(pending, run)),
+                _ => plans.extend(move_all(pending, run)),
             }
         }
         match savepoint {
@@ -80,13 +81,10 @@ impl Operator<'_> {
     fn carry_out(&mut self, pending: &mut PendingImage, operation: &Operation) -> Outcome<Plan> {
         let Self { progress, heard, dry_run, .. } = *self;
         match *operation {
-            Operation::Reassign { .. } => {
-                reassign_all(pending, std::slice::from_ref(operation)).remove(0)
+            Operation::Reassign { .. } | Operation::MoveToDisk { .. } => {
+                move_all(pending, std::slice::from_ref(operation)).remove(0)
             }
             Operation::Cancel(id) => cancel(pending, known(pending, id)?),
-            Operation::MoveToDisk { partition, to } => {
-                move_to_disk(pending, known(pending, partition)?, to)
-            }
             Operation::ElectPreferred(id) => prefer(pending, known(pending, id)?),
             Operation::ElectUnclean(id) => {
                 elect_unclean(pending, progress, known(pending, id)?).map(remark)
@@ -108,15 +106,16 @@ impl Operator<'_> {
     }
 }
 
-fn reassign_all(pending: &mut PendingImage, operations: &[Operation]) -> Vec<Outcome<Plan>> {
+fn move_all(pending: &mut PendingImage, operations: &[Operation]) -> Vec<Outcome<Plan>> {
     let mut mover = Mover::new(pending, Queue::Unlimited);
-    let reassign = |operation: &Operation| match *operation {
+    let start = |operation: &Operation| match *operation {
         Operation::Reassign { partition, ref brokers, may_change_replication_factor } => {
             Some(reassign(&mut mover, partition, brokers, may_change_replication_factor))
         }
+        Operation::MoveToDisk { partition, to } => Some(move_to_disk(&mut mover, partition, to)),
         _ => None,
     };
-    operations.iter().filter_map(reassign).collect()
+    operations.iter().filter_map(start).collect()
 }
 
 fn cancel(pending: &mut PendingImage, id: PartitionId) -> Outcome<Plan> {
@@ -132,7 +131,9 @@ fn cancel(pending: &mut PendingImage, id: PartitionId) -> Outcome<Plan> {
     Ok(plan)
 }
 
-fn move_to_disk(pending: &mut PendingImage, id: PartitionId, to: Place) -> Outcome<Plan> {
+fn move_to_disk(mover: &mut Mover, id: PartitionId, to: Place) -> Outcome<Plan> {
+    let pending = &*mover.pending;
+    known(pending, id)?;
     known_places(pending, to.broker, Some(to.disk))?;
     let mut places = target_places(pending.partition(id));
     let Some(slot) = places.iter().position(|place| place.broker == to.broker) else {
@@ -141,14 +142,13 @@ fn move_to_disk(pending: &mut PendingImage, id: PartitionId, to: Place) -> Outco
     };
     let is_usable = pending.health(to) != Health::Gone && !pending.notes().is_draining(to);
     let is_there = pending.partition(id).replicas.iter().any(|replica| place(replica) == to);
-    let mut mover = Mover::new(pending, Queue::Unlimited);
     if !is_usable || !(is_there || mover.has_free_space(id, to)) {
         let why = "that disk has failed, is being drained, or has too little free space";
         return reject(ErrorCode::KafkaStorageError, why);
     }
     places[slot] = to;
     mover.pending.pin_disks(id);
-    Ok(request_move(&mut mover, id, &places))
+    Ok(request_move(mover, id, &places))
 }
 
 fn prefer(pending: &mut PendingImage, id: PartitionId) -> Outcome<Plan> {

@@ -2,15 +2,17 @@
 
 use std::num::NonZeroU64;
 
-use hawser_model::TopicId;
 use hawser_model::metadata::{
     AccessChange, Acl, Entity, EntityName, Matching, Operation as Right, Pattern, Permission,
     Quota, QuotaKind, ResourceKind, Rule,
 };
+use hawser_model::{PartitionId, TopicId};
 use hawser_protocol::kafka::ErrorCode::{self, InvalidConfig, PolicyViolation};
 use hawser_protocol::peer::admin::{
-    ConfigChange, Edit, Layout, NewTopic, Operation, Reply, Request,
+    ConfigChange, Edit, Layout, NewTopic, Operation, Place, Reply, Request,
 };
+
+use rustix::time::{ClockId, clock_gettime};
 
 use crate::world::*;
 
@@ -94,4 +96,26 @@ fn one_request_has_only_so_many_of_its_topics_or_operations_looked_at() {
     let operations = vec![Operation::Rebalance; 101];
     let results = refusals(&mut world, Request::Operate { operations, dry_run: true });
     assert_eq!(results[99..], [None, Some(PolicyViolation)]);
+}
+
+#[test]
+fn moving_replicas_between_disks_takes_work_in_proportion_to_their_number() {
+    let processor_seconds = || {
+        let time = clock_gettime(ClockId::ThreadCPUTime);
+        time.tv_sec as f64 + time.tv_nsec as f64 / 1e9
+    };
+    let [few, many] = [500, 8000].map(|partitions| {
+        let mut world = World::with_brokers(1);
+        let layout = Layout::Counts { partitions: Some(partitions), replicas: Some(1) };
+        let topic = world.try_create("scans", layout).unwrap().id.unwrap();
+        let to = Place { broker: A, disk: world.broker(A).disks[0].id };
+        let to_disk = |index| Operation::MoveToDisk { partition: PartitionId { topic, index }, to };
+        let operations = (0..partitions).map(to_disk).collect();
+        let began = processor_seconds();
+        let refusals = refusals(&mut world, Request::Operate { operations, dry_run: true });
+        assert!(refusals.iter().all(Option::is_none));
+        processor_seconds() - began
+    });
+    // Sixteen times as many would take 256 times as long if each move looked at all the others.
+    assert!(many < 80.0 * few, "{few} s for 500, and {many} s for 8,000");
 }
