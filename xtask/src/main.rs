@@ -32,7 +32,8 @@ enum Chore {
 }
 
 /// The packages whose tests start real clusters.
-const CLUSTER_PACKAGES: &[&str] = &["hawser", "hawser-bench", "hawser-clients", "hawser-torture"];
+const CLUSTER_PACKAGES: &[&str] =
+    &["hawser", "hawser-bench", "hawser-clients", "hawser-known-bugs", "hawser-torture"];
 const SIMULATOR_SEEDS: &str = "2000";
 
 fn main() -> Result<()> {

@@ -1,0 +1,129 @@
+//! Runs the scripts that show the bugs which are still open. The README lists those bugs.
+//!
+//! # Invariant
+//!
+//! A test here passes only if its script ran to its end and reported the bug. So a fix makes the
+//! test fail, and whoever made the fix replaces the script with a regression test.
+//!
+//! A script starts a cluster of real processes, and ends with a line that says `PASS` or `FAIL`.
+//! With `CONTROL=1` it leaves out what sets the bug off, and then passes.
+
+use std::fs::{self, File};
+use std::path::Path;
+use std::process::{Command, Stdio};
+use std::thread::available_parallelism;
+
+use anyhow::{Result, bail};
+use hawser_harness::{Refused, Sandbox, skip};
+use parking_lot::{Condvar, Mutex};
+
+/// Some bugs are races, which a single run can miss. A bug that shows in none of these is fixed.
+const RUNS: usize = 4;
+const RUN_LIMIT_SECONDS: &str = "900";
+const CORES_PER_SCRIPT: usize = 4;
+/// The scripts' disks are folders in memory, so that the machine's own disk slows none of them.
+const SCRATCH: &str = "/dev/shm";
+
+#[derive(Debug, PartialEq, Eq)]
+enum Verdict {
+    BugShowed,
+    Passed,
+    /// The script's own setup failed, which proves nothing.
+    Unfinished,
+}
+
+/// Succeeds if `scripts/NAME.py` still shows its bug.
+pub fn expect_failure(name: &str) -> Result<()> {
+    let (hawser, clients) = (hawser_harness::binary()?, hawser_stock::python_path()?);
+    hawser_stock::require("kcat", "kcat")?;
+    Sandbox::install_tools()?;
+    let _sandbox = match Sandbox::enter() {
+        Err(error) if error.is::<Refused>() => return skip(&error.to_string()),
+        entered => entered?,
+    };
+    let _turn = Turn::wait();
+    let mut outputs = String::new();
+    for _ in 0..RUNS {
+        let output = run(name, &hawser, &clients)?;
+        match verdict(&output) {
+            Verdict::BugShowed => return Ok(()),
+            other => outputs += &format!("--- {other:?}\n{output}"),
+        }
+    }
+    bail!(
+        "{name}.py is expected to show a bug, and did not in {RUNS} runs. If the bug is fixed, \
+         replace the script with a regression test, and take it off the README's known issues.\n\
+         {outputs}"
+    )
+}
+
+/// For the scripts that cap a device's bandwidth.
+pub fn expect_failure_on_capped_devices(name: &str) -> Result<()> {
+    match Path::new("/sys/fs/cgroup/blkio").exists() {
+        true => expect_failure(name),
+        false => skip("capping a device needs version 1 of control groups"),
+    }
+}
+
+/// Returns all that the script printed. Its namespace of process ids ends whatever it leaves running.
+fn run(name: &str, hawser: &Path, clients: &Path) -> Result<String> {
+    let scratch = tempfile::Builder::new().prefix("hawser-known-bug-").tempdir_in(SCRATCH)?;
+    let log = tempfile::NamedTempFile::new()?;
+    let output = File::options().append(true).open(&log)?;
+    Command::new("timeout")
+        .args(["--signal=KILL", RUN_LIMIT_SECONDS])
+        .args(["unshare", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"])
+        // The shell stays as process 1, which adopts and reaps the detached nodes.
+        .args(["sh", "-c", r#"python3 -B "$0"; exit"#])
+        .arg(Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("scripts/{name}.py")))
+        .envs([("HAWSER", hawser), ("PYTHONPATH", clients), ("SCRATCH", scratch.path())])
+        .stdin(Stdio::null())
+        .stdout(output.try_clone()?)
+        .stderr(output)
+        .status()?;
+    Ok(String::from_utf8_lossy(&fs::read(&log)?).into_owned())
+}
+
+fn verdict(output: &str) -> Verdict {
+    let mut verdicts = output.lines().filter_map(|line| match line {
+        "FAIL" => Some(Verdict::BugShowed),
+        "PASS" => Some(Verdict::Passed),
+        _ => None,
+    });
+    verdicts.next_back().unwrap_or(Verdict::Unfinished)
+}
+
+/// Keeps the scripts that run at once to what the machine can bear.
+struct Turn;
+
+static RUNNING: Mutex<usize> = Mutex::new(0);
+static ONE_ENDED: Condvar = Condvar::new();
+
+impl Turn {
+    fn wait() -> Self {
+        let most = available_parallelism().map_or(1, |it| it.get().div_ceil(CORES_PER_SCRIPT));
+        let mut running = RUNNING.lock();
+        ONE_ENDED.wait_while(&mut running, |running| *running >= most);
+        *running += 1;
+        Self
+    }
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        *RUNNING.lock() -= 1;
+        ONE_ENDED.notify_one();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_script_that_reports_the_bug_counts_as_an_expected_failure() {
+        assert_eq!(verdict("0 of 10 were read\nFAIL\n"), Verdict::BugShowed);
+        assert_eq!(verdict("10 of 10 were read\nPASS\n"), Verdict::Passed);
+        assert_eq!(verdict("Traceback\nthe script could not finish\n"), Verdict::Unfinished);
+    }
+}

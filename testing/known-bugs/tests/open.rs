@@ -1,0 +1,63 @@
+//! One expected failure for each script. A test has its script's name, which says what goes wrong.
+
+use hawser_known_bugs::{expect_failure, expect_failure_on_capped_devices};
+
+macro_rules! expected_failures {
+    ($expect:ident: $($script:ident)*) => {$(
+        #[test]
+        fn $script() -> anyhow::Result<()> {
+            $expect(stringify!($script))
+        }
+    )*};
+}
+
+expected_failures! { expect_failure:
+    hot_move_to_slower_disk_never_ends
+    large_record_is_never_answered
+    one_broken_link_stops_a_coordinator
+    cut_off_leader_evicts_both_followers
+    broken_link_leaves_transactions_open
+    consumer_stalls_when_coordinator_moves_at_assignment
+    transaction_hangs_at_graceful_restart
+    librdkafka_deadlocks_when_two_leaders_die
+    transaction_stays_open_after_coordinator_loss
+    dead_member_outlives_coordinator_changes
+    full_disk_is_not_freed_by_deleting_a_topic
+    full_disk_stays_full_after_delete
+    full_disk_keeps_deleted_tenth
+    full_disk_stops_retention_for_an_hour
+    hung_disk_fills_brokers_memory
+    one_pattern_freezes_broker
+    pattern_stalls_broker
+    stored_patterns_stall_every_coordinator
+    stranger_stops_writes_before_login
+    tiny_compressed_writes_stop_others
+    refused_admin_requests_stop_writes
+    describing_configs_holds_up_all_writes
+    stalled_requests_stop_large_writes
+    feigned_jam_holds_up_new_producers
+    abandoned_fetches_block_disk_reads
+    many_segments_stall_the_disk
+    refused_writes_pin_memory
+    refused_batches_fill_memory
+    refusals_are_remembered_without_limit
+    small_unread_answers_fill_memory
+    group_names_blow_up_metrics
+    one_client_fills_brokers_memory_with_producers
+    config_changes_exhaust_controller_memory
+    static_restarts_exhaust_memory
+    tiny_heartbeats_exhaust_memory
+    expiring_transactions_exhaust_memory
+    one_heartbeat_converts_huge_group
+    client_ids_escape_the_memory_budget
+    idle_coordinator_says_it_is_full
+    one_user_locks_others_out_of_their_groups
+    internal_topic_escapes_the_limits
+    good_records_are_called_invalid
+}
+
+expected_failures! { expect_failure_on_capped_devices:
+    checkpoints_starve_a_repair
+    replaying_consumers_stop_a_repair
+    busy_disk_fills_with_expired_records
+}
