@@ -45,7 +45,6 @@ Writes wait in a queue behind the one that asked, and at first they all shared i
 was slow, and the next transaction's first write joined the queue and was refused with it. A refusal now
 holds only for the write that asked.
 
-## What is left
+## A client's own late requests
 
-In the first protocol, a client's own late `EndTxn` still passes for that of its next transaction. It
-carries no number, so no broker can tell.
+They carry no number, and we first wrote here that no broker can tell them from the next transaction's. [Their connection tells.](late-requests.md)

@@ -6,13 +6,14 @@
 //! are *deferred*: the shard keeps a ticket for them and replies later.
 
 mod add_partitions;
+mod late_writes;
 mod markers;
 mod outputs;
 mod pings;
 mod shard;
 mod topics;
 
-use hawser_coordinator::transactions::Call;
+use hawser_coordinator::transactions::{Call, Source};
 use hawser_coordinator::{Context, Groups, Reply, Ticket, Transactions};
 use hawser_model::{NodeId, PartitionId, ProducerId};
 use hawser_protocol::kafka::ErrorCode;
@@ -25,6 +26,8 @@ use crate::replica_manager::ReplicaManager;
 use crate::waiter::{CoordinatorTask, InternalTopic, Outcome, RequestItem, Waiter};
 use add_partitions::PartitionAdds;
 pub use add_partitions::Writer;
+pub use late_writes::Contents;
+use late_writes::LateWrites;
 use markers::Markers;
 use outputs::Outputs;
 use pings::Pings;
@@ -154,11 +157,11 @@ impl Coordinators {
         env: &mut Env,
         replicas: &mut ReplicaManager,
         id: &str,
-        call: Call,
+        (source, call): (Option<Source>, Call),
         waiter: Waiter,
     ) {
         self.call_deferred(env, replicas, id, waiter, |it: &mut Transactions, context, ticket| {
-            it.call(context, id, ticket, call);
+            it.call(context, id, ticket, source, call);
         });
     }
 
@@ -174,7 +177,11 @@ impl Coordinators {
         self.partition_adds.request(env, replicas.replicas(), writer, partition, waiter);
     }
 
-    /// See [`markers::append`].
+    pub fn late_writes(&mut self) -> &mut LateWrites {
+        &mut self.markers.late_writes
+    }
+
+    /// See [`Markers::append`].
     pub fn append_marker(
         &mut self,
         env: &mut Env,
@@ -183,7 +190,7 @@ impl Coordinators {
         marker: Marker,
         waiter: Waiter,
     ) {
-        markers::append(env, replicas, &mut self.shards.groups, partition, marker, waiter);
+        self.markers.append(env, replicas, &mut self.shards.groups, partition, marker, waiter);
     }
 
     pub fn receive(
@@ -201,7 +208,7 @@ impl Coordinators {
                     Protocol::V2 => Call::Add { producer, partitions },
                 };
                 let task = CoordinatorTask::AnswerAdd { to: from, id };
-                self.call_transactions(env, replicas, &transactional_id, call, task.into());
+                self.call_transactions(env, replicas, &transactional_id, (None, call), task.into());
             }
             Message::PartitionsAdded(id, result) => {
                 self.partition_adds.take_answer(env, id, result)

@@ -90,7 +90,7 @@ impl Requests {
         match request.body {
             RequestBody::Produce(request) => self.purgatory.begin(cx, id, |cx| {
                 self.producers
-                    .handle(cx, id.connection, &rights, version, request)
+                    .handle(cx, sender.source, &rights, version, request)
                     .map(Waiting::Produce)
             }),
             RequestBody::Fetch(request) => {
@@ -182,7 +182,7 @@ fn handle(
     request: Request,
 ) -> Progress<Waiting> {
     use RequestBody::*;
-    let (header, version) = (&request.header, request.header.version);
+    let (header, version, source) = (&request.header, request.header.version, sender.source);
     match request.body {
         Produce(_) | Fetch(_) => unreachable!("these two have handlers with state of their own"),
         Metadata(_) | FindCoordinator(_) if should_send_elsewhere(cx, sender) => {
@@ -219,19 +219,17 @@ fn handle(
         ConsumerGroupDescribe(it) => respond(group_admin::describe_consumers(cx, &rights, it)),
         DeleteGroups(it) => respond(group_admin::delete(cx, &rights, it)),
 
-        InitProducerId(it) => {
-            transactions::init_producer_id(cx, &rights, version, it).map(Waiting::Transaction)
-        }
+        InitProducerId(it) => transactions::init_producer_id(cx, source, &rights, version, it)
+            .map(Waiting::Transaction),
         AddPartitionsToTxn(it) => {
-            transactions::add_partitions(cx, &rights, version, it).map(Waiting::Transaction)
+            transactions::add_partitions(cx, source, &rights, version, it).map(Waiting::Transaction)
         }
         AddOffsetsToTxn(it) => {
-            transactions::add_offsets(cx, &rights, version, it).map(Waiting::Transaction)
+            transactions::add_offsets(cx, source, &rights, version, it).map(Waiting::Transaction)
         }
-        TxnOffsetCommit(it) => {
-            offset_commit::in_transaction(cx, &rights, version, it).map(Waiting::OffsetCommit)
-        }
-        EndTxn(it) => transactions::end(cx, &rights, version, it).map(Waiting::Transaction),
+        TxnOffsetCommit(it) => offset_commit::in_transaction(cx, source, &rights, version, it)
+            .map(Waiting::OffsetCommit),
+        EndTxn(it) => transactions::end(cx, source, &rights, version, it).map(Waiting::Transaction),
         WriteTxnMarkers(it) => respond(write_txn_markers::handle(cx, &rights, it)),
         ListTransactions(it) => respond(transaction_admin::list(cx, &rights, it)),
         DescribeTransactions(it) => respond(transaction_admin::describe(cx, &rights, it)),
@@ -268,7 +266,7 @@ fn handle(
 fn should_send_elsewhere(cx: &Context, connection: &Connection) -> bool {
     cx.is_controller_unreachable()
         && cx.had_unconfirmed_leader_within(REDIRECT_FOR)
-        && cx.view.now() - connection.since > NEW_CONNECTION_AGE
+        && cx.view.now() - connection.source.opened_at > NEW_CONNECTION_AGE
 }
 
 #[cfg(test)]

@@ -9,11 +9,13 @@
 //! has committed it.
 
 mod admin;
+mod late_calls;
 mod record;
 mod state;
 mod transaction;
 
 pub use admin::Filter;
+pub use late_calls::{MAY_BE_LATE, Source};
 pub use state::Call;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -22,8 +24,9 @@ use hawser_model::Instant;
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::transaction::Delivery;
 
+use self::late_calls::LateCalls;
 use self::state::State;
-use self::transaction::{Shared, Transaction, memory_size};
+use self::transaction::{Caller, Shared, Transaction, memory_size};
 use crate::memory_budget::Charge;
 use crate::{Context, Entry, Machine, Name, Reply, Ticket, Unreadable};
 
@@ -36,16 +39,31 @@ pub struct Transactions {
 }
 
 impl Transactions {
-    pub fn call(&mut self, context: &mut Context, id: &str, ticket: Ticket, call: Call) {
+    /// `source` is `None` for a call that a partition's leader makes for the producer.
+    pub fn call(
+        &mut self,
+        context: &mut Context,
+        id: &str,
+        ticket: Ticket,
+        source: Option<Source>,
+        call: Call,
+    ) {
+        let caller = Caller { ticket, source };
         let reply = match (check(context, id, &call), self.ids.get_mut(id)) {
             (Err(code), _) => Reply::Refused(code),
-            (Ok(()), Some(known)) => return known.call(context, &mut self.shared, ticket, call),
-            (Ok(()), None) => self.create(context, id, &call),
+            (Ok(()), Some(known)) => return known.call(context, &mut self.shared, caller, call),
+            (Ok(()), None) => self.create(context, id, source, &call),
         };
         context.out.replies.push((ticket, reply));
     }
 
-    fn create(&mut self, context: &mut Context, id: &str, call: &Call) -> Reply {
+    fn create(
+        &mut self,
+        context: &mut Context,
+        id: &str,
+        source: Option<Source>,
+        call: &Call,
+    ) -> Reply {
         let Call::Init { timeout, .. } = call else {
             return Reply::Refused(ErrorCode::InvalidProducerIdMapping);
         };
@@ -54,7 +72,11 @@ impl Transactions {
             return Reply::Refused(ErrorCode::PolicyViolation);
         }
         let id = Name::from(id);
-        let new = Transaction::new(id.clone(), State::new(context, *timeout));
+        let new = Transaction::new(
+            id.clone(),
+            State::new(context, *timeout),
+            LateCalls::after_start(source),
+        );
         let transaction = self.ids.entry(id).or_insert(new);
         transaction.save(context, &mut self.shared);
         Reply::Granted(transaction.state().granted())
@@ -87,7 +109,9 @@ impl Machine for Transactions {
             let (id, state) = record::read(record)?;
             self.stale.remove(&id);
             match state {
-                Some(state) => self.ids.insert(id.clone(), Transaction::new(id, state)),
+                Some(state) => {
+                    self.ids.insert(id.clone(), Transaction::new(id, state, LateCalls::default()))
+                }
                 None => self.ids.remove(&id),
             };
         }
@@ -100,6 +124,7 @@ impl Machine for Transactions {
 
     fn resume(&mut self, context: &mut Context) {
         for (id, transaction) in &mut self.ids {
+            transaction.distrust_open_connections(context);
             match self.stale.remove(id) {
                 true => transaction.start_afresh(context, &mut self.shared),
                 false => transaction.schedule(context, &mut self.shared),

@@ -17,7 +17,7 @@ pub mod produce;
 mod versions;
 pub mod wire;
 
-pub use api::{RequestBody, Response, SERVED};
+pub use api::{RequestBody, Response, SERVED, must_await};
 pub use client_software::ClientSoftware;
 pub use codec::{Header, MAX_STRING_BYTES, Malformed, Unencodable};
 pub use frame::{

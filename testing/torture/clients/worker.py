@@ -128,7 +128,7 @@ class Clerk:
         self.take_over()
 
     def transact(self, number):
-        transaction, outcome, began = f"{self.id}#{number}", "aborted", time.monotonic()
+        transaction, outcome = f"{self.id}#{number}", "aborted"
         try:
             self.write(transaction, number)
             fate = random.randrange(20)
@@ -141,9 +141,7 @@ class Clerk:
                 outcome = "unknown"
                 self.producer.commit_transaction(self.PATIENCE_S)
                 outcome = "committed"
-            # This client speaks the first transaction protocol, in which a request that timed
-            # out can still arrive and end the next transaction. Only a new epoch prevents that.
-            is_in_doubt = time.monotonic() - began > REQUEST_TIMEOUT_S
+            is_in_doubt = False
         except (KafkaException, futures.TimeoutError) as error:
             print(transaction, "failed:", error, file=sys.stderr)
             is_in_doubt = True

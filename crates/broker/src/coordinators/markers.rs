@@ -12,9 +12,11 @@ use std::time::Duration;
 use hawser_coordinator::{Entry, Groups};
 use hawser_model::metadata::Topic;
 use hawser_model::{NodeId, PartitionId};
+use hawser_protocol::batch;
 use hawser_protocol::peer::transaction::{Delivery, Marker, Message};
 use slab::Slab;
 
+use super::late_writes::LateWrites;
 use super::outputs::last;
 use super::shard::{self, Intent, Shards};
 use crate::env::Env;
@@ -27,9 +29,12 @@ use crate::waiter::{CoordinatorTask, InDoubt, Outcome, Waiter};
 /// How long a marker waits to commit. The coordinator resends the marker long before this.
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// The deliveries that this broker has received and not yet acknowledged.
 #[derive(Default)]
-pub struct Markers(Slab<Received>);
+pub struct Markers {
+    /// The deliveries that this broker has received and not yet acknowledged.
+    received: Slab<Received>,
+    pub late_writes: LateWrites,
+}
 
 struct Received {
     from: NodeId,
@@ -64,7 +69,7 @@ impl Markers {
         delivery: Delivery,
     ) {
         let (key, marker, undecided) =
-            (self.0.vacant_key(), delivery.marker, delivery.partitions.len());
+            (self.received.vacant_key(), delivery.marker, delivery.partitions.len());
         for (place, &partition) in delivery.partitions.iter().enumerate() {
             let waiter = CoordinatorTask::NoteMarker { key, place }.into();
             match leading(env.view, replicas, partition) {
@@ -73,50 +78,61 @@ impl Markers {
                 {
                     replicas.await_commit(env, replica_id, last(log.end()), COMMIT_TIMEOUT, waiter);
                 }
-                _ => append(env, replicas, groups, partition, marker, waiter),
+                _ => self.append(env, replicas, groups, partition, marker, waiter),
             }
         }
-        self.0.insert(Received { from, delivery, is_committed: vec![false; undecided], undecided });
+        self.received.insert(Received {
+            from,
+            delivery,
+            is_committed: vec![false; undecided],
+            undecided,
+        });
         self.acknowledge_if_decided(env.out, key);
     }
 
     pub fn note(&mut self, out: &mut Outbox, key: usize, place: usize, outcome: Outcome) {
-        self.0[key].is_committed[place] = matches!(outcome, Outcome::Committed(Ok(())));
-        self.0[key].undecided -= 1;
+        self.received[key].is_committed[place] = matches!(outcome, Outcome::Committed(Ok(())));
+        self.received[key].undecided -= 1;
         self.acknowledge_if_decided(out, key);
     }
 
     fn acknowledge_if_decided(&mut self, out: &mut Outbox, key: usize) {
-        if self.0[key].undecided == 0 {
-            let Received { from, mut delivery, is_committed, .. } = self.0.remove(key);
+        if self.received[key].undecided == 0 {
+            let Received { from, mut delivery, is_committed, .. } = self.received.remove(key);
             let mut is_committed = is_committed.into_iter();
             delivery.partitions.retain(|_| is_committed.next() == Some(true));
             out.send(from, Message::MarkerWritten(delivery).into());
         }
     }
-}
 
-/// Appends the marker without checking for a duplicate. The wait ends with `Outcome::Committed`.
-pub fn append(
-    env: &mut Env,
-    replicas: &mut ReplicaManager,
-    groups: &mut Shards<Groups>,
-    partition: PartitionId,
-    marker: Marker,
-    waiter: Waiter,
-) {
-    let (view, entry, failure) =
-        (env.view, Entry::Marker(marker), Outcome::Committed(Err(InDoubt::Unknown)));
-    let leading = leading(view, replicas, partition).filter(|it| shard::can_commit(replicas, *it));
-    let Some(Leading { replica_id, .. }) = leading else { return env.out.wake(waiter, failure) };
-    if view.cluster.topic(partition.topic).is_some_and(|topic| topic.name == Topic::GROUPS) {
-        match groups.serving(view, replicas, partition.index, Intent::Write) {
-            Ok(shard) => shard.apply_marker(&entry),
-            Err(_) => return env.out.wake(waiter, failure),
+    /// Appends the marker without checking for a duplicate. The wait ends with `Outcome::Committed`.
+    pub fn append(
+        &mut self,
+        env: &mut Env,
+        replicas: &mut ReplicaManager,
+        groups: &mut Shards<Groups>,
+        partition: PartitionId,
+        marker: Marker,
+        waiter: Waiter,
+    ) {
+        let (view, entry, failure) =
+            (env.view, Entry::Marker(marker), Outcome::Committed(Err(InDoubt::Unknown)));
+        let leading =
+            leading(view, replicas, partition).filter(|it| shard::can_commit(replicas, *it));
+        let Some(leading) = leading else { return env.out.wake(waiter, failure) };
+        let replica_id = leading.replica_id;
+        if view.cluster.topic(partition.topic).is_some_and(|topic| topic.name == Topic::GROUPS) {
+            match groups.serving(view, replicas, partition.index, Intent::Write) {
+                Ok(shard) => shard.apply_marker(&entry),
+                Err(_) => return env.out.wake(waiter, failure),
+            }
         }
+        if marker.outcome == batch::Outcome::Abort {
+            self.late_writes.note_abort(leading, marker.producer, view.now());
+        }
+        let end = shard::append(view, replicas, replica_id, &entry);
+        replicas.await_commit(env, replica_id, last(end), COMMIT_TIMEOUT, waiter);
     }
-    let end = shard::append(view, replicas, replica_id, &entry);
-    replicas.await_commit(env, replica_id, last(end), COMMIT_TIMEOUT, waiter);
 }
 
 fn leading<'a>(view: &View, replicas: &'a ReplicaManager, id: PartitionId) -> Option<Leading<'a>> {

@@ -8,6 +8,7 @@
 use std::net::IpAddr;
 
 use hawser_access::{Rights, User};
+use hawser_coordinator::transactions::Source;
 use hawser_model::metadata::{Access, AccessVersion};
 use hawser_model::{Instant, Map};
 
@@ -21,13 +22,14 @@ pub struct Connections {
 pub struct Connection {
     pub client: IpAddr,
     pub user: User,
-    pub since: Instant,
+    pub source: Source,
     rights: Option<(AccessVersion, Rights)>,
 }
 
 impl Connections {
     pub fn open(&mut self, id: ConnectionId, client: IpAddr, user: User, since: Instant) {
-        self.open.insert(id, Connection { client, user, since, rights: None });
+        let source = Source { connection: id.0, opened_at: since };
+        self.open.insert(id, Connection { client, user, source, rights: None });
     }
 
     pub fn close(&mut self, id: ConnectionId) {

@@ -7,16 +7,18 @@ use std::ops::Range;
 use std::time::Duration;
 
 use hawser_access::{Operation, Rights};
-use hawser_coordinator::transactions::Call;
+use hawser_coordinator::transactions::{Call, Source};
 use hawser_coordinator::{Context as ShardContext, Ticket};
 use hawser_model::metadata::Partition;
-use hawser_model::{LeaderEpoch, NodeId, Offset, PartitionId, ProducerId, ReplicaId, Timestamp};
+use hawser_model::{
+    LeaderEpoch, NodeId, Offset, PartitionId, ProducerId, ProducerIdentity, ReplicaId, Timestamp,
+};
 use hawser_protocol::batch::Submitted;
 use hawser_protocol::kafka::{ErrorCode, Response, TopicRef};
 use hawser_protocol::peer::admin::{self, DeletionReason};
 use hawser_protocol::peer::transaction::Marker;
 
-use crate::coordinators::{self, Coordinator, Coordinators, Intent, Writer};
+use crate::coordinators::{self, Contents, Coordinator, Coordinators, Intent, Writer};
 use crate::disks::{Disks, Query};
 use crate::env::Env;
 use crate::outbox::Outbox;
@@ -258,9 +260,15 @@ impl Context<'_> {
         self.coordinators.call_deferred(&mut self.env, self.replicas, key, waiter, act);
     }
 
-    pub fn call_transactions(&mut self, id: &str, call: Call) {
+    pub fn call_transactions(&mut self, id: &str, source: Source, call: Call) {
         let waiter = self.begin_wait(0).into();
-        self.coordinators.call_transactions(&mut self.env, self.replicas, id, call, waiter);
+        self.coordinators.call_transactions(
+            &mut self.env,
+            self.replicas,
+            id,
+            (Some(source), call),
+            waiter,
+        );
     }
 
     pub fn add_to_transaction(&mut self, place: usize, writer: Writer, partition: PartitionId) {
@@ -272,6 +280,20 @@ impl Context<'_> {
             partition,
             waiter,
         );
+    }
+
+    /// Refuses a transaction's write if it may have been sent for an earlier transaction. It must
+    /// be appended at once otherwise.
+    pub fn refuse_if_late(
+        &mut self,
+        partition: PartitionId,
+        producer: ProducerIdentity,
+        write: (Source, Contents),
+    ) -> Result<(), ErrorCode> {
+        let partition = self.view.cluster.partition(partition);
+        let partition = partition.ok_or(ErrorCode::UnknownTopicOrPartition)?;
+        let leading = self.replicas.replicas().leading(self.view.config.id, partition)?;
+        self.coordinators.late_writes().admit(leading, producer, write, self.view.now())
     }
 
     pub fn append_marker(&mut self, place: usize, partition: PartitionId, marker: Marker) {

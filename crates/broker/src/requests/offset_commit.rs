@@ -1,12 +1,14 @@
 //! OffsetCommit and TxnOffsetCommit. An invalid offset is refused by itself, and the rest of a
 //! request's offsets are stored atomically.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::time::Duration;
 
 use hawser_access::Operation::{Read, Write};
 use hawser_access::{Resource, Rights};
 use hawser_coordinator::Groups;
 use hawser_coordinator::groups::{Commit, Committed, Committer};
+use hawser_coordinator::transactions::{MAY_BE_LATE, Source};
 use hawser_model::{LeaderEpoch, PartitionId, ProducerIdentity};
 use hawser_protocol::kafka::messages::offset_commit_response::{
     OffsetCommitResponsePartition, OffsetCommitResponseTopic,
@@ -20,9 +22,9 @@ use hawser_protocol::kafka::messages::{
 use hawser_protocol::kafka::{ErrorCode, Response, StrBytes, TopicRef};
 use hawser_protocol::peer::transaction::Protocol;
 
-use super::context::{Context, Progress};
+use super::context::{Context, Progress, respond};
 use super::wire::code_of;
-use crate::coordinators::{Intent, Writer, coordinating_partition};
+use crate::coordinators::{Contents, Intent, Writer, coordinating_partition};
 use crate::view::View;
 use crate::waiter::Outcome;
 
@@ -50,7 +52,10 @@ pub struct OffsetCommit {
 struct Joining {
     request: TxnOffsetCommitRequest,
     version: i16,
+    source: Source,
     producer: ProducerIdentity,
+    /// The group's partition of `__consumer_offsets`.
+    partition: PartitionId,
     offsets: Vec<(PartitionId, Committed)>,
 }
 
@@ -137,6 +142,7 @@ pub fn handle(
 
 pub fn in_transaction(
     cx: &mut Context,
+    source: Source,
     rights: &Rights,
     version: i16,
     mut request: TxnOffsetCommitRequest,
@@ -163,7 +169,7 @@ pub fn in_transaction(
         let protocol = Protocol::at(version, TRANSACTIONS_V2_VERSION);
         let transactional_id = request.transactional_id.as_str().into();
         cx.add_to_transaction(0, Writer { transactional_id, producer, protocol }, partition);
-        Ok(Joining { request, version, producer, offsets: offsets.valid })
+        Ok(Joining { request, version, source, producer, partition, offsets: offsets.valid })
     });
     let stored = joining.as_ref().map(drop).map_err(|&code| code);
     cx.complete(
@@ -176,7 +182,13 @@ impl OffsetCommit {
     pub fn resume(mut self, cx: &mut Context, outcome: Outcome) -> Progress<Self> {
         self.stored = match (self.joining.take(), outcome) {
             (Some(joining), Outcome::Admitted(admission)) => {
-                let Joining { request, version, producer, offsets } = joining;
+                let Joining { request, version, source, producer, partition, offsets } = joining;
+                let write = (source, contents(&request.group_id, &offsets));
+                let admission =
+                    admission.and_then(|()| cx.refuse_if_late(partition, producer, write));
+                if admission == Err(MAY_BE_LATE) {
+                    return respond(Response::HangUp);
+                }
                 let commit = Commit {
                     group: &request.group_id,
                     member: &request.member_id,
@@ -212,6 +224,13 @@ impl OffsetCommit {
     }
 }
 
+/// The same for the same offsets in any order.
+fn contents(group: &str, offsets: &[(PartitionId, Committed)]) -> Contents {
+    let hasher = BuildHasherDefault::<DefaultHasher>::default();
+    let each = offsets.iter().map(|(partition, it)| hasher.hash_one((group, partition, it.offset)));
+    Contents::Offsets { hash: each.fold(0, u64::wrapping_add) }
+}
+
 fn store(cx: &mut Context, commit: Commit) -> Result<(), ErrorCode> {
     cx.call_coordinator(0, commit.group, Intent::Write, |groups: &mut Groups, context| {
         groups.commit(context, commit)
@@ -225,6 +244,7 @@ fn refusal(code: ErrorCode, version: i16) -> ErrorCode {
             ErrorCode::TransactionAbortable
         }
         ErrorCode::NotLeaderOrFollower | ErrorCode::KafkaStorageError => ErrorCode::NotCoordinator,
+        ErrorCode::CoordinatorLoadInProgress => code,
         _ if code.is_retriable() => ErrorCode::CoordinatorNotAvailable,
         _ => code,
     }

@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use hawser_access::Operation::Write;
 use hawser_access::{Resource, Rights};
+use hawser_coordinator::transactions::{MAY_BE_LATE, Source};
 use hawser_model::{Offset, ProducerIdentity, ReplicaId, Timestamp, TimestampKind};
 use hawser_protocol::batch::{Kind, Stamp, Submitted};
 use hawser_protocol::kafka::produce::{self, PartitionData, PartitionResult, Refusal, Written};
@@ -22,7 +23,7 @@ use hawser_protocol::peer::transaction::Protocol;
 use self::decision::{Decision, check_against_topic, decide};
 use self::refusals::{Origin, Refusals};
 use super::context::{Context, Progress};
-use crate::coordinators::Writer;
+use crate::coordinators::{Contents, Writer};
 use crate::event::ConnectionId;
 use crate::metrics::Counters;
 use crate::waiter::Outcome;
@@ -45,6 +46,7 @@ pub struct Producers {
 /// A Produce request that has not been answered yet.
 #[derive(Debug)]
 pub struct Produce {
+    source: Source,
     acks: i16,
     version: i16,
     timeout: Duration,
@@ -82,13 +84,13 @@ impl Producers {
     pub fn handle(
         &mut self,
         cx: &mut Context,
-        connection: ConnectionId,
+        source: Source,
         rights: &Rights,
         version: i16,
         request: produce::Request,
     ) -> Progress<Produce> {
         let produce::Request { acks, timeout, partitions, transactional_id } = request;
-        let timeout = timeout.max(MIN_TIMEOUT);
+        let (connection, timeout) = (ConnectionId(source.connection), timeout.max(MIN_TIMEOUT));
         let begin = |(place, PartitionData { topic, index, batch })| {
             let stamp = batch.as_ref().ok().and_then(|batch: &Submitted| batch.contents.producer);
             let origin = Origin { connection, topic, index, stamp };
@@ -110,7 +112,7 @@ impl Producers {
             (origin, stage)
         };
         let batches = partitions.into_iter().enumerate().map(begin).collect();
-        cx.complete(Produce { acks, version, timeout, batches }, Produce::into_response)
+        cx.complete(Produce { source, acks, version, timeout, batches }, Produce::into_response)
     }
 
     pub fn resume(
@@ -126,6 +128,7 @@ impl Producers {
             outcome,
         ) {
             (Stage::Joining(batch), Outcome::Admitted(admission)) => admission
+                .and_then(|()| refuse_if_late(cx, request.source, origin, request.version))
                 .map_err(|code| fit_for_producer(code, request.version))
                 .and_then(|()| self.write(cx, place, origin, batch, request.timeout)),
             (Stage::Rejecting(code), Outcome::Confirmed(true)) => Err(code),
@@ -221,6 +224,22 @@ fn join_transaction(
     Ok(Stage::Joining(batch))
 }
 
+fn refuse_if_late(
+    cx: &mut Context,
+    source: Source,
+    origin: &Origin,
+    version: i16,
+) -> Result<(), ErrorCode> {
+    let stamp = origin.stamp.filter(|_| version < TRANSACTIONS_V2_VERSION);
+    let Some(Stamp { id, epoch, sequence }) = stamp else { return Ok(()) };
+    let partition = cx.view.find(&origin.topic, origin.index)?.id;
+    cx.refuse_if_late(
+        partition,
+        ProducerIdentity { id, epoch },
+        (source, Contents::Records(sequence)),
+    )
+}
+
 /// Turns a transaction coordinator's error into one that a producer expects from Produce.
 fn fit_for_producer(code: ErrorCode, version: i16) -> ErrorCode {
     use ErrorCode::*;
@@ -228,7 +247,7 @@ fn fit_for_producer(code: ErrorCode, version: i16) -> ErrorCode {
         ProducerFenced => InvalidProducerEpoch,
         InvalidTxnState if version >= ABORTABLE_VERSION => TransactionAbortable,
         // Producers retry this one.
-        CoordinatorNotAvailable => NotEnoughReplicas,
+        CoordinatorNotAvailable | CoordinatorLoadInProgress => NotEnoughReplicas,
         code => code,
     }
 }
@@ -240,7 +259,11 @@ impl Produce {
             PartitionResult { topic, index, result }
         });
         let partitions: Vec<_> = results.collect();
+        let may_be_late = |it: &PartitionResult| {
+            it.result.as_ref().is_err_and(|refusal| refusal.code == MAY_BE_LATE)
+        };
         match self.acks {
+            _ if partitions.iter().any(may_be_late) => Response::HangUp,
             0 if partitions.iter().all(|partition| partition.result.is_ok()) => Response::Silence,
             // With `acks=0` the client reads no response. Closing the connection is the only way to
             // make it refresh its metadata.

@@ -4,7 +4,7 @@
 use hawser_access::Operation::{IdempotentWrite, Read, Write};
 use hawser_access::{Resource, Rights};
 use hawser_coordinator::Groups;
-use hawser_coordinator::transactions::Call;
+use hawser_coordinator::transactions::{Call, MAY_BE_LATE, Source};
 use hawser_model::{PartitionId, ProducerEpoch, ProducerIdentity};
 use hawser_protocol::batch;
 use hawser_protocol::kafka::messages::add_partitions_to_txn_request::AddPartitionsToTxnTopic;
@@ -16,7 +16,7 @@ use hawser_protocol::kafka::messages::{
     AddPartitionsToTxnResponse, EndTxnRequest, EndTxnResponse, InitProducerIdRequest,
     InitProducerIdResponse,
 };
-use hawser_protocol::kafka::{self, ErrorCode, TopicRef};
+use hawser_protocol::kafka::{self, ErrorCode, Response, TopicRef};
 use hawser_protocol::peer::transaction::Protocol;
 
 use super::context::{Context, Progress, respond};
@@ -35,6 +35,7 @@ const TRANSACTIONS_V2_VERSION: i16 = 5;
 /// A request that waits for the transaction coordinator's reply.
 #[derive(Debug)]
 pub struct Transaction {
+    source: Source,
     version: i16,
     asked: Asked,
 }
@@ -51,11 +52,12 @@ enum Asked {
 
 pub fn init_producer_id(
     cx: &mut Context,
+    source: Source,
     rights: &Rights,
     version: i16,
     request: InitProducerIdRequest,
 ) -> Progress<Transaction> {
-    let init = Transaction { version, asked: Asked::Init };
+    let init = Transaction { source, version, asked: Asked::Init };
     let permitted = match &request.transactional_id {
         Some(id) => may_transact(rights, id),
         None if rights.may_write_somewhere() => Ok(()),
@@ -81,6 +83,7 @@ pub fn init_producer_id(
 
 pub fn add_partitions(
     cx: &mut Context,
+    source: Source,
     rights: &Rights,
     version: i16,
     request: AddPartitionsToTxnRequest,
@@ -100,7 +103,7 @@ pub fn add_partitions(
         Err(_) => Err(ErrorCode::OperationNotAttempted),
     };
     let asked = Asked::AddPartitions(topics, found);
-    Transaction { version, asked }.call(cx, &request.v3_and_below_transactional_id, add)
+    Transaction { source, version, asked }.call(cx, &request.v3_and_below_transactional_id, add)
 }
 
 fn may_transact(rights: &Rights, transactional_id: &str) -> Result<(), ErrorCode> {
@@ -121,6 +124,7 @@ fn writable(
 /// `__consumer_offsets` may have to be created first.
 pub fn add_offsets(
     cx: &mut Context,
+    source: Source,
     rights: &Rights,
     version: i16,
     request: AddOffsetsToTxnRequest,
@@ -128,10 +132,10 @@ pub fn add_offsets(
     let permitted = may_transact(rights, &request.transactional_id)
         .and_then(|()| rights.check(Read, Resource::Group(&request.group_id)));
     if let Err(code) = permitted {
-        return Transaction { version, asked: Asked::AddOffsets }.answer(Err(code));
+        return Transaction { source, version, asked: Asked::AddOffsets }.answer(Err(code));
     }
     cx.create_internal_topic::<Groups>();
-    let waiting = Transaction { version, asked: Asked::AwaitingGroupsTopic(request) };
+    let waiting = Transaction { source, version, asked: Asked::AwaitingGroupsTopic(request) };
     if cx.waits() > 0 { Progress::Wait(waiting) } else { waiting.resume(cx, Outcome::Due) }
 }
 
@@ -139,6 +143,7 @@ pub fn add_offsets(
 /// written afterwards.
 pub fn end(
     cx: &mut Context,
+    source: Source,
     rights: &Rights,
     version: i16,
     request: EndTxnRequest,
@@ -148,7 +153,7 @@ pub fn end(
     let producer = may_transact(rights, &request.transactional_id)
         .and(producer(*request.producer_id, request.producer_epoch));
     let end = producer.map(|producer| Call::End { producer, outcome, protocol });
-    Transaction { version, asked: Asked::End }.call(cx, &request.transactional_id, end)
+    Transaction { source, version, asked: Asked::End }.call(cx, &request.transactional_id, end)
 }
 
 fn producer(id: i64, epoch: i16) -> Result<ProducerIdentity, ErrorCode> {
@@ -157,7 +162,7 @@ fn producer(id: i64, epoch: i16) -> Result<ProducerIdentity, ErrorCode> {
 
 impl Transaction {
     fn call(self, cx: &mut Context, id: &str, call: Result<Call, ErrorCode>) -> Progress<Self> {
-        match call.map(|call| cx.call_transactions(id, call)) {
+        match call.map(|call| cx.call_transactions(id, self.source, call)) {
             Ok(()) => Progress::Wait(self),
             Err(code) => self.answer(Err(code)),
         }
@@ -172,14 +177,13 @@ impl Transaction {
             let partition = partition.or(Err(ErrorCode::CoordinatorNotAvailable))?;
             Ok(Call::Add { producer, partitions: vec![partition] })
         });
-        Self { version: self.version, asked: Asked::AddOffsets }.call(
-            cx,
-            &request.transactional_id,
-            add,
-        )
+        Self { asked: Asked::AddOffsets, ..self }.call(cx, &request.transactional_id, add)
     }
 
     fn answer(self, result: Result<ProducerIdentity, ErrorCode>) -> Progress<Self> {
+        if result == Err(MAY_BE_LATE) {
+            return respond(Response::HangUp);
+        }
         let fenced_version =
             if matches!(self.asked, Asked::Init) { INIT_FENCED_VERSION } else { FENCED_VERSION };
         let result = result.map_err(|code| match code {

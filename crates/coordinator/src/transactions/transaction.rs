@@ -6,6 +6,7 @@ use hawser_model::{Instant, Timestamp};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::transaction::Delivery;
 
+use super::late_calls::{LateCalls, Source};
 use super::record;
 use super::state::{Call, Phase, State, Verdict};
 use crate::alarms::Alarms;
@@ -25,10 +26,17 @@ pub struct Shared {
     pub memory_budget: MemoryBudget,
 }
 
+#[derive(Clone, Copy, Debug)]
+pub struct Caller {
+    pub ticket: Ticket,
+    pub source: Option<Source>,
+}
+
 #[derive(Debug)]
 pub struct Transaction {
     id: Name,
     state: State,
+    late_calls: LateCalls,
     /// When the transaction times out, its markers are sent again, or its id expires.
     due_at: Instant,
     /// The start of the open transaction that `due_at` was set for. Its timeout is worked out once
@@ -36,40 +44,48 @@ pub struct Transaction {
     /// extending it.
     timed_since: Option<Timestamp>,
     /// Calls that came while markers were on their way, each with its deadline.
-    waiting: Vec<(Instant, Ticket, Call)>,
+    waiting: Vec<(Instant, Caller, Call)>,
     /// How many bytes of the coordinator's memory budget are charged to this transactional id.
     charged_bytes: usize,
 }
 
 impl Transaction {
-    pub fn new(id: Name, state: State) -> Self {
+    pub fn new(id: Name, state: State, late_calls: LateCalls) -> Self {
         let (due_at, timed_since, waiting, charged_bytes) = Default::default();
-        Self { id, state, due_at, timed_since, waiting, charged_bytes }
+        Self { id, state, late_calls, due_at, timed_since, waiting, charged_bytes }
     }
 
     pub fn state(&self) -> &State {
         &self.state
     }
 
-    pub fn call(&mut self, context: &mut Context, shared: &mut Shared, ticket: Ticket, call: Call) {
-        let reply = match self.decide(context, shared, &call) {
+    pub fn distrust_open_connections(&mut self, context: &Context) {
+        self.late_calls = LateCalls::after_load(&self.state, context.now.instant);
+    }
+
+    pub fn call(&mut self, context: &mut Context, shared: &mut Shared, caller: Caller, call: Call) {
+        let reply = match self.decide(context, shared, caller.source, &call) {
             Ok(Verdict::Changed | Verdict::Unchanged) => Reply::Granted(self.state.granted()),
             Err(code) => Reply::Refused(code),
             // Waiting here spares the client a back-off between one transaction and the next.
             Ok(Verdict::Busy | Verdict::Aborting) => {
                 let deadline = context.now.instant + MARKER_WAIT_TIMEOUT;
-                return self.waiting.push((deadline, ticket, call));
+                return self.waiting.push((deadline, caller, call));
             }
         };
-        context.out.replies.push((ticket, reply));
+        context.out.replies.push((caller.ticket, reply));
     }
 
     fn decide(
         &mut self,
         context: &mut Context,
         shared: &mut Shared,
+        source: Option<Source>,
         call: &Call,
     ) -> Result<Verdict, ErrorCode> {
+        if let Some(source) = source {
+            self.late_calls.admit(self.state.producer, call, source, context.now.instant)?;
+        }
         let bytes = self.state.partitions_added_by(call) * TRANSACTION_PARTITION_BYTES;
         if !shared.memory_budget.admits(context, &self.id, Charge { bytes, is_new: false }) {
             return Err(ErrorCode::PolicyViolation);
@@ -96,8 +112,8 @@ impl Transaction {
         let is_finished = self.state.finish();
         if is_finished {
             self.save(context, shared);
-            for (_, ticket, call) in std::mem::take(&mut self.waiting) {
-                self.call(context, shared, ticket, call);
+            for (_, caller, call) in std::mem::take(&mut self.waiting) {
+                self.call(context, shared, caller, call);
             }
         }
         is_finished
@@ -149,7 +165,9 @@ impl Transaction {
     /// Handles the alarm, and returns whether the id has expired.
     pub fn wake(&mut self, context: &mut Context, shared: &mut Shared) -> bool {
         let now = context.now.instant;
-        for (_, ticket, _) in self.waiting.extract_if(.., |(until, ..)| *until <= now) {
+        for (_, Caller { ticket, .. }, _) in
+            self.waiting.extract_if(.., |(until, ..)| *until <= now)
+        {
             context.out.replies.push((ticket, Reply::Refused(ErrorCode::ConcurrentTransactions)));
         }
         match &mut self.state.phase {

@@ -86,11 +86,11 @@ fn a_transactions_partitions_take_memory_until_it_ends() {
     let scans = stage.topic("scans", 5000);
     let open = |stage: &mut Stage<Transactions>, id: &str| {
         let init = Call::Init { timeout: SECOND, former: None };
-        let ticket = stage.ask(|ids, context, ticket| ids.call(context, id, ticket, init));
+        let ticket = stage.ask(|ids, context, ticket| ids.call(context, id, ticket, None, init));
         let Some(&Reply::Granted(granted)) = stage.reply(ticket) else { return false };
         let partitions = (0..5000).map(|index| at(scans, index)).collect();
         let add = Call::Add { producer: granted.producer, partitions };
-        let ticket = stage.ask(|ids, context, ticket| ids.call(context, id, ticket, add));
+        let ticket = stage.ask(|ids, context, ticket| ids.call(context, id, ticket, None, add));
         matches!(stage.reply(ticket), Some(Reply::Granted(_)))
     };
     assert!(open(&mut stage, "first") && !open(&mut stage, "second"));

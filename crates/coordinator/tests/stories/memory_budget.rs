@@ -102,7 +102,7 @@ fn transactional_ids_are_refused_until_some_expire() {
     let is_refused = |stage: &mut Stage<Transactions>, truck: usize| {
         let (id, init) =
             (format!("truck-{truck:04}"), Call::Init { timeout: SECOND, former: None });
-        let ticket = stage.ask(|ids, context, ticket| ids.call(context, &id, ticket, init));
+        let ticket = stage.ask(|ids, context, ticket| ids.call(context, &id, ticket, None, init));
         matches!(stage.reply(ticket), Some(Reply::Refused(PolicyViolation)))
     };
     let first_refused = (0..1000).find(|&truck| is_refused(&mut stage, truck)).unwrap();

@@ -28,7 +28,9 @@ pub fn end(producer: ProducerIdentity, outcome: Outcome, protocol: Protocol) -> 
 
 impl Stage<Transactions> {
     fn send(&mut self, call: Call) -> Ticket {
-        self.ask(|transactions, context, ticket| transactions.call(context, TRUCK, ticket, call))
+        self.ask(|transactions, context, ticket| {
+            transactions.call(context, TRUCK, ticket, None, call)
+        })
     }
 
     fn answer(&self, ticket: Ticket) -> Option<Answer> {

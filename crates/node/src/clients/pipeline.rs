@@ -3,7 +3,7 @@
 //!
 //! # Invariant
 //!
-//! Responses leave in the order of their requests. A request keeps its admission ticket for
+//! Requests take effect, and their responses leave, in the order in which they came. A request keeps its admission ticket for
 //! exactly as long as the broker has it, whether or not its connection is still open.
 
 use std::collections::VecDeque;
@@ -11,7 +11,7 @@ use std::future::poll_fn;
 use std::task::{Poll, Waker};
 
 use hawser_protocol::kafka::messages::ApiKey;
-use hawser_protocol::kafka::{Header, Response};
+use hawser_protocol::kafka::{Header, Response, must_await};
 use parking_lot::Mutex;
 
 use super::gate::Pass;
@@ -47,15 +47,14 @@ enum Stage {
 }
 
 impl Pipeline {
-    /// Waits until fewer than `max_in_flight` requests are in flight. A Fetch also waits for any
-    /// earlier Fetch, so that a client that does not read its responses keeps few records in
-    /// memory. Any request also waits until an earlier [listing](crate::listings) is answered,
-    /// since it could otherwise overtake the listing.
+    /// Waits until fewer than `max_in_flight` requests are in flight, and those that this one
+    /// [must await](must_await) are answered. A Fetch also waits for any earlier Fetch, so that a
+    /// client that does not read its responses keeps few records in memory.
     pub async fn room_for(&self, key: Option<ApiKey>, max_in_flight: usize) {
         let is_fetch = key == Some(ApiKey::Fetch);
         self.when(|state| {
             state.wants_room = state.slots.len() >= max_in_flight
-                || state.slots.back().is_some_and(Slot::awaits_listing)
+                || state.slots.iter().any(|slot| slot.holds_up(key))
                 || (is_fetch && state.slots.iter().any(|slot| slot.header.key == ApiKey::Fetch));
             (!state.wants_room).then_some(())
         })
@@ -174,8 +173,11 @@ impl Pipeline {
 }
 
 impl Slot {
-    fn awaits_listing(&self) -> bool {
-        is_listing(self.header.key) && matches!(self.stage, Stage::Asked { .. })
+    /// Nothing at all is read behind a [listing](crate::listings).
+    fn holds_up(&self, later: Option<ApiKey>) -> bool {
+        let earlier = self.header.key;
+        matches!(self.stage, Stage::Asked { .. })
+            && (is_listing(earlier) || later.is_some_and(|later| must_await(earlier, later)))
     }
 }
 

@@ -10,7 +10,7 @@ use bytes::{BufMut, BytesMut};
 use hawser_broker::RequestId;
 use hawser_model::Timestamp;
 use hawser_protocol::batch::{Builder, Compression};
-use hawser_protocol::kafka::messages::{ApiVersionsRequest, FetchRequest};
+use hawser_protocol::kafka::messages::{ApiVersionsRequest, DeleteRecordsRequest, FetchRequest};
 use hawser_protocol::kafka::{Request, RequestBody, Response, client};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -158,6 +158,25 @@ async fn requests_overlap_and_are_answered_in_order_up_to_a_hang_up() {
     assert_eq!(next_answer(&mut client).await, Some(0));
     assert_eq!(next_answer(&mut client).await, Some(2));
     assert_eq!(next_answer(&mut client).await, None);
+}
+
+#[tokio::test]
+async fn a_request_waits_for_those_before_it_but_writes_overlap_and_a_fetch_holds_up_nothing() {
+    let mut rig = Rig::new(|_| {}).await;
+    let (write, fetch) = (produce(Compression::None, &[10]), frame(&FetchRequest::default(), 4, 0));
+    let delete = frame(&DeleteRecordsRequest::default(), 1, 0);
+    let requests = [&fetch, &write, &write, &delete, &delete, &write].map(Vec::as_slice);
+    let _client = rig.client_sending(&requests.concat()).await;
+    let _unanswered_fetch = rig.request().await;
+    let (first, second) = (rig.request().await.0, rig.request().await.0);
+    rig.answer(second);
+
+    let mut earlier = first;
+    for _ in 0..3 {
+        rig.expect_no_request().await;
+        rig.answer(earlier);
+        earlier = rig.request().await.0;
+    }
 }
 
 #[tokio::test]

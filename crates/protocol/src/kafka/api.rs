@@ -138,6 +138,16 @@ pub fn is_served(key: ApiKey, version: i16) -> bool {
     SERVED.iter().any(|(served, versions)| *served == key && versions.contains(&version))
 }
 
+/// Whether a request must wait for the answer to an `earlier` one on its connection, so that the two
+/// take effect in the order in which they were sent.
+///
+/// Writes need not wait for each other, since they reach each log in order. A Fetch changes nothing
+/// and may wait long for records, so it holds up nothing. ApiVersions depends on no state.
+pub fn must_await(earlier: ApiKey, later: ApiKey) -> bool {
+    use ApiKey::{ApiVersions, Fetch, Produce};
+    !matches!((earlier, later), (Produce, Produce) | (Fetch | ApiVersions, _) | (_, ApiVersions))
+}
+
 impl Response {
     /// Appends the frame that answers `request`: nothing for `Silence`, `HangUp`, or on error.
     pub fn encode(&self, request: &Header, out: &mut BytesMut) -> Result<(), Unencodable> {

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use hawser_model::{NodeId, PartitionId};
 use hawser_protocol::kafka::client::Call;
-use hawser_protocol::kafka::messages::FindCoordinatorRequest;
+use hawser_protocol::kafka::messages::{ApiVersionsRequest, FindCoordinatorRequest};
 use hawser_protocol::kafka::{ErrorCode, StrBytes};
 
 use super::{Client, Port, Target};
@@ -48,6 +48,9 @@ pub struct Actor {
     pub timeout: Duration,
     /// Some request got no answer, and so may yet be carried out.
     pub has_stragglers: bool,
+    /// The chance that a request is delayed until after the actor has given its connection up. If
+    /// this is set, the actor also begins each connection with ApiVersions, as stock clients do.
+    pub lateness: Option<f64>,
     /// Believed until a request fails.
     routes: BTreeMap<Role, NodeId>,
     stage: Rc<Stage>,
@@ -73,6 +76,7 @@ impl Script {
             dice: Dice::new(dice.seed()),
             timeout: dice.time(millis(300)..seconds(8)),
             has_stragglers: false,
+            lateness: None,
             routes: BTreeMap::new(),
             stage: stage.clone(),
         };
@@ -160,7 +164,18 @@ impl Actor {
         C: Call + Clone + 'static,
     {
         let node = self.locate(role).await;
-        let response = self.call(node, request.clone(), version).await;
+        let mut timeout = self.timeout;
+        if let Some(lateness) = self.lateness {
+            if !self.with(move |port| port.sim.is_connected((port.id, node))).await {
+                self.call(node, ApiVersionsRequest::default(), 0, timeout).await?;
+            }
+            if self.dice.chance(lateness) {
+                let delay = self.dice.time(millis(20)..seconds(2));
+                self.with(move |port| port.sim.stall_connection((port.id, node), delay)).await;
+                timeout = timeout.min(millis(10));
+            }
+        }
+        let response = self.call(node, request.clone(), version, timeout).await;
         self.has_stragglers |= response.is_none();
         response
     }
@@ -194,8 +209,8 @@ impl Actor {
         node: NodeId,
         request: C,
         version: i16,
+        timeout: Duration,
     ) -> Option<C::Response> {
-        let timeout = self.timeout;
         self.with(move |port| port.call_within(node, &request, version, timeout)).await;
         until(|| self.stage.reply.take()).await.to::<C>()
     }
@@ -219,6 +234,6 @@ impl Actor {
     async fn find_coordinator(&mut self, key_type: i8, key: StrBytes) -> Option<NodeId> {
         let request = FindCoordinatorRequest::default().with_key_type(key_type).with_key(key);
         let node = self.with(|port| port.any_broker()).await;
-        NodeId::from_wire(*self.call(node, request, 3).await?.node_id)
+        NodeId::from_wire(*self.call(node, request, 3, self.timeout).await?.node_id)
     }
 }

@@ -1,5 +1,6 @@
 //! A transactional producer that also commits an offset in each transaction, as Streams does. It
-//! stalls, crashes and gives up on writes, and a rival may share its transactional id.
+//! stalls, crashes and gives up on writes, and a rival may share its transactional id. Its requests
+//! arrive late on connections that it has given up, and it keeps its epoch all the same.
 //!
 //! # Invariant
 //!
@@ -7,11 +8,12 @@
 //! was fenced, by a rival or after its whole timeout, or forgotten after a true silence. All that
 //! it is told goes to [`crate::checks::Transactions`].
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use hawser_model::{PartitionId, ProducerIdentity, Sequence, Timestamp};
 use hawser_protocol::batch::{Builder, Outcome, Stamp};
+use hawser_protocol::kafka::client::Call;
 use hawser_protocol::kafka::messages::add_partitions_to_txn_request::AddPartitionsToTxnTopic;
 use hawser_protocol::kafka::messages::txn_offset_commit_request::{
     TxnOffsetCommitRequestPartition, TxnOffsetCommitRequestTopic,
@@ -41,9 +43,10 @@ struct Transactor {
     sequences: BTreeMap<PartitionId, Sequence>,
     /// No transaction that its coordinator holds open began before this.
     open_since: Option<Time>,
-    /// In the first protocol, a late AddPartitionsToTxn of this epoch may open one at any time.
-    has_late_adds: bool,
-    /// A rival's InitProducerId, or a late one of its own, may fence it at any time.
+    /// The partitions in which it uses a sequence again, after giving up on a write that may have
+    /// been stored.
+    reused: BTreeSet<PartitionId>,
+    /// A rival's InitProducerId may fence it at any time.
     is_contested: bool,
 }
 
@@ -71,7 +74,8 @@ pub fn transactor(name: &str, claim: Claim, dice: &mut Dice) -> Script {
         let partitions = actor.partitions().await;
         let protocol = actor.dice.one_of([Protocol::V1, Protocol::V2]);
         let timeout = actor.dice.time(seconds(1)..seconds(10));
-        let (identity, sequences, open_since, has_late_adds) = Default::default();
+        let (identity, sequences, open_since, reused) = Default::default();
+        actor.lateness = Some(actor.dice.one_of([0.0, 0.03, 0.15]));
         let is_contested = claim != Claim::Sole;
         let transactor = Transactor {
             actor,
@@ -82,7 +86,7 @@ pub fn transactor(name: &str, claim: Claim, dice: &mut Dice) -> Script {
             identity,
             sequences,
             open_since,
-            has_late_adds,
+            reused,
             is_contested,
         };
         transactor.play(claim == Claim::Rival).await;
@@ -166,16 +170,15 @@ impl Transactor {
             .with_producer_id(former.map_or(-1, |it| it.id.to_wire()).into())
             .with_producer_epoch(former.map_or(-1, |it| it.epoch.to_wire()));
         let sent_at = self.actor.now();
-        self.actor.has_stragglers = false;
         let granted = self.actor.insist(&self.coordinator(), &request, 5, |it| it.error_code).await;
-        self.is_contested |= self.actor.has_stragglers;
         let granted = granted.map_err(stopped_by)?;
         let identity = ProducerIdentity::from_wire(*granted.producer_id, granted.producer_epoch);
         let identity = identity.expect("a success names the producer");
         self.actor.with(move |port| port.sim.checks.transactions.initialised(identity)).await;
         self.note_use(identity, sent_at).await;
         self.sequences.clear();
-        (self.open_since, self.has_late_adds) = (None, false);
+        self.reused.clear();
+        self.open_since = None;
         self.read_offset().await;
         Ok(identity)
     }
@@ -202,15 +205,13 @@ impl Transactor {
         let id = self.actor.with(|port| port.sim.checks.transactions.begin()).await;
         for number in 0..self.actor.dice.number(1..=4) {
             if !self.write(producer, id, number).await? {
-                self.end(producer, id, Outcome::Abort).await?;
-                return self.unless_exposed(true).and(Ok(Outcome::Abort));
+                return self.end(producer, id, Outcome::Abort).await;
             }
         }
-        let had_stragglers = std::mem::take(&mut self.actor.has_stragglers);
-        self.has_late_adds |= had_stragglers && self.protocol == Protocol::V1;
-        if self.actor.dice.chance(0.7) {
-            self.commit_offset(producer, id).await?;
+        if self.actor.dice.chance(0.7) && !self.commit_offset(producer, id).await? {
+            return self.end(producer, id, Outcome::Abort).await;
         }
+        self.linger(0.3).await;
         let outcome = match self.actor.dice.number(0..=19) {
             0 => return Err(Stop::Crashed),
             1 => {
@@ -220,15 +221,25 @@ impl Transactor {
             2..=6 => Outcome::Abort,
             _ => Outcome::Commit,
         };
-        self.end(producer, id, outcome).await?;
-        self.open_since.take_if(|_| !self.has_late_adds);
-        self.unless_exposed(self.actor.has_stragglers).and(Ok(outcome))
+        self.end(producer, id, outcome).await
     }
 
-    /// In the first protocol a late request of one transaction passes for one of the next. No
-    /// broker can tell, so a client that wants to be safe must take a new epoch.
-    fn unless_exposed(&self, has_stragglers: bool) -> Result<(), Stop> {
-        if has_stragglers && self.protocol == Protocol::V1 { Err(Stop::Crashed) } else { Ok(()) }
+    /// Gives late requests the time to arrive in the middle of a transaction.
+    async fn linger(&mut self, chance: f64) {
+        if self.actor.dice.chance(chance) {
+            self.actor.rest(millis(800)).await;
+        }
+    }
+
+    /// Sends a request, and gives its connection up without waiting for the answer.
+    async fn abandon<C: Call + Clone + 'static>(&mut self, role: &Role, request: &C, version: i16) {
+        let (lateness, timeout) = (self.actor.lateness, self.actor.timeout);
+        match self.actor.dice.chance(0.7) {
+            true => self.actor.lateness = Some(1.0),
+            false => self.actor.timeout = millis(1),
+        }
+        self.actor.attempt(role, request, version).await;
+        (self.actor.lateness, self.actor.timeout) = (lateness, timeout);
     }
 
     /// False if it gave up on the write, which may still land.
@@ -238,10 +249,13 @@ impl Transactor {
         id: TransactionId,
         number: u32,
     ) -> Result<bool, Stop> {
-        let (partition, target) =
-            self.actor.dice.pick(&self.partitions).expect("there is one").clone();
+        // As an application would, it first makes up for a write that it gave up.
+        let unfinished = self.partitions.iter().find(|(it, _)| self.reused.contains(it));
+        let chosen = unfinished.or(self.actor.dice.pick(&self.partitions));
+        let (partition, target) = chosen.expect("there is one").clone();
         if self.protocol == Protocol::V1 {
             self.add_partition(producer, &target).await?;
+            self.linger(if self.reused.is_empty() { 0.05 } else { 0.7 }).await;
         }
         let sequence = self.sequences.entry(partition).or_default();
         let stamp = Stamp { id: producer.id, epoch: producer.epoch, sequence: Some(*sequence) };
@@ -258,14 +272,20 @@ impl Transactor {
         let request = request.with_transactional_id(Some(self.name.clone().into()));
         let (leader, version) = (Role::Leader(partition), self.version(3, 12));
         if self.actor.dice.chance(0.05) {
-            let usual = std::mem::replace(&mut self.actor.timeout, millis(1));
-            self.actor.attempt(&leader, &request, version).await;
-            self.actor.timeout = usual;
+            self.abandon(&leader, &request, version).await;
+            self.sequences.extend(stamp.sequence.map(|unused| (partition, unused)));
+            self.reused.insert(partition);
             return Ok(false);
         }
         let code = |it: &ProduceResponse| it.responses[0].partition_responses[0].error_code;
         match self.actor.insist(&leader, &request, version, code).await {
-            Ok(_) => Ok(true),
+            Ok(_) => {
+                self.reused.remove(&partition);
+                Ok(true)
+            }
+            Err(ErrorCode::OutOfOrderSequenceNumber) if self.reused.contains(&partition) => {
+                Err(Stop::Crashed)
+            }
             Err(code) if FORGOTTEN.contains(&code) => {
                 self.actor.with(move |port| port.check_forgotten(partition, stamp, code)).await;
                 Err(Stop::Crashed)
@@ -292,11 +312,12 @@ impl Transactor {
         added.await.map(drop).map_err(stopped_by)
     }
 
+    /// False if it gave up on the offset, which may still land.
     async fn commit_offset(
         &mut self,
         producer: ProducerIdentity,
         id: TransactionId,
-    ) -> Result<(), Stop> {
+    ) -> Result<bool, Stop> {
         let (producer_id, epoch) = (producer.id.to_wire().into(), producer.epoch.to_wire());
         if self.protocol == Protocol::V1 {
             let request = AddOffsetsToTxnRequest::default()
@@ -320,6 +341,10 @@ impl Transactor {
             .with_producer_epoch(epoch)
             .with_topics(vec![topic.with_partitions(vec![partition.with_committed_offset(id.0)])]);
         let (role, version) = (Role::GroupCoordinator(self.name.clone()), self.version(0, 5));
+        if self.actor.dice.chance(0.05) {
+            self.abandon(&role, &request, version).await;
+            return Ok(false);
+        }
         let sent_at = self.actor.now();
         let stored =
             self.actor.insist(&role, &request, version, |it| it.topics[0].partitions[0].error_code);
@@ -328,7 +353,7 @@ impl Transactor {
         self.actor
             .with(move |port| port.sim.checks.transactions.offset_staged(name, id, sent_at))
             .await;
-        Ok(())
+        Ok(true)
     }
 
     async fn end(
@@ -336,7 +361,7 @@ impl Transactor {
         producer: ProducerIdentity,
         id: TransactionId,
         outcome: Outcome,
-    ) -> Result<(), Stop> {
+    ) -> Result<Outcome, Stop> {
         self.actor
             .with(move |port| port.sim.checks.transactions.asked(id, producer, outcome))
             .await;
@@ -357,7 +382,12 @@ impl Transactor {
         if self.protocol == Protocol::V2 {
             self.identity = ProducerIdentity::from_wire(*ended.producer_id, ended.producer_epoch);
             self.sequences.clear();
+            self.reused.clear();
         }
-        Ok(())
+        self.open_since = None;
+        if self.actor.dice.chance(0.3) {
+            self.read_offset().await;
+        }
+        Ok(outcome)
     }
 }

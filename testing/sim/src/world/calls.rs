@@ -8,10 +8,12 @@ use hawser_model::{NodeId, Offset, PartitionId, ProducerEpoch, ProducerId, Seque
 use hawser_protocol::batch::{Batch, Builder, Stamp, Submitted};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::client::Call;
-use hawser_protocol::kafka::messages::{FetchRequest, FetchResponse, ProduceRequest};
+use hawser_protocol::kafka::messages::{
+    ApiVersionsRequest, FetchRequest, FetchResponse, ProduceRequest,
+};
 use hawser_protocol::peer::admin::{self, Operation, Rejection};
 
-use super::{Client, PATIENCE, Port, Reply, Sim};
+use super::{Client, ClientId, PATIENCE, Port, Reply, Sim};
 use crate::agenda::{FIRST_WALL_MILLIS, millis, seconds};
 use crate::clients::requests::{self, EARLIEST, LATEST, NO_EPOCH, Want};
 
@@ -22,6 +24,12 @@ const RECORD_AGE_MILLIS: i64 = 2 * 24 * 3_600_000;
 /// A request on a connection of its own, whose answer may be waited for later.
 #[derive(Clone, Default)]
 pub struct Pending(Rc<RefCell<Option<Reply>>>);
+
+/// A connection that is kept from one request to the next, and opened again if it has closed.
+pub struct Connection {
+    ends: (ClientId, NodeId),
+    pending: Pending,
+}
 
 /// A batch for a partition, which can be sent any number of times.
 #[derive(Clone)]
@@ -116,10 +124,37 @@ fn offset(wire: i64) -> Offset {
 
 impl Sim {
     pub fn begin<R: Call>(&mut self, node: NodeId, request: &R, version: i16) -> Pending {
+        let connection = self.new_connection(node);
+        self.begin_on(&connection, request, version)
+    }
+
+    fn new_connection(&mut self, node: NodeId) -> Connection {
         let pending = Pending::default();
-        let client = self.add_client(pending.clone());
-        self.call((client, node), request, version, WRITE_TIMEOUT * 3);
-        pending
+        Connection { ends: (self.add_client(pending.clone()), node), pending }
+    }
+
+    /// Connects, and waits until the broker has answered once, as stock clients do.
+    pub fn open(&mut self, node: NodeId) -> Connection {
+        let connection = self.new_connection(node);
+        self.request_on(&connection, &ApiVersionsRequest::default(), 0).expect("an answer");
+        connection
+    }
+
+    /// The connection's last request must have been answered.
+    pub fn begin_on<R: Call>(&mut self, on: &Connection, request: &R, version: i16) -> Pending {
+        on.pending.0.take();
+        self.call(on.ends, request, version, WRITE_TIMEOUT * 3);
+        on.pending.clone()
+    }
+
+    pub fn request_on<R: Call>(
+        &mut self,
+        on: &Connection,
+        request: &R,
+        version: i16,
+    ) -> Answer<R::Response> {
+        let pending = self.begin_on(on, request, version);
+        self.finish::<R>(&pending)
     }
 
     pub fn finish<R: Call>(&mut self, pending: &Pending) -> Answer<R::Response> {
@@ -169,13 +204,11 @@ impl Sim {
         &mut self,
         node: NodeId,
     ) -> impl Fn(&mut Self, &Parcel) -> Answer<u64> + use<> {
-        let pending = Pending::default();
-        let client = self.add_client(pending.clone());
+        let connection = self.new_connection(node);
         move |sim, parcel| {
             let target = sim.target(parcel.partition);
             let request = requests::produce(&[(&target, &parcel.batch)], WRITE_TIMEOUT);
-            pending.0.take();
-            sim.call((client, node), &request, 13, WRITE_TIMEOUT * 3);
+            let pending = sim.begin_on(&connection, &request, 13);
             sim.receipt(&pending)
         }
     }

@@ -96,6 +96,13 @@ impl Connections {
         self.sessions.get_mut(&id).filter(|it| !it.closed).map(|session| &mut session.unread)
     }
 
+    /// Whether the connection's next request must wait for the answer to an earlier one.
+    fn is_held_up(&self, id: ConnectionId) -> bool {
+        let Some(session) = self.sessions.get(&id) else { return false };
+        let Some((_, next)) = session.unread.oldest() else { return false };
+        session.exchanges.iter().any(|exchange| matches!(exchange, Exchange::Open(open) if kafka::must_await(open.0.key, next.key)))
+    }
+
     fn is_owed_nothing(&self, id: ConnectionId) -> bool {
         self.sessions.get(&id).is_none_or(|session| session.exchanges.is_empty())
     }
@@ -135,6 +142,19 @@ impl Sim {
             self.after(delay, move |sim| sim.hang_up(client, node, id));
         }
         call
+    }
+
+    pub(crate) fn is_connected(&self, ends: (ClientId, NodeId)) -> bool {
+        self.connections.sockets.contains_key(&ends)
+    }
+
+    /// Nothing that the client sends on its open connection arrives for this long, not even that it
+    /// has hung up.
+    pub(crate) fn stall_connection(&mut self, ends: (ClientId, NodeId), time: Duration) {
+        let until = self.now() + time;
+        let socket = self.connections.sockets.get_mut(&ends).expect("an open socket");
+        socket.last_arrival = socket.last_arrival.max(until);
+        self.coverage().count("client: gave up a connection with a request on its way");
     }
 
     fn connect(&mut self, client: ClientId, node: NodeId) {
@@ -280,6 +300,7 @@ impl Sim {
 
     pub(super) fn respond(&mut self, node: NodeId, id: RequestId, response: Response) {
         debug!("{id:?} gets {response:?}");
+        let was_held_up = self.connections.is_held_up(id.connection);
         let exchange = self.connections.sessions.get_mut(&id.connection).and_then(|session| {
             let first = session.admitted - session.exchanges.len() as u64;
             session.exchanges.get_mut(id.serial.checked_sub(first)? as usize)
@@ -299,6 +320,11 @@ impl Sim {
         }
         ticket.into_iter().for_each(|ticket| self.return_ticket(node, ticket));
         self.send_answers(id.connection);
+        if was_held_up {
+            self.in_process(node, Duration::ZERO, move |sim| {
+                sim.read_requests(node, id.connection)
+            });
+        }
     }
 
     fn send_answers(&mut self, id: ConnectionId) {
@@ -343,7 +369,7 @@ impl Sim {
     /// Passes a connection's requests on, until one has to wait.
     fn read_requests(&mut self, node: NodeId, id: ConnectionId) {
         let (now, large_bytes) = (self.clocks(node).instant, self.setup.clients.large_write_bytes);
-        loop {
+        while !self.connections.is_held_up(id) {
             let is_alone = self.connections.is_owed_nothing(id);
             let Some(Unread { requests, first, .. }) = self.connections.unread(id) else { return };
             let Some((_, frame, request)) = requests.front() else { return };

@@ -5,7 +5,7 @@
 use hawser_model::{NodeId, PartitionId};
 use hawser_protocol::kafka::messages::DeleteTopicsRequest;
 
-pub use super::calls::{Answer, Parcel, Pending, Sender};
+pub use super::calls::{Answer, Connection, Parcel, Pending, Sender};
 use super::{PATIENCE, Sim, audit};
 use crate::agenda::millis;
 use crate::clients::TopicPlan;

@@ -9,6 +9,7 @@ mod disks;
 mod groups;
 mod in_sync;
 mod last_replica;
+mod late_requests;
 mod moves;
 mod overload;
 mod producers;

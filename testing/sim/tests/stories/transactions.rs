@@ -14,8 +14,8 @@ use hawser_protocol::kafka::messages::write_txn_markers_request::{
     WritableTxnMarker, WritableTxnMarkerTopic,
 };
 use hawser_protocol::kafka::messages::{
-    AddPartitionsToTxnRequest, EndTxnRequest, InitProducerIdRequest, TxnOffsetCommitRequest,
-    WriteTxnMarkersRequest,
+    AddOffsetsToTxnRequest, AddPartitionsToTxnRequest, EndTxnRequest, InitProducerIdRequest,
+    ProduceRequest, TxnOffsetCommitRequest, WriteTxnMarkersRequest,
 };
 use hawser_protocol::peer::transaction::{self, Protocol};
 use hawser_sim::clients::requests::{self, LATEST};
@@ -26,15 +26,15 @@ use crate::stage::*;
 
 /// A transactional producer that writes to one partition, which its coordinator does not lead.
 pub struct Truck {
-    name: &'static str,
-    protocol: Protocol,
-    identity: ProducerIdentity,
-    sequence: Sequence,
-    scans: PartitionId,
-    log: PartitionId,
+    pub name: &'static str,
+    pub protocol: Protocol,
+    pub identity: ProducerIdentity,
+    pub sequence: Sequence,
+    pub scans: PartitionId,
+    pub log: PartitionId,
 }
 
-fn truck(protocol: Protocol) -> (Sim, Truck) {
+pub fn truck(protocol: Protocol) -> (Sim, Truck) {
     truck_with(protocol, &[])
 }
 
@@ -55,38 +55,53 @@ fn at_leader<R: Call>(sim: &mut Sim, id: PartitionId, request: &R, version: i16)
     sim.request(sim.leader(id).unwrap(), request, version).unwrap()
 }
 
-fn result(code: i16) -> Result<(), ErrorCode> {
+pub fn result(code: i16) -> Result<(), ErrorCode> {
     ErrorCode::try_from_code(code).map_or(Ok(()), Err)
 }
 
 impl Truck {
     pub fn new(sim: &mut Sim, name: &'static str, protocol: Protocol, scans: PartitionId) -> Self {
         let log = coordinate(sim, Topic::TRANSACTIONS);
-        let request = InitProducerIdRequest::default()
-            .with_transactional_id(Some(StrBytes::from(name).into()))
-            .with_transaction_timeout_ms(20_000);
-        let granted = at_leader(sim, log, &request, 5);
+        let granted = at_leader(sim, log, &Self::init_request(name), 5);
         let identity =
             ProducerIdentity::from_wire(*granted.producer_id, granted.producer_epoch).unwrap();
         Self { name, protocol, identity, sequence: Sequence::ZERO, scans, log }
+    }
+
+    pub fn init_request(name: &'static str) -> InitProducerIdRequest {
+        InitProducerIdRequest::default()
+            .with_transactional_id(Some(StrBytes::from(name).into()))
+            .with_transaction_timeout_ms(20_000)
     }
 
     fn name<T: From<StrBytes>>(&self) -> T {
         T::from(self.name.into())
     }
 
-    pub fn begin(&self, sim: &mut Sim) {
+    pub fn add_request(&self, sim: &Sim) -> AddPartitionsToTxnRequest {
         let topic = AddPartitionsToTxnTopic::default().with_name(sim.target(self.scans).topic);
-        let request = AddPartitionsToTxnRequest::default()
+        AddPartitionsToTxnRequest::default()
             .with_v3_and_below_transactional_id(self.name())
             .with_v3_and_below_producer_id(self.identity.id.to_wire().into())
             .with_v3_and_below_producer_epoch(self.identity.epoch.to_wire())
-            .with_v3_and_below_topics(vec![topic.with_partitions(vec![0])]);
+            .with_v3_and_below_topics(vec![topic.with_partitions(vec![0])])
+    }
+
+    pub fn add_offsets_request(&self) -> AddOffsetsToTxnRequest {
+        AddOffsetsToTxnRequest::default()
+            .with_transactional_id(self.name())
+            .with_group_id(GROUP.into())
+            .with_producer_id(self.identity.id.to_wire().into())
+            .with_producer_epoch(self.identity.epoch.to_wire())
+    }
+
+    pub fn begin(&self, sim: &mut Sim) {
+        let request = self.add_request(sim);
         let added = at_leader(sim, self.log, &request, 3).results_by_topic_v3_and_below;
         assert_eq!(added[0].results_by_partition[0].partition_error_code, 0);
     }
 
-    fn send(&mut self, sim: &mut Sim, value: &str) -> Pending {
+    pub fn write_request(&mut self, sim: &Sim, value: &str) -> ProduceRequest {
         let ProducerIdentity { id, epoch } = self.identity;
         let builder =
             Builder::new().transactional(Stamp { id, epoch, sequence: Some(self.sequence) });
@@ -94,9 +109,14 @@ impl Truck {
         let batch = builder.record(sim.true_wall_time(), bytes, bytes).finish();
         self.sequence = self.sequence.plus(1);
         let request = requests::produce(&[(&sim.target(self.scans), &batch)], seconds(10));
+        request.with_transactional_id(Some(self.name()))
+    }
+
+    fn send(&mut self, sim: &mut Sim, value: &str) -> Pending {
+        let request = self.write_request(sim, value);
         let version = if self.protocol == Protocol::V1 { 9 } else { 12 };
         let leader = sim.leader(self.scans).unwrap();
-        sim.begin(leader, &request.with_transactional_id(Some(self.name())), version)
+        sim.begin(leader, &request, version)
     }
 
     pub fn write(&mut self, sim: &mut Sim, value: &str) -> Result<u64, ErrorCode> {
@@ -104,25 +124,33 @@ impl Truck {
         sim.receipt(&pending)
     }
 
-    /// Commits an offset of the partition that it writes to, as part of its transaction.
-    pub fn commit_offset(&self, sim: &mut Sim, offsets: PartitionId, offset: i64) {
+    pub fn offset_request(&self, sim: &Sim, offset: i64) -> TxnOffsetCommitRequest {
         let partition = TxnOffsetCommitRequestPartition::default().with_committed_offset(offset);
         let topic = TxnOffsetCommitRequestTopic::default().with_name(sim.target(self.scans).topic);
-        let request = TxnOffsetCommitRequest::default()
+        TxnOffsetCommitRequest::default()
             .with_transactional_id(self.name())
             .with_group_id(GROUP.into())
             .with_producer_id(self.identity.id.to_wire().into())
             .with_producer_epoch(self.identity.epoch.to_wire())
-            .with_topics(vec![topic.with_partitions(vec![partition])]);
+            .with_topics(vec![topic.with_partitions(vec![partition])])
+    }
+
+    /// Commits an offset of the partition that it writes to, as part of its transaction.
+    pub fn commit_offset(&self, sim: &mut Sim, offsets: PartitionId, offset: i64) {
+        let request = self.offset_request(sim, offset);
         assert_eq!(at_leader(sim, offsets, &request, 5).topics[0].partitions[0].error_code, 0);
     }
 
-    pub fn end(&mut self, sim: &mut Sim, outcome: Outcome) -> Result<(), ErrorCode> {
-        let request = EndTxnRequest::default()
+    pub fn end_request(&self, outcome: Outcome) -> EndTxnRequest {
+        EndTxnRequest::default()
             .with_transactional_id(self.name())
             .with_producer_id(self.identity.id.to_wire().into())
             .with_producer_epoch(self.identity.epoch.to_wire())
-            .with_committed(outcome == Commit);
+            .with_committed(outcome == Commit)
+    }
+
+    pub fn end(&mut self, sim: &mut Sim, outcome: Outcome) -> Result<(), ErrorCode> {
+        let request = self.end_request(outcome);
         let version = if self.protocol == Protocol::V1 { 3 } else { 5 };
         let ended = at_leader(sim, self.log, &request, version);
         if let Some(renamed) = ProducerIdentity::from_wire(*ended.producer_id, ended.producer_epoch)

@@ -212,7 +212,7 @@ async fn large_requests_that_wait_behind_their_own_long_polls_hold_no_memory_tha
 #[tokio::test]
 async fn only_a_few_requests_wait_for_the_controller_at_once_and_changes_hold_up_no_reads() {
     let mut rig = Rig::new(|_| {}).await;
-    rig.send_meanwhile(frame(&ElectLeadersRequest::default(), 2, 0).repeat(20));
+    (0..20).for_each(|_| rig.send_meanwhile(frame(&ElectLeadersRequest::default(), 2, 0)));
     let (first, _) = rig.request().await;
     for _ in 1..hawser_broker::admission::ADMIN_AT_ONCE {
         rig.request().await;

@@ -1,0 +1,127 @@
+//! Keeps a transaction's records and offsets out of the next transaction, if they arrive late on a
+//! connection that their producer has given up.
+//!
+//! In transactions v1 a producer keeps its epoch. After a commit its late records are duplicates, and
+//! are known as such. But after an abort they may have the very sequence that is due, and offsets
+//! have no sequence at all. So each abort marker, and each commit of offsets, sets a *barrier*.
+//!
+//! # Invariant
+//!
+//! A write is admitted only if it is known to have been sent after its producer's barrier in the
+//! partition. That is known if its connection was opened later, if it follows an admitted write on
+//! its connection, or if it repeats a write that was refused on that connection since the barrier,
+//! because a client that has given a connection up never reads the refusal.
+//!
+//! So a producer that keeps its connection through an abort is asked to repeat one write. Closing
+//! the connection would be simpler, but librdkafka waits longer before each reconnection, up to 10 s.
+//!
+//! Nothing here is written to the log. A new leader takes its election for everybody's barrier.
+
+use std::collections::BTreeMap;
+
+use hawser_coordinator::transactions::{MAY_BE_LATE, Source};
+use hawser_model::{
+    Instant, LeaderEpoch, ProducerEpoch, ProducerId, ProducerIdentity, ReplicaId, Sequence,
+};
+use hawser_protocol::kafka::ErrorCode;
+
+use crate::replicas::Leading;
+
+/// With this many barriers, all are replaced by one for everybody.
+const MOST_BARRIERS: usize = 200_000;
+
+/// More than any client has in flight to one partition.
+const MOST_REFUSED: usize = 16;
+
+/// Asks the client to send the same write again. Handlers turn it into an error that fits their API.
+const REPEAT: ErrorCode = ErrorCode::CoordinatorLoadInProgress;
+
+#[derive(Default)]
+pub struct LateWrites {
+    barriers: BTreeMap<(ReplicaId, ProducerId), Barrier>,
+    forgotten_at: Option<Instant>,
+}
+
+/// What a write contains, enough to recognise its repeat.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Contents {
+    Records(Option<Sequence>),
+    Offsets { hash: u64 },
+}
+
+struct Barrier {
+    leader_epoch: LeaderEpoch,
+    producer_epoch: ProducerEpoch,
+    /// `None` if nothing of this producer epoch can be late.
+    at: Option<Instant>,
+    /// What has happened since the barrier was set.
+    since: Since,
+}
+
+enum Since {
+    Nothing,
+    Refused(Source, Vec<Contents>),
+    Admitted(Source),
+}
+
+impl LateWrites {
+    pub fn note_abort(&mut self, leading: Leading, producer: ProducerIdentity, now: Instant) {
+        let barrier = self.barrier(leading, producer, now);
+        (barrier.at, barrier.since) = (Some(now), Since::Nothing);
+    }
+
+    /// Fails with a retriable error if the client must repeat the write, and with [`MAY_BE_LATE`]
+    /// if it must do so on a new connection.
+    pub fn admit(
+        &mut self,
+        leading: Leading,
+        producer: ProducerIdentity,
+        (source, contents): (Source, Contents),
+        now: Instant,
+    ) -> Result<(), ErrorCode> {
+        let barrier = self.barrier(leading, producer, now);
+        match &mut barrier.since {
+            _ if Some(source.opened_at) > barrier.at => {}
+            Since::Admitted(last) if *last == source => {}
+            Since::Refused(last, refused) if *last == source && refused.contains(&contents) => {}
+            Since::Refused(last, refused) if *last == source && refused.len() < MOST_REFUSED => {
+                refused.push(contents);
+                return Err(REPEAT);
+            }
+            Since::Nothing => {
+                barrier.since = Since::Refused(source, vec![contents]);
+                return Err(REPEAT);
+            }
+            Since::Admitted(_) | Since::Refused(..) => return Err(MAY_BE_LATE),
+        }
+        barrier.since = Since::Admitted(source);
+        if let Contents::Offsets { .. } = contents {
+            barrier.at = Some(now);
+        }
+        Ok(())
+    }
+
+    fn barrier(
+        &mut self,
+        leading: Leading,
+        producer: ProducerIdentity,
+        now: Instant,
+    ) -> &mut Barrier {
+        if self.barriers.len() >= MOST_BARRIERS {
+            *self = Self { barriers: BTreeMap::new(), forgotten_at: Some(now) };
+        }
+        let (leader_epoch, producer_epoch) = (leading.leader.epoch(), producer.epoch);
+        let new = |at| Barrier { leader_epoch, producer_epoch, at, since: Since::Nothing };
+        let had_predecessor = leader_epoch > LeaderEpoch::default();
+        let unknown =
+            had_predecessor.then_some(leading.hosted.leading_since).max(self.forgotten_at);
+        let barrier =
+            self.barriers.entry((leading.replica_id, producer.id)).or_insert(new(unknown));
+        if barrier.leader_epoch != leader_epoch {
+            *barrier = new(unknown);
+        } else if barrier.producer_epoch < producer_epoch {
+            *barrier = new(None);
+        }
+        barrier
+    }
+}

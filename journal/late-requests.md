@@ -1,0 +1,34 @@
+# Telling a late request from the next transaction's
+
+Date: 2027-01-05. Status: current.
+
+## The problem
+
+A client that gets no answer closes its connection, and goes on with a new one. What it had sent may still arrive, since its kernel goes on retransmitting.
+In transactions v1 a producer keeps its epoch, so that request looks exactly like one of the next transaction.
+
+## What a broker can know
+
+Requests on one connection stay in order, and none is sent before the connection is open. So a request was sent after some event if its connection was opened after that event,
+or if it follows, on its connection, a request that was. A client also repeats a request only after it has read the refusal, or on another connection.
+
+## Options
+
+| | against |
+|---|---|
+| refuse a connection that is older than the newest that the producer has used | A client with a pool may give up a newer connection and go back to an older. And a late write may come before the producer has used any other |
+| close every connection that cannot be shown to be in use | Each abort would close the producer's connections to its leaders. librdkafka doubles its wait before each reconnection, up to 10 s |
+| refuse once, and take whatever comes next on that connection | What comes next may have been pipelined behind the refused request |
+| close at the coordinator; at a leader, refuse once and take only a repeat | chosen |
+
+The coordinator (`transactions/late_calls.rs`) takes calls on the connection that brought the last EndTxn, and on those opened since. It closes any other. A stock client has
+one connection for these calls, so it notices only after a change of coordinator. A leader (`coordinators/late_writes.rs`) counts from the producer's last abort marker,
+and for offsets also from its last TxnOffsetCommit. It needs no rule after a commit: every write of a committed transaction was acknowledged, so a late one is a duplicate.
+
+None of this is stored, since a connection does not outlive its broker. A coordinator or leader that has just taken over cannot know what happened elsewhere,
+so it trusts no connection that was open before.
+
+## What is left
+
+The broker must have accepted a connection before the client sends a request on it. That holds for a client that first waits for the answer to ApiVersions, a TLS handshake or a login.
+If a client sends EndTxn as its first bytes, and the last packet of the TCP handshake is delayed with them, the broker sees a new connection, and cannot tell.

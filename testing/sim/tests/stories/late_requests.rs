@@ -1,0 +1,190 @@
+//! In transactions v1, a request that arrives late on a connection that its producer has given up
+//! does nothing to the next transaction. A producer that still uses such a connection goes on.
+
+use hawser_model::metadata::Topic;
+use hawser_protocol::batch::Outcome::{Abort, Commit};
+use hawser_protocol::kafka::ErrorCode::{
+    CoordinatorLoadInProgress, NetworkException, NotEnoughReplicas,
+};
+use hawser_protocol::kafka::messages::{ProduceRequest, TxnOffsetCommitRequest};
+use hawser_protocol::peer::transaction::Protocol;
+use hawser_sim::story::Connection;
+
+use crate::groups::{coordinate, fetch_offset};
+use crate::stage::*;
+use crate::transactions::{Truck, result, truck};
+
+fn connect(sim: &mut Sim, partition: PartitionId) -> Connection {
+    sim.open(sim.leader(partition).unwrap())
+}
+
+fn write(sim: &mut Sim, on: &Connection, request: &ProduceRequest) -> Result<u64, ErrorCode> {
+    let pending = sim.begin_on(on, request, 9);
+    sim.receipt(&pending)
+}
+
+fn commit(sim: &mut Sim, on: &Connection, it: &TxnOffsetCommitRequest) -> Result<(), ErrorCode> {
+    result(sim.request_on(on, it, 3)?.topics[0].partitions[0].error_code)
+}
+
+/// Another broker leads the partition while `meanwhile` happens, and then the first one again.
+fn lead_elsewhere(sim: &mut Sim, partition: PartitionId, meanwhile: impl FnOnce(&mut Sim)) {
+    let first = sim.leader(partition).unwrap();
+    let hand_over = |sim: &mut Sim, to: NodeId| {
+        let mut brokers = [A, B, C];
+        brokers.sort_by_key(|it| *it != to);
+        reassign(sim, partition, brokers);
+        _ = sim.operate(Operation::ElectPreferred(partition));
+        sim.run_until(|sim| sim.leader(partition) == Some(to));
+        sim.run_for(millis(500));
+    };
+    hand_over(sim, if first == A { B } else { A });
+    meanwhile(sim);
+    hand_over(sim, first);
+}
+
+/// A truck whose first transaction is open, with one record.
+fn under_way() -> (Sim, Truck) {
+    let (mut sim, mut truck) = truck(Protocol::V1);
+    truck.begin(&mut sim);
+    truck.write(&mut sim, "first").unwrap();
+    (sim, truck)
+}
+
+#[test]
+fn a_late_end_does_not_end_the_next_transaction() {
+    for (outcome, changes_coordinator) in [(Commit, false), (Abort, false), (Commit, true)] {
+        let (mut sim, mut truck) = under_way();
+        let (abandoned, late) = (connect(&mut sim, truck.log), truck.end_request(outcome));
+        let log = truck.log;
+        let mut go_on = |sim: &mut Sim| {
+            truck.end(sim, outcome).unwrap();
+            truck.begin(sim);
+            truck.write(sim, "half of the second").unwrap();
+        };
+        match changes_coordinator {
+            true => lead_elsewhere(&mut sim, log, go_on),
+            false => go_on(&mut sim),
+        }
+
+        assert_eq!(sim.request_on(&abandoned, &late, 3).err(), Some(NetworkException));
+        assert_eq!(truck.bounds(&mut sim), [2, 3]);
+    }
+}
+
+#[test]
+fn a_late_end_is_kept_out_although_its_producer_went_back_to_an_older_connection() {
+    let (mut sim, mut truck) = under_way();
+    let [older, abandoned] = [(); 2].map(|()| connect(&mut sim, truck.log));
+    let end = truck.end_request(Commit);
+    assert_eq!(sim.request_on(&older, &end, 3).unwrap().error_code, 0);
+    truck.begin(&mut sim);
+    truck.write(&mut sim, "half of the second").unwrap();
+
+    assert_eq!(sim.request_on(&abandoned, &end, 3).err(), Some(NetworkException));
+    assert_eq!(sim.request_on(&older, &truck.end_request(Abort), 3).unwrap().error_code, 0);
+}
+
+#[test]
+fn a_late_add_opens_no_transaction_that_would_time_out_and_fence_its_producer() {
+    let (mut sim, mut truck) = under_way();
+    coordinate(&mut sim, Topic::GROUPS);
+    let [one, other] = [(); 2].map(|()| connect(&mut sim, truck.log));
+    let (partitions, offsets) = (truck.add_request(&sim), truck.add_offsets_request());
+    truck.end(&mut sim, Commit).unwrap();
+
+    assert_eq!(sim.request_on(&one, &partitions, 3).err(), Some(NetworkException));
+    assert_eq!(sim.request_on(&other, &offsets, 3).err(), Some(NetworkException));
+    sim.run_for(seconds(25));
+    truck.begin(&mut sim);
+}
+
+#[test]
+fn a_late_first_try_to_initialise_does_not_fence_its_own_producer() {
+    let (mut sim, first) = truck(Protocol::V1);
+    let abandoned = connect(&mut sim, first.log);
+    let second = Truck::new(&mut sim, "truck", Protocol::V1, first.scans);
+
+    let late = Truck::init_request("truck");
+    assert_eq!(sim.request_on(&abandoned, &late, 5).err(), Some(NetworkException));
+    second.begin(&mut sim);
+}
+
+#[test]
+fn a_late_write_of_an_aborted_transaction_is_not_part_of_the_next() {
+    for changes_leader in [false, true] {
+        let (mut sim, mut truck) = under_way();
+        let abandoned = connect(&mut sim, truck.scans);
+        let late = Truck { ..truck }.write_request(&sim, "aborted");
+        let scans = truck.scans;
+        let mut go_on = |sim: &mut Sim| {
+            truck.end(sim, Abort).unwrap();
+            truck.begin(sim);
+        };
+        match changes_leader {
+            true => lead_elsewhere(&mut sim, scans, go_on),
+            false => go_on(&mut sim),
+        }
+
+        assert_eq!(write(&mut sim, &abandoned, &late), Err(NotEnoughReplicas));
+        assert_eq!(truck.write(&mut sim, "second"), Ok(2));
+    }
+}
+
+#[test]
+fn a_producer_that_keeps_its_connection_through_an_abort_repeats_only_its_first_writes() {
+    let (mut sim, mut truck) = under_way();
+    let kept = connect(&mut sim, truck.scans);
+    truck.end(&mut sim, Abort).unwrap();
+    truck.begin(&mut sim);
+
+    let writes = ["a", "b", "c"].map(|value| truck.write_request(&sim, value));
+    let results = [0, 1, 0, 1, 2].map(|number| write(&mut sim, &kept, &writes[number]));
+    assert_eq!(results, [Err(NotEnoughReplicas), Err(NotEnoughReplicas), Ok(2), Ok(3), Ok(4)]);
+}
+
+#[test]
+fn a_producer_that_takes_turns_on_two_connections_is_not_refused_for_good() {
+    let (mut sim, mut truck) = under_way();
+    let pool = [(); 2].map(|()| connect(&mut sim, truck.scans));
+    truck.end(&mut sim, Abort).unwrap();
+    truck.begin(&mut sim);
+
+    let request = truck.write_request(&sim, "second");
+    let results = [0, 1, 0].map(|turn| write(&mut sim, &pool[turn], &request));
+    assert_eq!(results, [Err(NotEnoughReplicas), Err(NetworkException), Ok(2)]);
+}
+
+#[test]
+fn late_offsets_neither_go_back_nor_commit_with_the_next_transaction() {
+    for (outcome, changes_coordinator) in [(Commit, false), (Abort, false), (Commit, true)] {
+        let (mut sim, mut truck) = under_way();
+        let (offsets, scans) = (coordinate(&mut sim, Topic::GROUPS), truck.scans);
+        let (abandoned, late) = (connect(&mut sim, offsets), truck.offset_request(&sim, 73));
+        let mut go_on = |sim: &mut Sim| {
+            for (offset, outcome) in [(73, Some(outcome)), (101, None)] {
+                let [control, group] = [truck.log, offsets].map(|it| connect(sim, it));
+                let added = sim.request_on(&control, &truck.add_offsets_request(), 3);
+                assert_eq!(added.unwrap().error_code, 0);
+                if outcome != Some(Abort) {
+                    let request = truck.offset_request(sim, offset);
+                    let first_try = commit(sim, &group, &request);
+                    first_try.or_else(|_| commit(sim, &group, &request)).unwrap();
+                }
+                outcome.into_iter().for_each(|it| truck.end(sim, it).unwrap());
+            }
+        };
+        match changes_coordinator {
+            true => lead_elsewhere(&mut sim, offsets, go_on),
+            false => go_on(&mut sim),
+        }
+
+        let refusal =
+            if changes_coordinator { CoordinatorLoadInProgress } else { NetworkException };
+        assert_eq!(commit(&mut sim, &abandoned, &late), Err(refusal));
+        truck.end(&mut sim, Commit).unwrap();
+        sim.run_for(seconds(1));
+        let coordinator = sim.leader(offsets).unwrap();
+        assert_eq!(fetch_offset(&mut sim, coordinator, scans), Ok(101));
+    }
+}
