@@ -23,6 +23,7 @@ use crate::image::MetadataImage;
 use crate::log_start_batch::LogStartBatch;
 use crate::publisher::Publisher;
 use crate::quorum::Quorum;
+use crate::served::is_harmless_to_repeat;
 use crate::state_machine::{Admission, Clocks, PendingImage, StateMachine, overview};
 
 /// For this long after a takeover, the controller ignores standbys' reports that brokers cannot
@@ -117,6 +118,10 @@ impl Active {
         match message {
             FromBroker::Register(it) => self.register(now, from, &it, quorum.image(), out),
             FromBroker::Heartbeat(it) => self.heartbeat(now, from, &it, quorum.image(), out),
+            FromBroker::Ask { id, request, .. } if self.is_repeat(id, &request) => {
+                let reply = self.state_machine.pending().notes().reply(id);
+                self.decided.extend(reply.map(|reply| Answer { to: from, id, reply }));
+            }
             FromBroker::Ask { id, request } if CreationQueue::concerns(&request) => {
                 self.creation_queue.push(Ask { from, id, request });
                 self.admit_creations(now, quorum);
@@ -127,6 +132,10 @@ impl Active {
             FromBroker::Ask { id, request } => self.answer(now, Ask { from, id, request }, quorum),
             FromBroker::Metadata(_) => {}
         }
+    }
+
+    fn is_repeat(&self, id: AskId, request: &Request) -> bool {
+        !is_harmless_to_repeat(request) && self.state_machine.pending().notes().has_served(id)
     }
 
     fn admit_creations(&mut self, now: Instant, quorum: &Quorum) {

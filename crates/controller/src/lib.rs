@@ -23,6 +23,7 @@ mod notes;
 mod publisher;
 mod quorum;
 pub mod rules;
+mod served;
 mod settings;
 mod state_machine;
 mod store;

@@ -10,12 +10,11 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use bytes::Bytes;
 use hawser_model::metadata::Record;
 use hawser_model::{DiskId, NodeId, PartitionId, TopicId};
-use hawser_protocol::peer::admin::Place;
+use hawser_protocol::peer::admin::{Place, Reply};
 use hawser_protocol::peer::control::AskId;
 
+use crate::served::{Forgotten, REMEMBERED_REPLIES};
 use crate::timekeeper::SteadyTime;
-
-const REMEMBERED_ANSWERS: usize = 256;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Notes {
@@ -34,6 +33,8 @@ pub struct Notes {
     /// carried out twice. They are kept encoded, so that the format of the log does not depend on
     /// that of the replies.
     answers: VecDeque<(AskId, Bytes)>,
+    /// The requests that have dropped out of `answers`. A snapshot of level 2 leaves them out.
+    forgotten: Forgotten,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -68,8 +69,10 @@ impl Notes {
             Note::Rebalancing(rebalancing) => self.rebalancing = rebalancing,
             Note::Time(time) => self.steady_time = time,
             Note::Answered(id, ref reply) => {
-                if self.answers.len() == REMEMBERED_ANSWERS {
-                    self.answers.pop_front();
+                if self.answers.len() == REMEMBERED_REPLIES
+                    && let Some((oldest, _)) = self.answers.pop_front()
+                {
+                    self.forgotten.add(oldest);
                 }
                 self.answers.push_back((id, reply.clone()));
             }
@@ -132,8 +135,14 @@ impl Notes {
         self.steady_time
     }
 
-    pub fn answer(&self, id: AskId) -> Option<&[u8]> {
-        self.answers.iter().find(|(known, _)| *known == id).map(|(_, reply)| &reply[..])
+    /// Whether the request has been served, or is too old to tell.
+    pub fn has_served(&self, id: AskId) -> bool {
+        self.answers.iter().any(|(known, _)| *known == id) || self.forgotten.may_include(id)
+    }
+
+    pub fn reply(&self, id: AskId) -> Option<Reply> {
+        let (_, bytes) = self.answers.iter().find(|(known, _)| *known == id)?;
+        hawser_format::decode(bytes).ok()
     }
 }
 
@@ -142,6 +151,7 @@ hawser_format::schema! {
         0 positions: BTreeMap<Place, u64>, 1 draining: BTreeSet<(NodeId, Option<DiskId>)>,
         2 pinned: BTreeMap<PartitionId, usize>, 3 growing: BTreeSet<TopicId>, 4 rebalancing: bool,
         5 steady_time: SteadyTime, 6 answers: VecDeque<(AskId, Bytes)>,
+        12 forgotten: Forgotten [since 3, ignorable],
     }
     enum Note {
         0 Position(place: Place, value: u64),

@@ -69,6 +69,7 @@ use self::status::StatusSources;
 pub use self::time::Clocks;
 use crate::image::{Decisions, MetadataImage};
 use crate::notes::Note;
+use crate::served::{self, is_harmless_to_repeat};
 
 const LIVENESS_INTERVAL: Duration = Duration::from_millis(50);
 const POSITION_INTERVAL: Duration = Duration::from_secs(2);
@@ -79,8 +80,6 @@ const BALANCE_INTERVAL: Duration = Duration::from_millis(500);
 /// Within this time of a takeover, every running broker has reported the sizes of its replicas and
 /// disks.
 const REPORTS_WAIT: Duration = Duration::from_millis(1500);
-/// A longer answer is not written to the log, so a repeat of its request is served again.
-const LONGEST_REMEMBERED_ANSWER_BYTES: usize = 16 << 10;
 
 pub struct StateMachine {
     pending: PendingImage,
@@ -207,8 +206,7 @@ impl StateMachine {
         pending.take_decisions(wall)
     }
 
-    /// Serves an admin request. A request that changed something gets the same reply if it is
-    /// repeated.
+    /// Serves an admin request that is not a repeat, and notes that it has.
     pub fn ask(
         &mut self,
         now: Instant,
@@ -217,18 +215,11 @@ impl StateMachine {
         heard: &HeardControllers,
     ) -> Reply {
         self.pending.advance(now);
-        let remembered = self.pending.notes().answer(id);
-        if let Some(reply) = remembered.and_then(|bytes| hawser_format::decode(bytes).ok()) {
-            return reply;
-        }
-        let records_before = self.pending.unproposed().len();
+        let must_remember = !is_harmless_to_repeat(&request);
         let reply = self.serve(request, heard);
-        // A request that has only one possible reply is safe to serve again.
-        if self.pending.unproposed().len() > records_before && reply != Reply::Done {
-            let bytes = hawser_format::encode(&reply, self.pending.cluster().feature_level());
-            if bytes.len() <= LONGEST_REMEMBERED_ANSWER_BYTES {
-                self.pending.note(Note::Answered(id, bytes));
-            }
+        if must_remember {
+            let kept = served::to_keep(&reply, self.pending.cluster().feature_level());
+            self.pending.note(Note::Answered(id, kept));
         }
         reply
     }
@@ -301,7 +292,8 @@ impl StateMachine {
         StatusSources { pending, progress, repair }.status(self.clocks.status(), features)
     }
 
-    /// The metadata as it will be once all that was decided is committed. It is only for display.
+    /// The metadata as it will be once all that was decided is committed. Nothing in it may be told
+    /// to a broker until then.
     pub fn pending(&self) -> &PendingImage {
         &self.pending
     }

@@ -75,7 +75,7 @@ pub struct Variant {
 ///
 /// A field with `since` is left out while it has its default value, and is given that value when it
 /// is missing. At an earlier level any other value is an error, or is dropped if the field is
-/// `ignorable`. Only a field of a message whose receiver can do without it may be ignorable.
+/// `ignorable`. Only a field whose reader can do without it may be ignorable.
 #[macro_export]
 macro_rules! schema {
     ($($kind:ident $name:ident $body:tt)*) => {$(

@@ -145,6 +145,36 @@ fn a_creation_repeated_to_the_next_controller_gets_the_same_answer() {
 }
 
 #[test]
+fn a_late_repeat_of_a_creation_does_not_bring_a_deleted_topic_back() {
+    let id = AskId { boot: Nonce::new(1), serial: 1 };
+    let topic = |number| NewTopic {
+        name: format!("scans-{number}"),
+        layout: counts(1, 3),
+        settings: Default::default(),
+    };
+    // A reply too long to keep, a request that changed nothing, and one that is long past.
+    for (topics, existed, later_requests) in [(600, false, 0), (1, true, 0), (1, false, 300)] {
+        let mut world = World::new(0, 3, 3, Settings::default());
+        let topics = (0..topics).map(topic).collect();
+        let request = Request::CreateTopics { topics, validate_only: false };
+        if existed {
+            world.ask(request.clone());
+        }
+        world.ask_as(id, request.clone(), seconds(5)).unwrap();
+        world.ask(Request::DeleteTopics(vec![world.cluster().topic_named("scans-0").unwrap().id]));
+        for number in 0..later_requests {
+            world.create_topic(&format!("bills-{number}"), 1);
+        }
+
+        world.kill(world.active().unwrap());
+        world.ask(Request::Barrier);
+        world.ask_as(id, request, seconds(5));
+
+        assert!(world.cluster().topic_named("scans-0").is_none(), "{existed}, {later_requests}");
+    }
+}
+
+#[test]
 fn a_topic_grows_is_altered_and_is_deleted() {
     let mut world = World::with_brokers(3);
     let scans = world.create_topic("scans", 1)[0];

@@ -181,7 +181,7 @@ impl World {
 
     /// Repeats the request through a running broker, to every controller, until it is answered.
     pub fn try_ask(&mut self, request: Request, limit: Duration) -> Option<Reply> {
-        let id = AskId { boot: Nonce::default(), serial: self.rng.random() };
+        let id = AskId { boot: Nonce::new(self.rng.random()), serial: 1 };
         self.ask_as(id, request, limit)
     }
 
