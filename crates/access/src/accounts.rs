@@ -38,6 +38,8 @@ pub enum Refused {
     /// The name is not kept, because it may be a password that was typed into the wrong field.
     UnknownUser,
     WrongPassword(Arc<str>),
+    /// The password was changed or removed while the login was under way.
+    Revoked(Arc<str>),
 }
 
 impl Accounts {
@@ -70,8 +72,9 @@ impl Accounts {
         name: &str,
         password: &Secret,
     ) -> Result<User, Refused> {
-        let found = self.find(access, name);
-        let first = found.as_ref().and_then(|(_, credentials)| credentials.keys().next());
+        let admins = self.admin_named(name).map(|admin| &admin.credentials);
+        let credentials = admins.or_else(|| Some(&access.account(name)?.credentials));
+        let first = credentials.and_then(|credentials| credentials.keys().next());
         let hash = first.copied().unwrap_or(ScramHash::Sha256);
         let (user, credential) = self.credential(access, name, hash);
         settle(user, scram::is_password(hash, &credential, password))
@@ -85,24 +88,25 @@ impl Accounts {
         name: &str,
         hash: ScramHash,
     ) -> (Option<User>, Credential) {
-        let found = self.find(access, name);
-        let found = found.and_then(|(user, all)| Some((Some(user), all.get(&hash)?.clone())));
+        let found = self.find(access, name, hash).map(|(user, found)| (Some(user), found));
         found.unwrap_or_else(|| {
             let (salt, iterations) = (self.salt_for(name, hash), USUAL_ITERATIONS);
             (None, Credential { salt, iterations, stored_key: Vec::new(), server_key: Vec::new() })
         })
     }
 
-    fn find<'a>(
-        &'a self,
-        access: &'a Access,
-        name: &str,
-    ) -> Option<(User, &'a BTreeMap<ScramHash, Credential>)> {
-        if let Some(admin) = self.admin.as_ref().filter(|admin| *admin.user.name == *name) {
-            return Some((admin.user.clone(), &admin.credentials));
+    fn find(&self, access: &Access, name: &str, hash: ScramHash) -> Option<(User, Credential)> {
+        if let Some(admin) = self.admin_named(name) {
+            return Some((admin.user.clone(), admin.credentials.get(&hash)?.clone()));
         }
         let account = access.account(name)?;
-        Some((self.user(name, Proof::Password(account.created)), &account.credentials))
+        let (created, credential) = (account.created, account.credentials.get(&hash)?.clone());
+        let proof = Proof::Password { created, credential: Arc::new(credential.clone()) };
+        Some((self.user(name, proof), credential))
+    }
+
+    fn admin_named(&self, name: &str) -> Option<&Admin> {
+        self.admin.as_ref().filter(|admin| *admin.user.name == *name)
     }
 
     fn user(&self, name: &str, proof: Proof) -> User {
@@ -125,6 +129,7 @@ impl fmt::Display for Refused {
             Self::Malformed => write!(f, "its login was malformed"),
             Self::UnknownUser => write!(f, "it named no user who has a password for its mechanism"),
             Self::WrongPassword(user) => write!(f, "it gave a wrong password for {user:?}"),
+            Self::Revoked(user) => write!(f, "the password of {user:?} changed during its login"),
         }
     }
 }

@@ -38,8 +38,12 @@ pub enum Resource<'a> {
 impl Rights {
     pub const UNLIMITED: Self = Self(None);
 
-    pub fn of(user: &User, host: IpAddr, access: &Access) -> Self {
-        if user.is_super { Self::UNLIMITED } else { Self::granted(&user.name, host, access) }
+    /// `None` if the user's login has been revoked, so that it may make no request at all.
+    pub fn of(user: &User, host: IpAddr, access: &Access) -> Option<Self> {
+        (!user.is_revoked(access)).then(|| match user.is_super {
+            true => Self::UNLIMITED,
+            false => Self::granted(&user.name, host, access),
+        })
     }
 
     /// The rights that the ACLs alone give, even if the user is a super user.

@@ -75,9 +75,13 @@ fn plain(message: &str) -> Option<Step> {
 
 impl Proving {
     /// Verifies the client's proof. Returns the user, and the final message to send to the client.
-    pub fn finish(self, message: &[u8]) -> Result<(User, String), Refused> {
+    pub fn finish(self, message: &[u8], access: &Access) -> Result<(User, String), Refused> {
         let proof = str::from_utf8(message).ok().and_then(|it| self.challenge.verify(it));
-        Ok((settle(self.user, proof.is_some())?, proof.unwrap_or_default()))
+        let user = settle(self.user, proof.is_some())?;
+        match user.is_revoked(access) {
+            true => Err(Refused::Revoked(user.name)),
+            false => Ok((user, proof.unwrap_or_default())),
+        }
     }
 }
 
@@ -130,7 +134,7 @@ mod tests {
             let client = Client::new(HASH, name, &[1; 32]);
             let (challenge, proving) = self.challenge(&client.greeting(), 2);
             let (proof, expected) = client.prove(&challenge, &Secret::new(password)).unwrap();
-            let (user, answer) = proving.finish(proof.as_bytes())?;
+            let (user, answer) = proving.finish(proof.as_bytes(), &self.1)?;
             assert_eq!(answer, expected);
             Ok(user)
         }
@@ -171,20 +175,33 @@ mod tests {
         let (node, client) = (Node::with_truck(), Client::new(HASH, "truck", &[1; 32]));
         let (challenge, _) = node.challenge(&client.greeting(), 2);
         let (proof, _) = client.prove(&challenge, &Secret::new("diesel")).unwrap();
-        assert!(node.challenge(&client.greeting(), 2).1.finish(proof.as_bytes()).is_ok());
-        assert!(node.challenge(&client.greeting(), 3).1.finish(proof.as_bytes()).is_err());
+        assert!(node.challenge(&client.greeting(), 2).1.finish(proof.as_bytes(), &node.1).is_ok());
+        assert!(node.challenge(&client.greeting(), 3).1.finish(proof.as_bytes(), &node.1).is_err());
     }
 
     #[test]
-    fn a_login_outlasts_its_password_but_not_its_account() {
+    fn a_login_ends_with_its_password_and_with_its_account() {
         let mut node = Node::with_truck();
         let truck = node.scram("truck", "diesel").unwrap();
+        assert!(!truck.is_revoked(&node.1));
         node.set_password(Some("electric"));
-        assert!(!truck.has_been_deleted(&node.1));
+        assert!(truck.is_revoked(&node.1));
         assert!(node.scram("truck", "diesel").is_err());
 
         node.set_password(None);
         node.set_password(Some("diesel"));
-        assert!(truck.has_been_deleted(&node.1));
+        assert!(truck.is_revoked(&node.1));
+    }
+
+    #[test]
+    fn a_half_done_login_cannot_be_finished_once_its_password_is_gone() {
+        for password in [None, Some("electric")] {
+            let (mut node, client) = (Node::with_truck(), Client::new(HASH, "truck", &[1; 32]));
+            let (challenge, proving) = node.challenge(&client.greeting(), 2);
+            let (proof, _) = client.prove(&challenge, &Secret::new("diesel")).unwrap();
+            node.set_password(password);
+            let outcome = proving.finish(proof.as_bytes(), &node.1);
+            assert_eq!(outcome, Err(Refused::Revoked("truck".into())));
+        }
     }
 }

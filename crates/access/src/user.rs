@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use hawser_model::metadata::{Access, AccessVersion};
+use hawser_model::metadata::{Access, AccessVersion, Credential};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct User {
@@ -14,16 +14,19 @@ pub struct User {
 }
 
 /// How a user authenticated.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Proof {
     /// Authentication is off.
     Nothing,
     Certificate,
     /// The admin's password, from the node's configuration.
     AdminPassword,
-    /// The password of the account that was created at this version. The version tells the account
-    /// from a later one with the same name.
-    Password(AccessVersion),
+    /// A password from the cluster's metadata.
+    Password {
+        /// When the account was created, which tells it from a later one with the same name.
+        created: AccessVersion,
+        credential: Arc<Credential>,
+    },
 }
 
 impl User {
@@ -32,10 +35,10 @@ impl User {
         Self { name: "ANONYMOUS".into(), proof: Proof::Nothing, is_super: true }
     }
 
-    /// Whether the account that this user logged in to is gone. A login survives a change of
-    /// password, but not the deletion of its account.
-    pub fn has_been_deleted(&self, access: &Access) -> bool {
-        let Proof::Password(created) = self.proof else { return false };
-        access.account(&self.name).is_none_or(|account| account.created != created)
+    /// Whether the password that this user logged in with has been changed or removed since.
+    pub fn is_revoked(&self, access: &Access) -> bool {
+        let Proof::Password { created, credential } = &self.proof else { return false };
+        let account = access.account(&self.name).filter(|account| account.created == *created);
+        !account.is_some_and(|account| account.credentials.values().any(|it| it == &**credential))
     }
 }

@@ -153,7 +153,13 @@ impl Requests {
     }
 
     fn answer_fetch(&mut self, cx: &mut Context, key: SessionKey, in_doubt: bool) {
-        let Some(open) = self.fetches.session(key).open.take() else { return };
+        let Some(mut open) = self.fetches.session(key).open.take() else { return };
+        let reviewed = self.connections.review(open.id.connection, cx.view.cluster.access());
+        let Some((_, rights)) = reviewed else {
+            cx.out().cancel(open.timer);
+            return self.purgatory.begin(cx, open.id, |_| respond(Response::HangUp));
+        };
+        open.reader.rights = rights;
         self.purgatory.begin(cx, open.id, |cx| {
             fetch::Answer::begin(cx, &mut self.fetches, key, open, in_doubt).map(Waiting::Fetch)
         });
@@ -255,7 +261,7 @@ fn handle(
         | AlterUserScramCredentials(_)
         | DescribeClientQuotas(_)
         | AlterClientQuotas(_)) => {
-            admin::handle(cx, sender.user.name.clone(), rights, version, body).map(Waiting::Admin)
+            admin::handle(cx, sender, rights, version, body).map(Waiting::Admin)
         }
     }
 }

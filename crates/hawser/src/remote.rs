@@ -4,6 +4,7 @@ mod brokers;
 mod connection;
 mod group;
 pub mod http;
+mod identity;
 mod login;
 mod producer;
 mod target;

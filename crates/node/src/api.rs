@@ -27,6 +27,12 @@ pub const FAULT: &str = "/fault";
 /// POST: simulates a power cut. Writes that were not fsynced are dropped, and the process dies.
 pub const POWER_CUT: &str = "/fault/power-cut";
 
+/// After [`ADMIN`] or [`DISKS`], a slash and a broker's `boot` say which process the request is
+/// meant for. Any other node refuses it, also one of a release that knows no such path.
+pub fn meant_for(path: &str, boot: &str) -> String {
+    format!("{path}/{boot}")
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Health {
     pub cluster: String,

@@ -93,7 +93,8 @@ impl Authenticator {
         }
     }
 
-    pub fn rights(&self, user: &User, host: IpAddr) -> Rights {
+    /// `None` if the user's login has been revoked.
+    pub fn rights(&self, user: &User, host: IpAddr) -> Option<Rights> {
         Rights::of(user, host, &self.access.read())
     }
 
@@ -122,7 +123,8 @@ impl Authenticator {
         message: &[u8],
     ) -> Option<(User, String)> {
         let name = proving.name.clone();
-        self.release_verdict(client, &name, proving.finish(message)).await
+        let verdict = proving.finish(message, &self.access.read());
+        self.release_verdict(client, &name, verdict).await
     }
 
     /// Checks a password on a hashing thread. A client that disconnects while it waits for such a

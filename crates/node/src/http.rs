@@ -8,12 +8,13 @@ mod login;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::extract::State;
+use axum::extract::{Path, State};
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::IntoResponse;
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
 use hawser_access::Rights;
+use hawser_model::Nonce;
 use hawser_protocol::peer::admin;
 use hawser_storage::Owner;
 use hawser_storage::fs::Fault;
@@ -39,6 +40,8 @@ const EXIT_DELAY: Duration = Duration::from_millis(5);
 
 pub struct Http {
     pub owner: Owner,
+    /// The `boot` of this node's broker.
+    pub boot: Nonce,
     pub lifecycle: Lifecycle,
     pub metrics: Arc<Metrics>,
     pub folders: Arc<Folders>,
@@ -49,6 +52,8 @@ pub struct Http {
 }
 
 type Node = State<Arc<Http>>;
+/// The process that a request is meant for, if it says.
+type Addressee = Option<Path<String>>;
 type Refusal = (StatusCode, String);
 
 fn forbid(why: impl Into<String>) -> Refusal {
@@ -65,9 +70,24 @@ impl Http {
             .route(api::READY, get(ready))
             .route(api::ADMIN, post(ask))
             .route(api::DISKS, post(open_disk))
+            .route(&api::meant_for(api::ADMIN, "{boot}"), post(ask))
+            .route(&api::meant_for(api::DISKS, "{boot}"), post(open_disk))
             .route(api::FAULT, post(inject))
             .route(api::POWER_CUT, post(cut_power))
             .with_state(Arc::new(self))
+    }
+
+    fn ensure_is(&self, addressee: Addressee) -> Result<(), Refusal> {
+        if addressee.is_some_and(|Path(boot)| boot != self.boot.to_string()) {
+            let Owner { cluster, node } = &self.owner;
+            let why = format!(
+                "this is node {node} of the cluster {cluster:?}, and not the process that the \
+                 command reached on Kafka's port, so nothing was done. Unless that broker has just \
+                 restarted, forward its HTTP port too, under the same number"
+            );
+            return Err((StatusCode::MISDIRECTED_REQUEST, why));
+        }
+        Ok(())
     }
 
     fn broker(&self) -> Result<&(Arc<Relay>, Arc<Disks>), Refusal> {
@@ -118,9 +138,11 @@ async fn ready(node: Node) -> (StatusCode, Json<Health>) {
 
 async fn ask(
     State(node): Node,
+    addressee: Addressee,
     Extension(rights): Extension<Rights>,
     Json(request): Json<admin::Request>,
 ) -> Result<Json<admin::Reply>, Refusal> {
+    node.ensure_is(addressee)?;
     let silence = "no controller answered in time; the request may or may not have taken effect";
     match node.broker()?.0.ask(rights, request).await {
         Some(admin::Reply::Forbidden(why)) => Err(forbid(why.message)),
@@ -129,7 +151,12 @@ async fn ask(
     }
 }
 
-async fn open_disk(State(node): Node, Json(disk): Json<DiskToOpen>) -> Result<Json<()>, Refusal> {
+async fn open_disk(
+    State(node): Node,
+    addressee: Addressee,
+    Json(disk): Json<DiskToOpen>,
+) -> Result<Json<()>, Refusal> {
+    node.ensure_is(addressee)?;
     if !disk.path.is_absolute() {
         return Err(refuse("give the folder's absolute path on the broker's machine"));
     }

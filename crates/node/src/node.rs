@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
+use hawser_model::Nonce;
 use hawser_storage::Owner;
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
@@ -73,6 +74,7 @@ pub fn check(config: &Config) -> Result<()> {
 struct Node<'a> {
     config: &'a Config,
     owner: Owner,
+    boot: Nonce,
     roles: Roles,
     machines: Machines,
     folders: Arc<Folders>,
@@ -145,6 +147,7 @@ impl<'a> Node<'a> {
             store: roles.controller.is_some().then(store),
             owner,
             folders,
+            boot: Nonce::new(rand::random()),
             peers: Peers::new(
                 config,
                 roles.clone(),
@@ -177,6 +180,7 @@ impl<'a> Node<'a> {
         );
         let http = Http {
             owner: self.owner.clone(),
+            boot: self.boot,
             lifecycle: self.lifecycle.clone(),
             metrics: Arc::clone(&self.metrics),
             folders: Arc::clone(&self.folders),

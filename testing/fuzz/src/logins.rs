@@ -22,7 +22,10 @@ fn run(input: &[u8]) {
     for mechanism in Mechanism::ALL {
         // No seed has a proof made with the password.
         if let Some(Step::Challenge(_, proving)) = begin(mechanism, first) {
-            assert!(proving.finish(last).is_err(), "a client got in without the password");
+            assert!(
+                proving.finish(last, &Access::default()).is_err(),
+                "a client got in without the password"
+            );
         }
     }
     _ = str::from_utf8(first).map(http::parse_scram_header);

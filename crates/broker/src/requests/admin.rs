@@ -24,18 +24,20 @@ mod list_partition_reassignments;
 mod scram_credentials;
 
 use std::fmt;
-use std::sync::Arc;
+use std::net::IpAddr;
 
-use hawser_access::Rights;
+use hawser_access::{Rights, User};
 use hawser_protocol::kafka::{RequestBody, Response};
 use hawser_protocol::peer::admin::Reply;
 
+use super::connections::Connection;
 use super::context::{Context, Progress};
 use controller::{Admin, Exchange};
 
 /// A request that waits for the controller.
 pub struct Forwarded {
-    author: Arc<str>,
+    author: User,
+    client: IpAddr,
     rights: Rights,
     version: i16,
     body: RequestBody,
@@ -45,18 +47,19 @@ pub struct Forwarded {
 /// Leaves out the request's body, which may hold the hash of a password.
 impl fmt::Debug for Forwarded {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.debug_struct("Forwarded").field("author", &self.author).finish_non_exhaustive()
+        f.debug_struct("Forwarded").field("author", &self.author.name).finish_non_exhaustive()
     }
 }
 
 pub fn handle(
     cx: &mut Context,
-    author: Arc<str>,
+    sender: &Connection,
     rights: Rights,
     version: i16,
     body: RequestBody,
 ) -> Progress<Box<Forwarded>> {
-    Box::new(Forwarded { author, rights, version, body, exchange: Exchange::default() }).run(cx)
+    let (author, client, exchange) = (sender.user.clone(), sender.client, Exchange::default());
+    Box::new(Forwarded { author, client, rights, version, body, exchange }).run(cx)
 }
 
 impl Forwarded {
@@ -67,7 +70,18 @@ impl Forwarded {
         reply: Option<Reply>,
     ) -> Progress<Box<Self>> {
         self.exchange.take_reply(place, reply);
-        if cx.waits() > 0 { Progress::Wait(self) } else { self.run(cx) }
+        if cx.waits() > 0 {
+            return Progress::Wait(self);
+        }
+        // The wait for fresh metadata may have brought a revocation. A change that has been sent,
+        // though, is reported as it went, even if it took away its own author's rights.
+        if !self.exchange.has_sent_changes() {
+            match Rights::of(&self.author, self.client, cx.view.cluster.access()) {
+                Some(rights) => self.rights = rights,
+                None => return Progress::Respond(Response::HangUp),
+            }
+        }
+        self.run(cx)
     }
 
     fn run(mut self: Box<Self>, cx: &mut Context) -> Progress<Box<Self>> {
@@ -76,7 +90,7 @@ impl Forwarded {
 
     fn try_complete(&mut self, cx: &mut Context) -> Option<Response> {
         use RequestBody::*;
-        let admin = &mut Admin::new(cx, &self.author, &self.rights, &mut self.exchange);
+        let admin = &mut Admin::new(cx, &self.author.name, &self.rights, &mut self.exchange);
         Some(match &mut self.body {
             CreateTopics(it) => create_topics::handle(admin, it)?.into(),
             DeleteTopics(it) => delete_topics::handle(admin, it)?.into(),

@@ -2,8 +2,9 @@
 //!
 //! # Invariant
 //!
-//! A request is authorized by the ACLs that this broker has when the request arrives. A connection
-//! caches its rights until any user or ACL changes, so a request costs no search through the users.
+//! A request is authorized by the ACLs that this broker has when it acts on the request, so one
+//! that has waited is authorized again. A connection caches its rights until any user or ACL
+//! changes, so a request costs no search through the users.
 
 use std::net::IpAddr;
 
@@ -36,14 +37,13 @@ impl Connections {
         self.open.remove(&id);
     }
 
-    /// A connection and its current rights. `None` if the connection has closed or its user has
-    /// been deleted, in which case it may make no more requests.
+    /// A connection and its current rights. `None` if the connection has closed or its login has
+    /// been revoked, in which case it may make no more requests.
     pub fn review(&mut self, id: ConnectionId, access: &Access) -> Option<(&Connection, Rights)> {
         let connection = self.open.get_mut(&id)?;
         let Connection { client, user, rights, .. } = connection;
         if rights.as_ref().is_none_or(|(version, _)| *version != access.version()) {
-            let current = || (access.version(), Rights::of(user, *client, access));
-            *rights = (!user.has_been_deleted(access)).then(current);
+            *rights = Rights::of(user, *client, access).map(|it| (access.version(), it));
         }
         let rights = rights.as_ref()?.1.clone();
         Some((connection, rights))

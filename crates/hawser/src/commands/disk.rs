@@ -44,19 +44,17 @@ pub fn run(command: Command) -> Result<ExitCode> {
 
 fn open(Open { target, broker, http, path }: Open) -> Result<()> {
     ensure!(path.is_absolute(), "give the folder's absolute path, as the broker sees it");
-    let address = match broker {
-        Some(id) => Brokers::of(&target)?.http_address(BrokerId(id))?,
-        None => http.expect("one of the two is required"),
+    let disk = DiskToOpen { path: path.clone() };
+    let outcome: Result<()> = match broker {
+        Some(id) => target.post(&Brokers::of(&target)?.http_port(BrokerId(id))?, api::DISKS, &disk),
+        None => target.http(&http.expect("one of the two is required"))?.post(api::DISKS, &disk),
     };
-    target
-        .http(&address)?
-        .post::<()>(api::DISKS, &DiskToOpen { path: path.clone() })
-        .with_context(|| {
-            format!(
-                "cannot open {}, which must be mounted and belong to the broker's user",
-                path.display()
-            )
-        })?;
+    outcome.with_context(|| {
+        format!(
+            "cannot open {}, which must be mounted and belong to the broker's user",
+            path.display()
+        )
+    })?;
     target.print(&json!({ "opened": path }), |_| {
         let advice = "If it is not in the broker's `disks` setting, add it before the next start.";
         format!("Opened {}.\n{advice}", path.display())

@@ -7,7 +7,6 @@ use std::path::Path;
 use anyhow::{Context, Result, bail, ensure};
 use hawser_model::metadata::DiskState;
 use hawser_model::{DiskId, NodeId};
-use hawser_node::api::{self, Health};
 use hawser_protocol::kafka::messages::BrokerId;
 use hawser_protocol::peer::admin::{MoveStatus, Operation, Place, Plan, Status};
 
@@ -174,8 +173,8 @@ fn spare_controller_store(target: &Target, Place { broker, disk }: Place) -> Res
         return Ok(());
     };
     let ask = || {
-        let address = Brokers::of(target)?.http_address(BrokerId(broker.get().try_into()?))?;
-        target.http(&address)?.get::<Health>(api::HEALTH)
+        let port = Brokers::of(target)?.http_port(BrokerId(broker.get().try_into()?))?;
+        target.health(&port)
     };
     let health = ask().context("cannot find out whether the controller's store is on that disk")?;
     match health.controller_folder.filter(|folder| folder.parent() == Some(path)) {

@@ -11,13 +11,13 @@ mod partitions;
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::client::Call;
 use hawser_protocol::kafka::messages::BrokerId;
 
 pub use self::partitions::{Isolation, Offsets, Position};
-use super::target::http_address;
+use super::target::HttpPort;
 use super::{Connection, Target};
 
 /// Outlasts any failover, and a restart of the whole cluster.
@@ -69,8 +69,11 @@ impl<'a> Brokers<'a> {
         Ok(sorted)
     }
 
-    pub fn http_address(&mut self, id: BrokerId) -> Result<String> {
-        http_address(self.connection(id)?)
+    pub fn http_port(&mut self, id: BrokerId) -> Result<HttpPort> {
+        let port = HttpPort::of(self.connection(id)?)?;
+        let reached = port.owner.broker;
+        ensure!(reached == id, "the address of broker {} leads to broker {}", id.0, reached.0);
+        Ok(port)
     }
 
     pub fn connection(&mut self, id: BrokerId) -> Result<&mut Connection> {

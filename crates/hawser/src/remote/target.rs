@@ -1,20 +1,27 @@
 //! The cluster that a command is aimed at, and what can be asked of any of its brokers.
+//!
+//! # Invariant
+//!
+//! A command deals with one cluster: that of the first broker which answers it. Nothing is asked of
+//! a broker of any other, and a request over HTTP names the process that it is meant for.
 
 use std::collections::BTreeMap;
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use hawser_model::PartitionId;
-use hawser_node::api;
+use hawser_node::api::{self, Health};
 use hawser_protocol::kafka::messages::metadata_request::MetadataRequestTopic;
 use hawser_protocol::kafka::messages::metadata_response::MetadataResponseTopic;
 use hawser_protocol::kafka::messages::{BrokerId, MetadataRequest, MetadataResponse};
 use hawser_protocol::kafka::{ErrorCode, StrBytes};
 use hawser_protocol::peer::admin::{Operation, Plan, Reply, Request, Status};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 
+use super::identity::{Identity, METADATA_VERSION};
 use super::{Connection, Login, Resource, http, id_of, name_of};
-
-const METADATA_VERSION: i16 = 12;
 
 /// The options that every command which talks to a cluster takes.
 #[derive(Default, clap::Args)]
@@ -31,6 +38,8 @@ pub struct Target {
     /// Which of `bootstrap` to try first.
     #[arg(skip)]
     last_to_answer: AtomicUsize,
+    #[arg(skip)]
+    first_to_answer: OnceLock<Box<Identity>>,
 }
 
 impl Target {
@@ -40,7 +49,10 @@ impl Target {
     }
 
     pub(super) fn connect(&self, address: &str) -> Result<Connection> {
-        Connection::open(address, &self.login)
+        let mut connection = Connection::open(address, &self.login)?;
+        let identity = Identity::of(&mut connection)?;
+        let first = self.first_to_answer.get_or_init(|| identity.clone().into());
+        first.ensure_same_cluster(&identity, address).map(|()| connection)
     }
 
     /// Tries each address in turn, so that a command outlives the broker that it began with.
@@ -96,7 +108,34 @@ impl Target {
 
     /// Sends a request to the active controller, without retrying.
     pub fn ask(&self, request: &Request) -> Result<Reply> {
-        self.http(&self.with_any_broker(http_address)?)?.post(api::ADMIN, request)
+        self.post(&self.with_any_broker(HttpPort::of)?, api::ADMIN, request)
+    }
+
+    /// Posts to that broker, or to nobody.
+    pub fn post<T: DeserializeOwned>(
+        &self,
+        port: &HttpPort,
+        path: &str,
+        body: &impl Serialize,
+    ) -> Result<T> {
+        let path = match &port.owner.boot {
+            Some(boot) => api::meant_for(path, boot),
+            // A broker of an earlier release can be known only by its cluster's name and its id.
+            None => self.health(port).map(|_| path.to_owned())?,
+        };
+        self.http(&port.address)?.post(&path, body)
+    }
+
+    /// Fails if the node that answers has another id or cluster name than that broker.
+    pub fn health(&self, HttpPort { address, owner }: &HttpPort) -> Result<Health> {
+        let health: Health = self.http(address)?.get_unsigned(api::HEALTH)?;
+        let Health { cluster, node, .. } = &health;
+        ensure!(
+            *cluster == owner.cluster && i64::from(node.get()) == i64::from(owner.broker.0),
+            "{address} is node {node} of the cluster {cluster:?}, and not the broker that this \
+             command reached on Kafka's port"
+        );
+        Ok(health)
     }
 
     pub fn operate(&self, operation: Operation, dry_run: bool) -> Result<Plan> {
@@ -122,7 +161,7 @@ impl Target {
     }
 
     /// Prints `value` as JSON if that was asked for, and otherwise as `show` words it.
-    pub fn print<T: serde::Serialize>(&self, value: &T, show: impl FnOnce(&T) -> String) {
+    pub fn print<T: Serialize>(&self, value: &T, show: impl FnOnce(&T) -> String) {
         match self.json {
             true => println!("{}", serde_json::to_string(value).expect("plain data encodes")),
             false => println!("{}", show(value).trim_end()),
@@ -138,9 +177,21 @@ fn metadata_request(topics: Option<Vec<MetadataRequestTopic>>) -> MetadataReques
     MetadataRequest::default().with_topics(topics).with_allow_auto_topic_creation(false)
 }
 
-/// A broker names itself as the controller, and lists its HTTP port among its settings.
-pub(super) fn http_address(broker: &mut Connection) -> Result<String> {
-    let id = broker.call(&metadata_request(Some(Vec::new())), METADATA_VERSION)?.controller_id;
-    let port = broker.setting(Resource::Broker, &id.to_string(), "hawser.http.port")?;
-    Ok(join(broker.host(), &port.context("that broker is not Hawser")?))
+/// Where a broker's HTTP interface probably is: on the host at which the broker was reached, and on
+/// the port that it lists among its settings.
+pub struct HttpPort {
+    address: String,
+    pub(super) owner: Identity,
+}
+
+impl HttpPort {
+    pub(super) fn of(broker: &mut Connection) -> Result<Self> {
+        let owner = Identity::of(broker)?;
+        let port =
+            broker.setting(Resource::Broker, &owner.broker.to_string(), "hawser.http.port")?;
+        Ok(Self {
+            address: join(broker.host(), &port.context("that broker is not Hawser")?),
+            owner,
+        })
+    }
 }

@@ -27,9 +27,17 @@ impl Connection {
     }
 
     pub fn call<C: Call>(&mut self, request: &C, version: i16) -> Result<C::Response> {
+        self.send(request, version)?;
+        self.receive::<C>(version)
+    }
+
+    pub fn send<C: Call>(&mut self, request: &C, version: i16) -> Result<()> {
         let mut bytes = BytesMut::new();
         client::encode_request(request, version, 0, &mut bytes)?;
-        self.0.write_all(&bytes)?;
+        Ok(self.0.write_all(&bytes)?)
+    }
+
+    pub fn receive<C: Call>(&mut self, version: i16) -> Result<C::Response> {
         let mut length = [0; 4];
         self.0.read_exact(&mut length)?;
         let mut frame = vec![0; u32::from_be_bytes(length) as usize];

@@ -22,6 +22,7 @@ mod security;
 mod shell;
 mod shortages;
 mod tls;
+mod two_clusters;
 mod watching;
 
 use std::collections::BTreeMap;

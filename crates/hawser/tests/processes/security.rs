@@ -136,9 +136,13 @@ impl Locked {
 /// What a super user does.
 impl Connection {
     fn add_user(&mut self, user: &str) -> Result<()> {
+        self.set_password(user, &password(user))
+    }
+
+    fn set_password(&mut self, user: &str, password: &str) -> Result<()> {
         let salted = SaltedPassword::derive(
             ScramHash::Sha512,
-            &Secret::new(password(user)),
+            &Secret::new(password),
             b"salt",
             USUAL_ITERATIONS,
         );

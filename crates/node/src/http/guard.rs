@@ -3,26 +3,29 @@
 //! # Invariant
 //!
 //! Every route is protected by default. Unless a route is named here, reading it takes the right to
-//! describe the cluster, and any other method takes the right to alter the cluster.
+//! describe the cluster, and any other method takes the right to alter the cluster. A request is
+//! authorized once all of it has arrived, so a client cannot keep a right by holding back its body.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use axum::body::HttpBody;
+use axum::body::{Body, HttpBody};
 use axum::extract::{Request, State};
 use axum::http::request::Parts;
-use axum::http::{HeaderMap, header};
+use axum::http::{HeaderMap, StatusCode, header};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Router};
-use hawser_access::{Operation, Resource, Rights};
+use hawser_access::{Operation, Resource, Rights, User};
 
 use super::listener::Visitor;
 use super::login::Login;
-use super::{Refusal, browsers, forbid};
+use super::{Refusal, browsers, forbid, refuse};
 use crate::api;
 use crate::authenticator::Authenticator;
 use crate::config::Config;
+
+const MAX_BODY_BYTES: usize = 2 << 20;
 
 pub struct Guard {
     authenticator: Option<Arc<Authenticator>>,
@@ -47,6 +50,7 @@ impl Guard {
         &self,
         visitor: &Visitor,
         request: &Parts,
+        body: &mut Body,
         reply: &mut HeaderMap,
     ) -> Result<Rights, Refusal> {
         let (path, only_reads) = (request.uri.path(), request.method.is_safe());
@@ -65,14 +69,30 @@ impl Guard {
             return Err(forbid("use https://, on this same port"));
         }
         let user = Login { authenticator, visitor, reply }.identify(request).await?;
-        let rights = authenticator.rights(&user, visitor.address);
-        // The rights that an admin request needs depend on its body, so the broker checks them.
-        if path != api::ADMIN {
-            let operation = if only_reads { Operation::Describe } else { Operation::Alter };
-            rights.demand(operation, Resource::Cluster).map_err(|why| forbid(why.message))?;
-        }
-        Ok(rights)
+        authorize(authenticator, &user, visitor, request)?;
+        visitor.pool_entry.lock().note_login();
+        let whole = axum::body::to_bytes(std::mem::take(body), MAX_BODY_BYTES).await;
+        *body = whole.map_err(refuse)?.into();
+        authorize(authenticator, &user, visitor, request)
     }
+}
+
+fn authorize(
+    authenticator: &Authenticator,
+    user: &User,
+    visitor: &Visitor,
+    request: &Parts,
+) -> Result<Rights, Refusal> {
+    let revoked = || (StatusCode::UNAUTHORIZED, "that password is no longer valid".to_owned());
+    let rights = authenticator.rights(user, visitor.address).ok_or_else(revoked)?;
+    // The rights that an admin request needs depend on its body, so the broker checks them.
+    let after_admin = request.uri.path().strip_prefix(api::ADMIN);
+    if !after_admin.is_some_and(|rest| rest.is_empty() || rest.starts_with('/')) {
+        let only_reads = request.method.is_safe();
+        let operation = if only_reads { Operation::Describe } else { Operation::Alter };
+        rights.demand(operation, Resource::Cluster).map_err(|why| forbid(why.message))?;
+    }
+    Ok(rights)
 }
 
 async fn pass(
@@ -81,9 +101,9 @@ async fn pass(
     request: Request,
     next: Next,
 ) -> Response {
-    let (mut head, body) = request.into_parts();
+    let (mut head, mut body) = request.into_parts();
     let mut reply = HeaderMap::new();
-    let mut response = match guard.admit(&visitor, &head, &mut reply).await {
+    let mut response = match guard.admit(&visitor, &head, &mut body, &mut reply).await {
         Ok(rights) => {
             if ![api::HEALTH, api::READY].contains(&head.uri.path()) {
                 visitor.pool_entry.lock().note_login();

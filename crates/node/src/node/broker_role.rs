@@ -73,7 +73,7 @@ impl Node<'_> {
             events,
         };
         let shared = (Arc::clone(&broker.relay), Arc::clone(&broker.disks));
-        io_threads.home().spawn(broker.run(broker_config(self.config)));
+        io_threads.home().spawn(broker.run(broker_config(self.config, self.boot)));
         io_threads.home().spawn(Arc::clone(io_threads).supervise(Arc::clone(&self.metrics)));
         Ok(shared)
     }
@@ -125,11 +125,11 @@ impl Node<'_> {
     }
 }
 
-fn broker_config(config: &Config) -> hawser_broker::Config {
+fn broker_config(config: &Config, boot: Nonce) -> hawser_broker::Config {
     hawser_broker::Config {
         cluster: config.cluster.clone(),
         id: config.id,
-        boot: Nonce::new(rand::random()),
+        boot,
         producer_id_key: hawser_broker::ProducerIdKey(rand::random()),
         rack: config.rack.clone(),
         kafka: config.advertised_kafka().clone(),

@@ -14,6 +14,10 @@ use crate::view::View;
 /// The config through which the command line finds the HTTP interface. Any user may read it.
 pub const HTTP_PORT: &str = "hawser.http.port";
 
+/// The config by which the command line knows that it has reached the cluster and the process that
+/// it means. Any user may read it, and it is given only when asked for alone.
+pub const IDENTITY: &str = "hawser.identity";
+
 pub const THROTTLES: [(&str, Flow); 3] = [
     ("follower.replication.throttled.rate", Flow::In),
     ("leader.replication.throttled.rate", Flow::Out),
@@ -26,6 +30,11 @@ pub fn broker_named(name: &str) -> Checked<Option<NodeId>> {
     id.map_err(|_| {
         Rejection::new(ErrorCode::InvalidRequest, format!("'{name}' is not a broker id"))
     })
+}
+
+/// The id of the cluster's metadata log and this process's `boot`, with a slash between them.
+pub fn identity(view: &View) -> Option<String> {
+    Some(format!("{}/{}", view.cluster.metadata_log_id()?, view.config.boot))
 }
 
 pub fn fixed(view: &View, disks: &Disks) -> Vec<(&'static str, String)> {

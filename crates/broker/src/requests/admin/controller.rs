@@ -54,6 +54,10 @@ pub struct Exchange {
 }
 
 impl Exchange {
+    pub fn has_sent_changes(&self) -> bool {
+        self.routes.is_some()
+    }
+
     pub fn take_reply(&mut self, slot: usize, reply: Option<Reply>) {
         self.replies[slot] = reply;
     }
@@ -216,6 +220,8 @@ pub struct Freshness {
 }
 
 impl Freshness {
+    pub const UNCONFIRMED: Self = Self { is_confirmed: false };
+
     /// Turns "unknown topic" into a timeout unless the metadata is fresh, since stale metadata
     /// cannot show that a topic does not exist.
     pub fn qualify<T>(self, checked: Checked<T>) -> Checked<T> {

@@ -11,7 +11,7 @@ use hawser_protocol::kafka::messages::{DescribeConfigsRequest, DescribeConfigsRe
 use hawser_protocol::kafka::{ErrorCode, TopicRef};
 use hawser_protocol::peer::admin::Rejection;
 
-use super::broker_settings::{self, HTTP_PORT, THROTTLES};
+use super::broker_settings::{self, HTTP_PORT, IDENTITY, THROTTLES};
 use super::controller::{self, Admin, Checked, Freshness};
 use crate::requests::wire::{distinct, text};
 
@@ -36,7 +36,10 @@ pub fn handle(
     admin: &mut Admin,
     request: &DescribeConfigsRequest,
 ) -> Option<DescribeConfigsResponse> {
-    let freshness = admin.refresh_metadata()?;
+    let freshness = match &request.resources[..] {
+        [only] if asks_only_for(IDENTITY, only) => Freshness::UNCONFIRMED,
+        _ => admin.refresh_metadata()?,
+    };
     let resources =
         distinct(request.resources.iter().collect(), |it| (it.resource_type, &it.resource_name));
     let results = resources.into_iter().map(|resource| row(admin, freshness, request, resource));
@@ -73,10 +76,15 @@ fn row(
 }
 
 fn authorize(rights: &Rights, asked: &DescribeConfigsResource) -> Checked<()> {
-    match (asked.resource_type, asked.configuration_keys.as_deref()) {
-        (BROKER, Some([only])) if only.as_str() == HTTP_PORT => Ok(()),
-        (kind, _) => rights.demand(DescribeConfigs, owner(kind, &asked.resource_name)),
+    if asks_only_for(HTTP_PORT, asked) || asks_only_for(IDENTITY, asked) {
+        return Ok(());
     }
+    rights.demand(DescribeConfigs, owner(asked.resource_type, &asked.resource_name))
+}
+
+fn asks_only_for(broker_config: &str, asked: &DescribeConfigsResource) -> bool {
+    asked.resource_type == BROKER
+        && matches!(asked.configuration_keys.as_deref(), Some([only]) if only.as_str() == broker_config)
 }
 
 /// The resource whose ACLs guard these configs.
@@ -96,6 +104,10 @@ fn settings_of(admin: &Admin, resource: &DescribeConfigsResource) -> Checked<Vec
                     .collect(),
                 _ => topic.flat_map(|it| of_topic(&it.settings)).collect(),
             })
+        }
+        BROKER if asks_only_for(IDENTITY, resource) => {
+            let identity = broker_settings::identity(admin.view).into_iter();
+            Ok(identity.map(|it| setting(IDENTITY, it, Source::Default)).collect())
         }
         BROKER => of_broker(admin, broker_settings::broker_named(&resource.resource_name)?),
         _ => Err(unknown_resource()),

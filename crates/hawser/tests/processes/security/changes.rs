@@ -8,7 +8,7 @@ use hawser_model::metadata::Operation::*;
 use hawser_protocol::kafka::messages::fetch_request::{FetchPartition, FetchTopic};
 use hawser_protocol::kafka::messages::{FetchRequest, MetadataRequest};
 
-use super::{Locked, name, on_topic, one_broker, scan, with};
+use super::{Locked, http, name, on_topic, one_broker, password, scan, with};
 use crate::client::Connection;
 use crate::complaint_of;
 
@@ -45,6 +45,44 @@ fn an_open_connection_loses_a_right_at_once_and_ends_with_its_user() -> Result<(
     assert!(admin.add_user("admin").is_err(), "its password is the file's");
     let record = r#""admin" asks to remove the Sha512 password of "truck""#;
     wait_until("the log to say who did it", || locked.cluster.node(1).log_text().contains(record))?;
+    locked.finish()
+}
+
+#[test]
+fn a_changed_password_ends_the_connections_that_used_the_old_one() -> Result<()> {
+    let locked = Locked::with_truck(one_broker())?;
+    let (mut admin, mut thief) = (locked.log_in("admin")?, locked.log_in("truck")?);
+    admin.set_acls(&[on_topic(Write, "scans")], &[])?;
+    wait_until("a write", || write(&mut thief).unwrap() == 0)?;
+
+    admin.set_password("truck", "hush-new")?;
+
+    assert!(write(&mut thief).is_err());
+    locked.finish()
+}
+
+#[test]
+fn a_fetch_that_waits_is_answered_under_the_rights_that_are_left() -> Result<()> {
+    let locked = Locked::with_truck(one_broker())?;
+    let (mut admin, mut truck) = (locked.log_in("admin")?, locked.log_in("truck")?);
+    admin.set_acls(&[on_topic(Read, "scans")], &[])?;
+    wait_until("a write", || write(&mut admin).unwrap() == 0)?;
+    let partition = with!(FetchPartition { fetch_offset: 1, partition_max_bytes: 1000 });
+    let topics = vec![with!(FetchTopic { topic: name("scans"), partitions: vec![partition] })];
+    truck.send(&with!(FetchRequest { max_wait_ms: 60_000, min_bytes: 1, topics: topics }), 12)?;
+    let basic = http::login("admin", &password("admin"));
+    wait_until("the fetch to wait", || {
+        let metrics = http::answer(locked.cluster.node(1), "GET /metrics", &[&basic]);
+        let is_one_fetch = |line: &str| line.ends_with("\"fetch\"} 1");
+        metrics
+            .lines()
+            .any(|line| line.starts_with("hawser_requests_waiting") && is_one_fetch(line))
+    })?;
+
+    admin.set_acls(&[], &[])?;
+    assert_eq!(write(&mut admin)?, 0);
+
+    assert_eq!(truck.receive::<FetchRequest>(12)?.responses[0].partitions[0].error_code, DENIED);
     locked.finish()
 }
 

@@ -8,7 +8,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use hawser_harness::{Node, wait_until};
 use hawser_model::metadata::Operation::*;
 
-use super::{Locked, on_cluster, one_broker, password};
+use super::{Locked, on_cluster, on_topic, one_broker, password};
 
 /// `line` is a method, a path and perhaps a body.
 pub fn answer(node: &Node, line: &str, headers: &[&str]) -> String {
@@ -65,6 +65,32 @@ fn it_takes_the_same_users_and_rights_as_the_kafka_port() -> Result<()> {
     assert!(!WRITES.map(|line| status(broker, line, &[&truck])).contains(&403));
     let deletion = r#"POST /admin {"DeleteTopics":[1]}"#;
     assert!(answer(broker, deletion, &[&truck]).contains("lacks the right to Delete"));
+    locked.finish()
+}
+
+#[test]
+fn a_deleted_user_cannot_finish_a_request_whose_body_it_held_back() -> Result<()> {
+    let locked = Locked::with_truck(one_broker())?;
+    let mut admin = locked.log_in("admin")?;
+    admin.set_acls(&[on_topic(All, "scans")], &[])?;
+    let (body, truck) = (r#"{"DeleteTopics":[1]}"#, login("truck", &password("truck")));
+    let mut stream = TcpStream::connect(&locked.cluster.node(1).http)?;
+    let headers = "content-type: application/json\r\nexpect: 100-continue\r\nconnection: close";
+    let length = body.len();
+    write!(
+        stream,
+        "POST /admin HTTP/1.1\r\n{truck}\r\n{headers}\r\ncontent-length: {length}\r\n\r\n"
+    )?;
+    let mut go_on = *b"HTTP/1.1 100 Continue\r\n\r\n";
+    stream.read_exact(&mut go_on)?;
+    assert!(go_on.starts_with(b"HTTP/1.1 100"), "the login has been accepted");
+
+    admin.delete_user("truck")?;
+    wait_until("the deletion", || locked.log_in("truck").is_err())?;
+    stream.write_all(body.as_bytes())?;
+
+    let answer = std::io::read_to_string(stream)?;
+    assert!(answer.starts_with("HTTP/1.1 401"), "{answer}");
     locked.finish()
 }
 
