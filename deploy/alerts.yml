@@ -46,7 +46,7 @@ groups:
         for: 1m
         labels: { severity: page }
         annotations:
-          summary: "All clocks are {{ $value }} s from the cluster time, so retention runs late"
+          summary: "The clocks show an outage of {{ $value }} s, by which retention runs late"
           action: "Set the clocks right. If they are right already, run `hawser trust-clocks`."
       - alert: HawserNodeNotReady
         expr: hawser_ready == 0

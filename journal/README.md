@@ -31,7 +31,7 @@ rot for corruption, round for group commit, and ledger for producer state.
 - [When the last replica is corrupt](last-replica.md)
 - [A second process with a live node's id](duplicate-ids.md)
 - [Overload must not look like failure](overload.md)
-- [Cluster time: no wrong clock deletes anything](cluster-time.md)
+- [Uptime: no wall clock deletes anything](uptime.md), which replaced [the first cluster time](cluster-time.md)
 - [A shortage is not a disk's fault](shortages.md)
 - [Bounding what one request can cost](bounded-requests.md)
 - [The simulator](simulator.md)

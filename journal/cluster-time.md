@@ -1,6 +1,6 @@
 # Cluster time
 
-Date: 2027-01-04. Status: current.
+Date: 2027-01-04. Status: superseded by [uptime](uptime.md). The tests that older entries name for it went with its code.
 
 ## The problem
 

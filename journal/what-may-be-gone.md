@@ -40,10 +40,7 @@ What is still believed:
 - **The other checks go by the start that was claimed**, and not by all that might have gone. Otherwise a short `retention.ms` would
   excuse a read that skips records which the log still has.
 - **A topic's old settings hold until every broker has reported newer ones.** A broker that is cut off cannot know of a change.
-- **Ages may be 102 ms too great**, since right clocks are off by up to 50 ms each. Without a majority of right clocks that grows by
-  what [the cluster time](cluster-time.md) may gain: 1/64 of the interval, and up to five minutes for each change of active controller
-  within it. Such a change comes in about one run in eight, and the checks of age may then see little for the rest of that run.
-  A cluster that has yet to commit anything may believe a wrong majority in full.
+- **Ages once had an allowance** for wrong clocks. Since [the cluster time counts uptime](uptime.md), they have none.
 
 ## What it finds on the old code
 

@@ -4,7 +4,7 @@
 //!
 //! The clock stands still while the process is paused. A broker that was paused for a minute wakes
 //! to find that only a moment has passed, and so does not time out its peers or its disks. The
-//! machine's wall clock is used only as an input to the cluster time.
+//! machine's wall clock is used only as an input to the date.
 
 use std::time::Duration;
 
@@ -51,11 +51,12 @@ impl Clock {
     }
 
     pub fn reading(&self, boot: Nonce) -> ClockReading {
-        ClockReading { wall: self.outside.wall, boot, taken_at: self.outside.instant }
+        let Now { wall, instant: taken_at } = self.outside;
+        ClockReading { wall, boot, taken_at, suspension: self.cluster_time.own_suspension() }
     }
 
     pub fn hear(&mut self, reply: TimeReply) {
-        self.cluster_time.hear(reply, self.steady);
+        self.cluster_time.hear(reply, self.outside.instant, self.steady);
     }
 
     pub fn take_tick(&mut self) -> bool {

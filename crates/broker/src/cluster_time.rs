@@ -1,32 +1,41 @@
-//! The cluster time: a lower and an upper bound on the true time, which the broker gets from the
-//! controller and extrapolates between the controller's replies.
+//! What this broker knows of the cluster time and of the date, from the controller's replies.
 //!
 //! # Invariant
 //!
-//! `earliest` is not after the true time and `latest` is not before it, whatever this machine's
-//! wall clock says, and whether or not a controller can be reached.
+//! Ages are counted up to the last reply and no further, so they stand still while no controller
+//! answers. Stamps count from when the heartbeat was sent, and go on meanwhile, so they err late.
 //!
-//! Each bound errs on its own safe side. `earliest` counts from when a reply arrived, on the clock
-//! that stops while the broker is paused. `latest` counts from when the heartbeat was sent, on the
-//! clock that does not stop.
+//! Only a monotonic clock that stands still, as on a suspended machine, makes stamps early. The next
+//! reply shows that. From then on this broker, and through the controller every other, counts
+//! earlier stamps as that much later.
 
 use std::time::Duration;
 
-use hawser_model::{ClusterNow, Instant, Now, Timestamp};
-use hawser_protocol::peer::control::TimeReply;
+use hawser_model::{AgeAdjustments, ClusterNow, Instant, Interruption, Now, Timestamp};
+use hawser_protocol::peer::control::{TimeReply, Uptime};
 
-/// The wall clock is more precise than the controller's reply, and clients see our timestamps as
-/// `LogAppendTime`. So the wall clock serves as the upper bound while it is no further behind than
-/// this. `earliest` is lowered by the same amount to compensate.
+/// Ages are counted short by this much, which covers rounding and the drift of monotonic clocks.
+const MARGIN: Duration = Duration::from_millis(40);
+/// This machine's wall clock is more precise than the controller's reply, so clients are given its
+/// date while it is no further behind the others' than this...
 const MOST_WALL_LAG: Duration = Duration::from_millis(100);
-/// A timestamp that is ahead only keeps data for longer, so the wall clock may lead by much more.
-const MOST_WALL_LEAD: Duration = Duration::from_secs(300);
+/// ...and no further ahead than this. Their readings may have been delayed on the way.
+const MOST_WALL_LEAD: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub struct ClusterTime {
-    /// `None` until a majority of the nodes' clocks agree on a time. Until then nothing expires.
-    earliest: Option<Bound>,
+    /// When the reading was taken that the last reply answered.
+    asked_at: Instant,
+    earliest: Option<Timestamp>,
     latest: Option<Bound>,
+    least_stamp: Timestamp,
+    /// The last reply was from a controller of feature level 2, whose time follows the wall clocks.
+    may_leap: bool,
+    adjustments: AgeAdjustments,
+    /// For how long this process's own monotonic clock is known to have stood still.
+    own_suspension: Interruption,
+    /// Lower and upper bounds on the date. `None` until most nodes' clocks have agreed.
+    wall: Option<(Bound, Bound)>,
 }
 
 #[derive(Clone, Copy)]
@@ -46,26 +55,68 @@ impl ClusterTime {
         self.latest.is_some()
     }
 
-    /// Takes the controller's reply to a clock reading that this process sent. `awake` is the
-    /// current time on the clock that stops while the broker is paused.
-    pub fn hear(&mut self, reply: TimeReply, awake: Instant) {
-        let is_overtaken = self.latest.is_some_and(|it| it.at > reply.asked.taken_at);
-        // Bounds that a majority once agreed on are better than new ones from too few nodes.
-        let is_weaker = reply.earliest.is_none() && self.earliest.is_some();
-        if !is_overtaken && !is_weaker {
-            self.earliest = reply.earliest.map(|time| Bound { time, at: awake });
-            self.latest = Some(Bound { time: reply.latest, at: reply.asked.taken_at });
+    pub fn own_suspension(&self) -> Interruption {
+        self.own_suspension
+    }
+
+    /// Takes the controller's reply to a clock reading that this process sent. `awake` is the same
+    /// moment as `now`, on the clock that stops while the broker is paused.
+    pub fn hear(&mut self, reply: TimeReply, now: Instant, awake: Instant) {
+        let asked_at = reply.asked.taken_at;
+        if asked_at < self.asked_at {
+            return;
         }
+        self.asked_at = asked_at;
+        let latest = Bound { time: reply.latest, at: asked_at };
+        let both = reply.earliest.map(|earliest| (earliest, reply.latest));
+        if let Some((earliest, latest)) = reply.uptime.map_or(both, |it| it.wall) {
+            self.wall =
+                Some((Bound { time: earliest, at: awake }, Bound { time: latest, at: asked_at }));
+        }
+        match reply.uptime {
+            Some(uptime) => self.follow(uptime, now),
+            None => (self.earliest, self.latest) = (reply.earliest, Some(latest)),
+        }
+        self.may_leap = reply.uptime.is_none();
+    }
+
+    fn follow(&mut self, uptime: Uptime, now: Instant) {
+        (self.earliest, self.adjustments) = (Some(uptime.earliest), uptime.adjustments);
+        self.least_stamp = uptime.least_stamp;
+        let told = Bound { time: uptime.current, at: self.asked_at };
+        let Some(own) = self.latest.filter(|_| !self.may_leap).map(|it| it.carried_to(now)) else {
+            return self.latest = Some(told);
+        };
+        // A bound that the reply does not contradict is kept. Otherwise a slow reply would hide a
+        // suspension that is shorter than its own delay.
+        if (uptime.current..=told.carried_to(now)).contains(&own) {
+            return;
+        }
+        if uptime.current - own > MARGIN / 2 {
+            let stamps_before = told.carried_to(now);
+            let suspension = Interruption { stamps_before, length: stamps_before - own };
+            tracing::warn!(
+                "this machine's monotonic clock has missed {:?}, as when it is suspended; \
+                 whatever was written until now expires that much later",
+                suspension.length
+            );
+            self.own_suspension = self.own_suspension.covering(suspension);
+        }
+        self.latest = Some(told);
     }
 
     pub fn now(&self, outside: Now, awake: Instant) -> ClusterNow {
-        let earliest = self.earliest.map_or(Timestamp::MIN, |it| it.carried_to(awake));
+        let agreed = self.wall.map_or(outside.wall, |(_, it)| it.carried_to(outside.instant));
+        let believable = agreed - MOST_WALL_LAG..=agreed + MOST_WALL_LEAD;
+        let suspension = self.adjustments.suspension.covering(self.own_suspension);
         let latest = self.latest.map_or(outside.wall, |it| it.carried_to(outside.instant));
-        let believable = latest - MOST_WALL_LAG..=latest + MOST_WALL_LEAD;
         ClusterNow {
             instant: awake,
-            earliest: earliest - MOST_WALL_LAG,
-            latest: if believable.contains(&outside.wall) { outside.wall } else { latest },
+            earliest: self.earliest.unwrap_or(Timestamp::MIN) - MARGIN,
+            latest: latest.max(self.least_stamp),
+            adjustments: AgeAdjustments { suspension, ..self.adjustments },
+            wall: if believable.contains(&outside.wall) { outside.wall } else { agreed },
+            earliest_wall: self.wall.map_or(Timestamp::MIN, |(it, _)| it.carried_to(awake)),
         }
     }
 }

@@ -224,7 +224,7 @@ impl Disks {
         let tells_time = self.time_telling.is_due(TELL_TIME_EVERY, now.instant);
         for (&slot, disk) in &mut self.disks {
             if tells_time && disk.working().is_some() {
-                self.commands.push((slot, Command::SetTime(now.earliest)));
+                self.commands.push((slot, Command::SetTime(now)));
             }
             disk.tick(env, elapsed);
         }

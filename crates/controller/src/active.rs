@@ -90,11 +90,6 @@ impl Active {
         }
     }
 
-    /// Discards all but the reckoning of time, which owes nothing to uncommitted decisions.
-    pub fn resign(self) -> Clocks {
-        self.state_machine.into_clocks()
-    }
-
     /// Lists the controllers that have founded the cluster, if none are listed yet.
     pub fn record_founders(&mut self, founders: &[Controller]) {
         if self.state_machine.controllers().is_empty() {
@@ -102,9 +97,9 @@ impl Active {
         }
     }
 
-    /// Begins a step. `awake` leaves out the time for which the controller was paused.
-    pub fn read_clocks(&mut self, now: Now, awake: Instant) {
-        self.state_machine.read_clocks(now, awake);
+    /// Begins a step. Unlike every other time here, `now` includes the controller's pauses.
+    pub fn read_clocks(&mut self, now: Now) {
+        self.state_machine.read_clocks(now);
     }
 
     pub fn receive(
@@ -197,7 +192,7 @@ impl Active {
                 .to_owned();
             return out.push(Effect::tell(from, FromController::Refused { boot, reason }));
         }
-        out.push(alive(from, image, Some(self.state_machine.tell_time(from, registration.clock))));
+        out.push(alive(from, image, self.state_machine.tell_time(image, from, registration.clock)));
         match self.state_machine.register(now, from, registration) {
             Admission::Accepted => {
                 self.publisher.forget(from);
@@ -227,7 +222,7 @@ impl Active {
         if is_foreign(heartbeat.witness_report, image) {
             return;
         }
-        out.push(alive(from, image, Some(self.state_machine.tell_time(from, heartbeat.clock))));
+        out.push(alive(from, image, self.state_machine.tell_time(image, from, heartbeat.clock)));
         self.state_machine.heartbeat(now, from, heartbeat);
         if !self.uncommitted_registrations.contains_key(&from) {
             self.publisher.heard(now, from, Some(heartbeat.applied.index), image, out);
@@ -255,6 +250,7 @@ impl Active {
         if is_list_committed && quorum.change_voters(now.instant) {
             self.state_machine.finish_controller_change();
         }
+        self.state_machine.note_time(quorum.image());
         let decisions = self.state_machine.finish_step(now);
         if !decisions.is_empty() {
             quorum.propose(&decisions, self.state_machine.pending().cluster().feature_level());

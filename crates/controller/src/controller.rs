@@ -31,9 +31,6 @@ pub struct Controller {
     clock: AwakeClock,
     quorum: Quorum,
     active: Option<Active>,
-    /// The time as this controller kept it until it resigned, and the term. If its handover fails
-    /// it becomes active again in that term, and then has no outage to take the clocks' word for.
-    resigned_clocks: Option<(u64, Clocks)>,
     /// A pending image that a standby keeps up to date. With 200,000 partitions, building one would
     /// take longer than the other controllers wait for a new leader's first heartbeat.
     spare_pending_image: Option<PendingImage>,
@@ -65,7 +62,6 @@ impl Controller {
             clock: AwakeClock::new(now.instant),
             quorum,
             active: None,
-            resigned_clocks: None,
             spare_pending_image: None,
             ended: BTreeMap::new(),
             rng,
@@ -115,18 +111,18 @@ impl Controller {
         let (outside, wall) = (now, now.wall);
         let now = self.clock.read(outside.instant);
         if let Some(active) = &mut self.active {
-            active.read_clocks(outside, now);
+            active.read_clocks(outside);
         }
         for event in events {
             self.handle(now, event, out);
         }
         self.advance_quorum(now, out);
-        self.follow_quorum(now, out);
+        self.follow_quorum(now, outside, out);
         if let Some(active) = &mut self.active {
             active.propose(Now { instant: now, wall }, &mut self.quorum);
         }
         let wake = self.advance_quorum(now, out);
-        self.follow_quorum(now, out);
+        self.follow_quorum(now, outside, out);
         if let Some(active) = &mut self.active {
             active.publish(now, &self.quorum, out);
         }
@@ -214,15 +210,14 @@ impl Controller {
 
     fn resign_if_deposed(&mut self) {
         let term = self.quorum.leading_term();
-        if let Some(active) = self.active.take_if(|active| Some(active.term) != term) {
-            self.resigned_clocks = Some((active.term, active.resign()));
+        if self.active.take_if(|active| Some(active.term) != term).is_some() {
             tracing::info!("this controller is no longer the active one");
         }
     }
 
     /// Makes this controller active once it is the Raft leader and has applied its whole log. On a
     /// standby, keeps the pending image up to date.
-    fn follow_quorum(&mut self, now: Instant, out: &mut Vec<Effect>) {
+    fn follow_quorum(&mut self, now: Instant, outside: Now, out: &mut Vec<Effect>) {
         self.resign_if_deposed();
         let image = self.quorum.image();
         // A leader that has just been deposed is needed for the election first.
@@ -234,10 +229,7 @@ impl Controller {
                 .unwrap_or_else(|| PendingImage::new(now, image, &self.settings));
         if self.quorum.leading_term().is_some() && image.applied == self.quorum.last() {
             let metadata_log_id = MetadataLogId::new(self.rng.random());
-            let clocks = match self.resigned_clocks.take() {
-                Some((term, clocks)) if term == image.applied.term => clocks,
-                _ => Clocks::new(self.id, image.notes.steady_time(), now),
-            };
+            let clocks = Clocks::new(self.id, image.notes.steady_time(), outside);
             let mut active =
                 Active::take_over(self.id, pending, clocks, image, metadata_log_id, out);
             active.record_founders(&self.contacts);

@@ -28,6 +28,7 @@ mod settings;
 mod state_machine;
 mod store;
 mod timekeeper;
+mod wall_clocks;
 
 pub use controller::Controller;
 pub use event::{Effect, Event};

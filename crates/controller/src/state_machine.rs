@@ -73,7 +73,6 @@ use crate::served::{self, is_harmless_to_repeat};
 
 const LIVENESS_INTERVAL: Duration = Duration::from_millis(50);
 const POSITION_INTERVAL: Duration = Duration::from_secs(2);
-const TIME_INTERVAL: Duration = Duration::from_secs(60);
 const REPAIR_INTERVAL: Duration = Duration::from_millis(200);
 const LEADERSHIP_INTERVAL: Duration = Duration::from_millis(250);
 const BALANCE_INTERVAL: Duration = Duration::from_millis(500);
@@ -91,7 +90,6 @@ pub struct StateMachine {
     clocks: Clocks,
     liveness_check: PeriodicTask,
     position_noting: PeriodicTask,
-    time_noting: PeriodicTask,
     repair_pass: PeriodicTask,
     leadership_pass: PeriodicTask,
     balance_pass: PeriodicTask,
@@ -133,7 +131,6 @@ impl StateMachine {
             clocks,
             liveness_check: PeriodicTask { interval: LIVENESS_INTERVAL, due: now },
             position_noting: PeriodicTask { interval: POSITION_INTERVAL, due: now },
-            time_noting: PeriodicTask { interval: TIME_INTERVAL, due: now + REPORTS_WAIT },
             repair_pass: PeriodicTask { interval: REPAIR_INTERVAL, due: now + REPORTS_WAIT },
             leadership_pass: PeriodicTask { interval: LEADERSHIP_INTERVAL, due: now },
             balance_pass: PeriodicTask { interval: BALANCE_INTERVAL, due: now + REPORTS_WAIT },
@@ -141,17 +138,22 @@ impl StateMachine {
         }
     }
 
-    pub fn into_clocks(self) -> Clocks {
-        self.clocks
+    /// Begins a step. Unlike every other time here, `now` includes the controller's pauses.
+    pub fn read_clocks(&mut self, now: Now) {
+        self.clocks.read_clocks(&self.pending, now);
     }
 
-    /// Begins a step. `awake` leaves out the time for which the controller was paused.
-    pub fn read_clocks(&mut self, now: Now, awake: Instant) {
-        self.clocks.read_clocks(&self.pending, now, awake);
+    pub fn tell_time(
+        &mut self,
+        committed: &MetadataImage,
+        broker: NodeId,
+        reading: ClockReading,
+    ) -> Option<TimeReply> {
+        self.clocks.tell_time(&self.pending, committed.notes.steady_time(), broker, reading)
     }
 
-    pub fn tell_time(&mut self, broker: NodeId, reading: ClockReading) -> TimeReply {
-        self.clocks.tell_time(&self.pending, broker, reading)
+    pub fn note_time(&mut self, committed: &MetadataImage) {
+        self.clocks.note_time(&mut self.pending, committed.notes.steady_time());
     }
 
     pub fn register(&mut self, now: Instant, id: NodeId, registration: &Registration) -> Admission {
@@ -192,7 +194,6 @@ impl StateMachine {
             self.disks.note_positions(pending);
             self.progress.forget_dropped_replicas(pending);
         }
-        self.clocks.note_time(pending, self.time_noting.is_due(now));
         if self.repair_pass.is_due(now) {
             pending.refresh_racks(placement::usable_brokers(pending));
             self.repair.run(pending);

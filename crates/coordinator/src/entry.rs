@@ -37,7 +37,7 @@ impl Entry {
                 return Submitted::marker(producer.id, producer.epoch, *outcome, *serial, time);
             }
         };
-        for Record { key, value, extras } in records {
+        for Record { key, value, extras, .. } in records {
             let header = extras.as_deref().map(|extras| (EXTRAS_HEADER, Some(extras)));
             builder.push_with_headers(time, Some(key), value.as_deref(), header.as_slice());
         }
@@ -59,7 +59,13 @@ impl Entry {
                     _ => return Err(Unreadable::Layout("header")),
                 };
                 let key = Bytes::copy_from_slice(record.key.unwrap_or_default());
-                Ok(Record { key, value: record.value.map(Bytes::copy_from_slice), extras })
+                let wall_lead_ms = record.timestamp.millis_after(batch.header.appended_at);
+                Ok(Record {
+                    key,
+                    value: record.value.map(Bytes::copy_from_slice),
+                    extras,
+                    wall_lead_ms,
+                })
             };
             let records = batch.records().or(Err(Unreadable::Layout("batch")))?;
             records.iter().map(copy).collect::<Result<_, _>>()

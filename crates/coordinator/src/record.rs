@@ -16,6 +16,7 @@
 
 use bytes::{Bytes, BytesMut};
 use hawser_format::{FeatureLevel, Format};
+use hawser_model::{ClusterNow, Timestamp};
 use hawser_protocol::kafka::wire::{Reader, Writer};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -24,6 +25,10 @@ pub struct Record {
     /// `None` in a tombstone.
     pub value: Option<Bytes>,
     pub extras: Option<Bytes>,
+    /// How far the date was ahead of the cluster time when the record was written. Kafka's fields
+    /// hold dates, and this turns them back into the stamps by which ages are measured. It is stored
+    /// as the difference between the record's timestamp and its batch's append time.
+    pub wall_lead_ms: i64,
 }
 
 /// One version of one of Kafka's schemas for a value.
@@ -51,7 +56,20 @@ pub enum Unreadable {
 
 impl Record {
     pub(crate) fn tombstone(key_type: i16, write_key: impl FnOnce(&mut Writer)) -> Self {
-        Self { key: encode(key_type, false, write_key), value: None, extras: None }
+        Self { key: encode(key_type, false, write_key), value: None, extras: None, wall_lead_ms: 0 }
+    }
+
+    pub(crate) fn written_at(self, now: ClusterNow) -> Self {
+        Self { wall_lead_ms: now.wall_lead_ms(), ..self }
+    }
+
+    /// A stamp as the date that one of Kafka's fields holds.
+    pub(crate) fn date_of(&self, stamp: Timestamp) -> Timestamp {
+        stamp.plus_millis(self.wall_lead_ms)
+    }
+
+    pub(crate) fn stamp_of(&self, date: Timestamp) -> Timestamp {
+        date.plus_millis(self.wall_lead_ms.saturating_neg())
     }
 
     pub(crate) fn with_value(self, schema: Schema, write: impl FnOnce(&mut Writer)) -> Self {

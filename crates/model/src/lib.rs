@@ -1,5 +1,6 @@
 //! The types that every other crate uses: ids, offsets, epochs, time and the cluster's metadata.
 
+mod cluster_time;
 mod compaction;
 mod epoch;
 mod id;
@@ -11,6 +12,7 @@ pub mod text;
 mod time;
 mod topic_settings;
 
+pub use cluster_time::{AgeAdjustments, ClusterNow, Interruption};
 pub use compaction::CompactionMarks;
 pub use epoch::{BrokerEpoch, LeaderEpoch, LogPosition, PartitionEpoch};
 pub use hawser_format::{FeatureLevel, FeatureLevels};
@@ -19,7 +21,7 @@ pub use offset::Offset;
 pub use producer::{
     ProducerEpoch, ProducerId, ProducerIdentity, Recreation, Sequence, TransactionSerial,
 };
-pub use time::{ClusterNow, Instant, Now, Timestamp};
+pub use time::{Instant, Now, Timestamp};
 pub use topic_settings::{Cleanup, Compaction, Retention, TimestampKind, TopicSettings};
 pub use topic_settings::{SettingValue, TOPIC_SETTINGS, TopicSetting};
 

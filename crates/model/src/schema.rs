@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use hawser_format::{FeatureLevel, FeatureLevels, schema};
 
+use crate::cluster_time::{AgeAdjustments, Interruption};
 use crate::compaction::CompactionMarks;
 use crate::epoch::{BrokerEpoch, LeaderEpoch, LogPosition, PartitionEpoch};
 use crate::id::{DiskId, MetadataLogId, NodeId, Nonce, PartitionId, ReplicaId, TopicId};
@@ -33,6 +34,12 @@ schema! {
         0 purged: Offset, 1 clean: Offset, 2 goal: Offset, 3 has_tombstones: bool,
         4 agreed: Option<(Offset, Timestamp)>,
     }
+}
+
+// The cluster time.
+schema! {
+    struct AgeAdjustments { 0 began_at: Timestamp, 1 suspension: Interruption, 2 outage: Interruption }
+    struct Interruption { 0 stamps_before: Timestamp, 1 length: Duration }
 }
 
 // The metadata log.

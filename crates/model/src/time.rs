@@ -19,32 +19,9 @@ number! {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Now {
     pub instant: Instant,
-    /// The wall clock may be wrong by years, so nothing may expire by it. See [`ClusterNow`].
+    /// The wall clock may be wrong by years, so nothing may expire by it. See
+    /// [`ClusterNow`](crate::ClusterNow).
     pub wall: Timestamp,
-}
-
-/// A broker's monotonic clock, and the *cluster time*: lower and upper bounds on the true time,
-/// which the controller derives from the wall clocks of all nodes.
-///
-/// Anything that will expire is stamped with `latest`, and its age is counted up to `earliest`. So
-/// uncertainty about the time can only make things seem younger than they are.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct ClusterNow {
-    pub instant: Instant,
-    pub earliest: Timestamp,
-    pub latest: Timestamp,
-}
-
-impl ClusterNow {
-    /// A time that is known exactly, so that both bounds are equal.
-    pub fn exactly(instant: Instant, time: Timestamp) -> Self {
-        Self { instant, earliest: time, latest: time }
-    }
-
-    /// How much time has certainly passed since something was stamped.
-    pub fn age_of(self, stamp: Timestamp) -> Duration {
-        self.earliest - stamp
-    }
 }
 
 impl Timestamp {
@@ -58,6 +35,10 @@ impl Timestamp {
     /// Negative if `other` is the later one.
     pub fn millis_after(self, other: Self) -> i64 {
         self.0.saturating_sub(other.0)
+    }
+
+    pub fn plus_millis(self, millis: i64) -> Self {
+        Self(self.0.saturating_add(millis))
     }
 }
 

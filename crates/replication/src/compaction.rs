@@ -19,6 +19,8 @@ use hawser_storage::{Compacted, CompactionOrder};
 
 /// How long to wait before retrying a pass that was abandoned.
 const RETRY_AFTER: Duration = Duration::from_secs(5);
+/// Ages stand still without a controller, and shorter waits would then only spin.
+const SHORTEST_WAIT: Duration = Duration::from_millis(250);
 
 #[derive(Debug, Default)]
 pub struct Compaction {
@@ -119,7 +121,7 @@ impl Compaction {
         }
         let (purge_before, since) = *marks.agreed.get_or_insert((marks.clean, now.latest));
         if now.age_of(since) < retention.age {
-            return CompactionStep::WaitFor(retention.age - now.age_of(since));
+            return CompactionStep::WaitFor((retention.age - now.age_of(since)).max(SHORTEST_WAIT));
         }
         if !retention.is_confirmed {
             return CompactionStep::ConfirmSettings;

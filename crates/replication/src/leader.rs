@@ -11,7 +11,7 @@ mod lag;
 mod subscription;
 
 use hawser_model::metadata::{Partition, Replica, ReplicaState};
-use hawser_model::{BrokerEpoch, Instant, LeaderEpoch, Offset, ReplicaId, Timestamp};
+use hawser_model::{BrokerEpoch, ClusterNow, Instant, LeaderEpoch, Offset, ReplicaId, Timestamp};
 use hawser_protocol::batch::{Outcome, Submitted};
 use hawser_protocol::peer::control::{Joiner, Proposal};
 use hawser_protocol::peer::pull::{Follow, Progress, Step};
@@ -178,7 +178,7 @@ impl Leader {
     /// batches. Such a transaction may have ended long ago, with an outcome that no coordinator
     /// remembers. Left open, it would hold back the last stable offset for ever, or be committed
     /// along with its producer's next transaction.
-    pub fn abort_truncated_transactions(&self, log: &mut Log, now: Timestamp) {
+    pub fn abort_truncated_transactions(&self, log: &mut Log, now: ClusterNow) {
         if self.confirmed.truncation().is_none_or(|it| it.at != log.end()) {
             return;
         }
@@ -187,8 +187,8 @@ impl Leader {
             // accepted.
             let serial = producer.last_marker().unwrap_or_default();
             let marker =
-                Submitted::marker(producer.id, producer.epoch, Outcome::Abort, serial, now);
-            self.append(log, marker, now);
+                Submitted::marker(producer.id, producer.epoch, Outcome::Abort, serial, now.wall);
+            self.append(log, marker, now.latest);
         }
     }
 

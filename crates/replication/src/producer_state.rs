@@ -109,7 +109,7 @@ impl ProducerState {
     }
 
     pub fn is_sweep_due(&self, expiry: Duration, now: ClusterNow) -> bool {
-        self.known_until(now) - self.swept_at > expiry / SWEEPS_PER_EXPIRY
+        self.known_until(now).distance(self.swept_at) > expiry / SWEEPS_PER_EXPIRY
     }
 
     /// The time up to which producers are known to have been idle. This replica may be lagging, so
@@ -129,7 +129,7 @@ impl ProducerState {
     pub fn sweep(&mut self, expiry: Duration, now: ClusterNow, committed: Offset) {
         self.swept_at = self.known_until(now);
         let has_expired = |producer: &Producer| {
-            self.swept_at - producer.last_seen > expiry
+            (self.swept_at - producer.last_seen).min(now.age_of(producer.last_seen)) > expiry
                 && self.transactions.open_since(producer.id).is_none()
         };
         if self.producers.remove_where(has_expired, |producer| self.expired.add(producer)) {

@@ -16,7 +16,7 @@ use bytes::Bytes;
 use hawser_format::FeatureLevel;
 use hawser_model::metadata::Witness;
 use hawser_model::{
-    BrokerEpoch, LeaderEpoch, Offset, PartitionId, ReplicaId, Retention, Timestamp,
+    BrokerEpoch, ClusterNow, LeaderEpoch, Offset, PartitionId, ReplicaId, Retention, Timestamp,
 };
 use hawser_model::{Compaction, CompactionMarks, ProducerId};
 use hawser_protocol::batch::{Batch, BatchHeader};
@@ -52,10 +52,9 @@ pub enum Command {
     /// Stores a backfilled chunk directly in a segment. Any part of the chunk that is not missing
     /// is ignored. It waits until the writes given before it are durable.
     Fill { replica_id: ReplicaId, chunk: Chunk },
-    /// Gives a lower bound on the cluster time, against which segments' ages are measured. The
-    /// machine's own wall clock is never used for that. Until this is given, nothing expires by
-    /// age.
-    SetTime(Timestamp),
+    /// Gives the cluster time, against which segments' ages are measured. The machine's own wall
+    /// clock is never used for that. Until this is given, nothing expires by age.
+    SetTime(ClusterNow),
     /// Gives the cluster's feature level, at which all later writes are stored. The disk remembers
     /// it, and ignores a lower one.
     SetLevel(FeatureLevel),

@@ -76,7 +76,7 @@ impl Machine {
                 self.maintenance.compactor.add(replica_id, order, after)
             }
             Command::SetLevel(level) => self.commits.raise_to(level),
-            Command::SetTime(time) => self.maintenance.cluster_time = time,
+            Command::SetTime(time) => self.maintenance.retainer.set_time(time),
             Command::Retain { replica_id, retention, compaction } => {
                 self.catalog.policies.insert(replica_id, Policy { retention, compaction });
                 self.maintenance.retainer.note_new_policy(replica_id);

@@ -20,7 +20,7 @@ mod sorter;
 use std::io;
 use std::mem::take;
 
-use hawser_model::{Instant, ReplicaId, Timestamp};
+use hawser_model::{Instant, ReplicaId};
 
 use self::checkpointer::Checkpointer;
 use self::compaction::Compactor;
@@ -60,7 +60,6 @@ pub struct Maintenance {
     /// The tasks that have run out of free space since the last tick.
     resting: Vec<Task>,
     was_tick_last: bool,
-    pub cluster_time: Timestamp,
     space: Space,
     pub free_space: FreeSpace,
     pub retainer: Retainer,
@@ -114,7 +113,6 @@ impl Maintenance {
             ],
             resting: Vec::new(),
             was_tick_last: false,
-            cluster_time: Timestamp::MIN,
             space: Space { total_bytes: 0, free_bytes: 0 },
             free_space: FreeSpace::default(),
             retainer: Retainer::default(),
@@ -274,7 +272,7 @@ impl Maintenance {
         }
         cx.commits.tick(cx.is_full && self.sorter.is_wasteful);
         self.sorter.ask_for_saves(cx);
-        self.retainer.review(cx.catalog, changed.iter().copied(), self.cluster_time, cx.out);
+        self.retainer.review(cx.catalog, changed.iter().copied(), cx.out);
         let size = |id: ReplicaId| Some((id, cx.catalog.logs().get(&id)?.history.bytes()));
         let sizes = changed.into_iter().filter_map(size).collect();
         let journal_bytes = cx.catalog.contents.sealed.values().sum();

@@ -60,8 +60,8 @@ impl Policy {
 impl SegmentLimits {
     /// Whether a segment may take one more batch. An empty one takes any.
     pub fn admit(self, segment: &Segment, header: &BatchHeader, batch_bytes: u64) -> bool {
-        // Time runs backwards when clocks that were all ahead are set right. A segment that was
-        // begun meanwhile must end too, or nothing in it would expire until that time had come.
+        // Stamps go back when a controller resumes the cluster time after an outage. A segment that
+        // was begun meanwhile must end too, or it would hold up the expiry of what follows.
         let age = header.appended_at.distance(segment.first_appended_at);
         let bytes = segment.batch_bytes + batch_bytes;
         let is_within = |most_age, most_bytes| age < most_age && bytes <= most_bytes;

@@ -21,9 +21,6 @@ use crate::name::{FileId, JournalId, JournalPosition, Name};
 pub const BEFORE_ALL_TIME: Timestamp = Timestamp::new(i64::MIN);
 /// The most that a segment's unsorted batches span.
 pub const MOST_JOURNAL_FILES: u64 = 256;
-/// For retention, a record's timestamp counts as at most this far ahead of the append time.
-/// Otherwise one producer whose clock is years ahead would stop retention for good.
-const MOST_CLOCK_LEAD_MS: i64 = 3_600_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Segment {
@@ -39,7 +36,7 @@ pub struct Segment {
     pub greatest_time: Timestamp,
     /// The same, but a batch without timestamps counts with the time of its append.
     pub greatest_known_time: Timestamp,
-    /// When the first batch was appended, by the broker and not by its records' timestamps.
+    /// When the first batch was appended, by the cluster time and not by its records' timestamps.
     pub first_appended_at: Timestamp,
     pub last_appended_at: Timestamp,
 }
@@ -124,20 +121,6 @@ impl Segment {
 
     pub fn name(&self, replica_id: ReplicaId) -> Name {
         Name::Segment(replica_id, self.id)
-    }
-
-    /// The time from which retention counts the segment's age: its records' timestamps, or the
-    /// append time where they have none. `None` if it holds no batch, as when compaction has
-    /// emptied its range.
-    pub fn retention_time(&self) -> Option<Timestamp> {
-        Some(self.greatest_known_time.min(self.latest_plausible_time()?))
-    }
-
-    /// For retention, no record that was appended up to this segment's last batch counts as later
-    /// than this.
-    pub fn latest_plausible_time(&self) -> Option<Timestamp> {
-        let latest = self.last_appended_at.get().saturating_add(MOST_CLOCK_LEAD_MS);
-        (self.batch_bytes > 0).then_some(Timestamp::new(latest))
     }
 
     /// Accounts for one more batch, wherever it is stored.

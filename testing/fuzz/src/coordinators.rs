@@ -25,7 +25,12 @@ fn take_over<M: Machine>(input: &[u8]) -> Option<()> {
     let mut machine = M::default();
     let present = |part: &[u8]| (!part.is_empty()).then(|| Bytes::copy_from_slice(part));
     for &[key, value, extras] in split(input).as_chunks().0 {
-        let record = Record { key: present(key)?, value: present(value), extras: present(extras) };
+        let record = Record {
+            key: present(key)?,
+            value: present(value),
+            extras: present(extras),
+            wall_lead_ms: 0,
+        };
         machine.replay(&Entry::Records(vec![record])).ok()?;
     }
     let mut context = Context {

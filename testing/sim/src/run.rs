@@ -17,6 +17,9 @@ use crate::world::{Keys, Sim, audit};
 /// How long each stage of recovery may take once faults have stopped, beyond what it would take to
 /// copy all that was written, one batch at a time.
 const RECOVERY_BOUND: Duration = seconds(90);
+const LONGEST_AWAITED_RETENTION: Duration = seconds(10);
+/// Stamps may be five seconds ahead after an outage, and each step of an expiry takes up to one.
+const MOST_EXPIRY_DELAY: Duration = seconds(10);
 
 pub struct Outcome {
     pub trace: u64,
@@ -52,6 +55,7 @@ pub fn run(seed: u64) -> Outcome {
         audit::replicas_agree(sim)?;
         sim.checks.transactions_are_over()
     });
+    see_records_expire(&mut sim, &mut storm);
     Outcome { trace: sim.trace(), simulated: sim.now(), coverage: sim.checks.coverage }
 }
 
@@ -121,6 +125,23 @@ fn recover(sim: &mut Sim, storm: &mut Storm, goal: impl Fn(&mut Sim) -> Result<(
         info!("waiting, since {lack}");
         assert!(sim.now() - began < bound, "the cluster did not recover: {lack}");
         pause += pause / 4;
+    }
+}
+
+/// Keeping everything would pass every other check.
+fn see_records_expire(sim: &mut Sim, storm: &mut Storm) {
+    sim.nodes().for_each(|node| sim.skew_clock(node, 0));
+    let (began, mut due) = (sim.now(), sim.checks.due_within(LONGEST_AWAITED_RETENTION));
+    while !due.is_empty() {
+        sim.run_for(millis(500));
+        storm.mend(sim);
+        due.retain(|&(id, retention, end)| {
+            let start = sim.cluster().partition(id).map_or(end, |it| it.start.offset);
+            let is_in_time = sim.now() - began <= retention + MOST_EXPIRY_DELAY;
+            assert!(is_in_time, "{id} still starts at {start}, and all before {end} is overdue");
+            sim.coverage().count_if(start >= end, "retention: all that was due went in time");
+            start < end
+        });
     }
 }
 

@@ -114,6 +114,8 @@ impl Sim {
             lost_its_store: false,
             located: self.setup.controllers().collect(),
             clock_origin: Instant::new(self.dice.size(1..=1 << 40)),
+            suspended_at: None,
+            time_suspended: Default::default(),
             next_step: None,
             backlog: None,
             doom: None,

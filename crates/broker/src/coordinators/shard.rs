@@ -296,8 +296,8 @@ pub fn append(
     replica_id: ReplicaId,
     entry: &Entry,
 ) -> Offset {
-    let now = view.clock.cluster_now().latest;
-    let batch = entry.to_batch(now);
+    let now = view.clock.cluster_now();
+    let batch = entry.to_batch(now.wall);
     let span = u64::from(batch.contents.span);
-    replicas.append(replica_id, batch, now) + span
+    replicas.append(replica_id, batch, now.latest) + span
 }

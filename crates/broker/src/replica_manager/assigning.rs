@@ -91,7 +91,7 @@ impl ReplicaManager {
         let followed = hosted.replica.following();
         hosted.replica.assign(partition, !self.disks.get(hosted.slot).is_full());
         if let Some((leader, log)) = hosted.replica.as_leader() {
-            leader.abort_truncated_transactions(log, view.clock.cluster_now().latest);
+            leader.abort_truncated_transactions(log, view.clock.cluster_now());
         }
         if hosted.replica.following() != followed {
             if let Some((leader, ..)) = followed {

@@ -6,7 +6,7 @@
 
 use hawser_access::Operation::Read;
 use hawser_access::Rights;
-use hawser_model::{Offset, ReplicaId, TransactionSerial};
+use hawser_model::{ClusterNow, Offset, ReplicaId, TransactionSerial};
 use hawser_protocol::kafka::messages::describe_producers_response::{
     PartitionResponse, ProducerState, TopicResponse,
 };
@@ -70,7 +70,8 @@ fn describe(
             return Err(ErrorCode::NotLeaderOrFollower);
         }
     }
-    producers(cx.replicas().log(replica_id).ok_or(ErrorCode::KafkaStorageError)?, remaining)
+    let log = cx.replicas().log(replica_id).ok_or(ErrorCode::KafkaStorageError)?;
+    producers(log, cx.view.clock.cluster_now(), remaining)
 }
 
 /// This broker's replica of the partition. If it has two, the leader is preferred.
@@ -82,7 +83,11 @@ fn own_replica(view: &View, topic: &TopicRef, index: i32) -> Result<ReplicaId, E
 }
 
 /// The producer state as of the replica's high watermark.
-fn producers(log: &Log, remaining: &mut usize) -> Result<Vec<ProducerState>, ErrorCode> {
+fn producers(
+    log: &Log,
+    now: ClusterNow,
+    remaining: &mut usize,
+) -> Result<Vec<ProducerState>, ErrorCode> {
     let producer_state = log.producer_state();
     *remaining = remaining
         .checked_sub(producer_state.producers.count())
@@ -93,7 +98,7 @@ fn producers(log: &Log, remaining: &mut usize) -> Result<Vec<ProducerState>, Err
             .with_producer_id(producer.id.to_wire().into())
             .with_producer_epoch(producer.epoch.get().into())
             .with_last_sequence(producer.next_sequence.get().cast_signed() - 1)
-            .with_last_timestamp(producer.last_seen.get())
+            .with_last_timestamp(now.date_of(producer.last_seen).get())
             .with_coordinator_epoch(producer.last_marker().map_or(-1, TransactionSerial::to_wire))
             .with_current_txn_start_offset(open_since.map_or(-1, Offset::to_wire))
     };

@@ -163,13 +163,13 @@ impl Producers {
         let (replica_id, base, log_append_time) =
             match decide(cx, &mut self.refusals, &batch, origin)? {
                 Decision::Append { replica_id, timestamps } => {
-                    let now = cx.view.clock.cluster_now().latest;
-                    let time = (timestamps == TimestampKind::LogAppendTime).then_some(now);
+                    let now = cx.view.clock.cluster_now();
+                    let time = (timestamps == TimestampKind::LogAppendTime).then_some(now.wall);
                     let batch =
-                        if time.is_some() { batch.with_log_append_time(now) } else { batch };
+                        if time.is_some() { batch.with_log_append_time(now.wall) } else { batch };
                     self.counters.records_appended += span;
                     self.counters.bytes_appended += batch.size() as u64;
-                    (replica_id, cx.append(replica_id, batch, now), time)
+                    (replica_id, cx.append(replica_id, batch, now.latest), time)
                 }
                 Decision::Duplicate { replica_id, base } => {
                     self.counters.batches_duplicate += 1;

@@ -54,7 +54,8 @@ pub fn describe(
     let states = ids.into_iter().enumerate().map(|(place, id)| {
         let state = rights.check(Describe, Resource::TransactionalId(&id)).and_then(|()| {
             cx.call_coordinator(place, &id, Intent::Read, |it: &mut Transactions, context| {
-                it.describe(&id, context.cluster).ok_or(ErrorCode::TransactionalIdNotFound)
+                it.describe(&id, context.cluster, context.now)
+                    .ok_or(ErrorCode::TransactionalIdNotFound)
             })
         });
         let code = code_of(&state);

@@ -1,81 +1,112 @@
-//! Tells brokers the cluster time, and operators what is wrong with the clocks.
+//! Tells brokers the cluster time and the date, and operators what is wrong with the clocks.
 //!
-//! The time itself is worked out in [`crate::timekeeper`].
+//! The cluster time is kept in [`crate::timekeeper`], and the date found in [`crate::wall_clocks`].
 
-use hawser_model::{Instant, NodeId, Now};
+use hawser_model::{NodeId, Now};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::admin::{ClockStatus, Plan};
-use hawser_protocol::peer::control::{ClockReading, TimeReply};
+use hawser_protocol::peer::control::{ClockReading, TimeReply, Uptime};
 
 use super::outcome::{Outcome, reject, remark};
 use super::pending::PendingImage;
 use super::reporter::EventText;
 use crate::notes::Note;
-use crate::timekeeper::{SteadyTime, Timekeeper};
+use crate::timekeeper::{FULL_NOTES_SINCE, SteadyTime, Timekeeper};
+use crate::wall_clocks::WallClocks;
 
 pub struct Clocks {
+    id: NodeId,
+    now: Now,
     timekeeper: Timekeeper,
+    wall_clocks: WallClocks,
     /// The clock status that was last written to the event log.
     reported_clocks: ClockStatus,
 }
 
 impl Clocks {
-    pub fn new(id: NodeId, inherited: SteadyTime, awake: Instant) -> Self {
-        let timekeeper = Timekeeper::new(id, inherited, awake);
-        Self { timekeeper, reported_clocks: ClockStatus::default() }
+    pub fn new(id: NodeId, inherited: SteadyTime, now: Now) -> Self {
+        let (timekeeper, (wall_clocks, reported_clocks)) =
+            (Timekeeper::new(inherited, now), Default::default());
+        Self { id, now, timekeeper, wall_clocks, reported_clocks }
     }
 
     pub fn status(&self) -> ClockStatus {
-        self.timekeeper.status()
+        let leap_ms = self.timekeeper.outage().map(|outage| outage.length.as_millis() as i64);
+        ClockStatus { wrong_clocks: self.wall_clocks.wrong().to_vec(), leap_ms }
     }
 
-    pub fn read_clocks(&mut self, pending: &PendingImage, now: Now, awake: Instant) {
-        self.timekeeper.advance(now, awake);
+    pub fn read_clocks(&mut self, pending: &PendingImage, now: Now) {
+        self.now = now;
+        if !self.timekeeper.advance(now.instant) {
+            self.wall_clocks = WallClocks::default();
+        }
         self.review_clocks(pending);
     }
 
+    /// `committed` is the last note of the time that is committed.
     pub fn tell_time(
         &mut self,
         pending: &PendingImage,
+        committed: SteadyTime,
         broker: NodeId,
-        reading: ClockReading,
-    ) -> TimeReply {
-        self.timekeeper.hear(broker, reading);
+        asked: ClockReading,
+    ) -> Option<TimeReply> {
+        self.wall_clocks.hear(broker, asked, self.now.instant);
+        self.timekeeper.allow_for(asked.suspension);
         self.review_clocks(pending);
-        self.timekeeper.reply(reading)
+
+        let wall = self.wall_clocks.agreed(self.now.instant);
+        let uptime = Uptime { wall, ..self.timekeeper.uptime(committed)? };
+        let latest_wall = wall.map_or(self.now.wall, |(_, latest)| latest);
+        Some(TimeReply {
+            asked,
+            earliest: wall.map(|(earliest, _)| earliest.min(uptime.earliest)),
+            latest: latest_wall.max(uptime.current).max(uptime.least_stamp),
+            uptime: Some(uptime),
+        })
     }
 
     fn review_clocks(&mut self, pending: &PendingImage) {
-        self.timekeeper.review(pending.cluster().brokers().map(|broker| broker.id));
+        let registered = pending.cluster().brokers().map(|broker| broker.id);
+        self.wall_clocks.review(self.id, self.now, registered);
+        if let Some((_, median)) = self.wall_clocks.agreed(self.now.instant) {
+            self.timekeeper.date(median);
+        }
     }
 
-    /// Writes the steady time to the log for the next controller, and reports any change in the
-    /// clock status.
-    pub fn note_time(&mut self, pending: &mut PendingImage, is_due: bool) {
-        let steady = self.timekeeper.steady_time();
-        let has_changed = steady.has_more_agreeing_clocks_than(pending.notes().steady_time());
-        if is_due || has_changed {
-            pending.note(Note::Time(steady));
+    /// Writes the cluster time to the log if that is due, and reports any change in the clock status.
+    pub fn note_time(&mut self, pending: &mut PendingImage, committed: SteadyTime) {
+        let (last, level) = (pending.notes().steady_time(), pending.cluster().feature_level());
+        // One at a time, or they would pile up on a slow disk.
+        if let Some(next) = self.timekeeper.next_note(last, level).filter(|_| last == committed) {
+            pending.note(Note::Time(next));
         }
-        let status = self.timekeeper.status();
+        let status = self.status();
         if !is_same_trouble(&status, &self.reported_clocks) {
             pending.log_event(EventText::clocks(&status));
             self.reported_clocks = status;
         }
     }
 
-    pub fn trust_clocks(&mut self, pending: &mut PendingImage, dry_run: bool) -> Outcome<Plan> {
-        let Some(leap_ms) = self.timekeeper.status().leap_ms else {
-            let why = "no majority of the nodes' clocks differs from the cluster time";
+    pub fn trust_clocks(&mut self, pending: &PendingImage, dry_run: bool) -> Outcome<Plan> {
+        if pending.cluster().feature_level() < FULL_NOTES_SINCE {
+            let why = format!(
+                "an outage can be added to ages only from feature level {FULL_NOTES_SINCE} on; \
+                 see `hawser features upgrade`"
+            );
+            return reject(ErrorCode::InvalidRequest, why);
+        }
+        let Some(outage) = self.timekeeper.outage() else {
+            let why = "the nodes' clocks show no outage of over a minute within the last day";
             return reject(ErrorCode::InvalidRequest, why);
         };
         if !dry_run {
-            self.timekeeper.trust_clocks();
-            pending.note(Note::Time(self.timekeeper.steady_time()));
+            self.timekeeper.confirm(outage);
         }
         Ok(remark(format!(
-            "the cluster time moves by {} s; whatever has expired by the new time is deleted",
-            leap_ms / 1000
+            "whatever was written before the outage becomes {} s older, and is deleted if it has \
+             then expired",
+            outage.length.as_secs()
         )))
     }
 }

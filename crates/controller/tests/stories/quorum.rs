@@ -30,18 +30,19 @@ fn cut_apart(world: &mut World, one: NodeId, other: NodeId) {
 }
 
 #[test]
-fn idle_controllers_write_nothing_but_the_time_once_a_minute() {
+fn idle_controllers_write_nothing_but_the_time_once_a_second() {
     let mut world = three_controllers(0);
     world.create_topic("scans", 10);
     world.run_for(seconds(5));
     let writes = world.writes;
 
-    world.run_for(seconds(50));
-    world.ask(Request::Barrier);
-    assert_eq!(world.writes, writes);
+    for _ in 0..50 {
+        world.run_for(seconds(1));
+        world.ask(Request::Barrier);
+    }
 
-    world.run_for(seconds(120));
-    assert_eq!(world.writes, writes + 2 * 3);
+    let rounds = (world.writes - writes) / 3;
+    assert!((45..=51).contains(&rounds), "{rounds} writes on each controller");
 }
 
 #[test]
@@ -131,6 +132,10 @@ fn nor_again_and_again_when_each_is_the_slow_one_in_turn() {
         }
         world.create_topic(&format!("scans-{round}"), 1);
         world.run_for(seconds(8));
+
+        // The slow disk finishes its notes of the time, or two would be slow in the next round.
+        world.controllers.values_mut().for_each(|voter| voter.sync_time = millis(1));
+        world.run_for(seconds(4));
     }
     assert!(world.cluster().position.term <= 4);
 }

@@ -54,7 +54,7 @@ impl<'a> Scope<'a> {
     /// Writes an item's record, to which `fill` gives its value.
     pub fn write(&mut self, item: Item, fill: impl FnOnce(Record) -> Record) {
         self.has_written_group |= matches!(item, Item::ClassicGroup | Item::ConsumerGroup);
-        self.records.push(fill(item.key(self.group)));
+        self.records.push(fill(item.key(self.group).written_at(self.now)));
     }
 
     /// Whether this event has written the group's own record, as each rebalance does.

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use hawser_model::metadata::Cluster;
-use hawser_model::{PartitionId, Timestamp};
+use hawser_model::{ClusterNow, PartitionId, Timestamp};
 use hawser_protocol::kafka::messages::describe_transactions_response as described;
 use hawser_protocol::kafka::messages::{
     ListTransactionsRequest, list_transactions_response as listed,
@@ -64,10 +64,15 @@ impl Transactions {
         listed.collect()
     }
 
-    pub fn describe(&self, id: &str, cluster: &Cluster) -> Option<described::TransactionState> {
+    pub fn describe(
+        &self,
+        id: &str,
+        cluster: &Cluster,
+        now: ClusterNow,
+    ) -> Option<described::TransactionState> {
         let state = self.ids.get(id)?.state();
         let (since, topics) = match state.unfinished() {
-            Some((since, partitions)) => (since.get(), by_topic(partitions, cluster)),
+            Some((since, partitions)) => (now.date_of(since).get(), by_topic(partitions, cluster)),
             None => (-1, Vec::new()),
         };
         let described = described::TransactionState::default()

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_model::metadata::{Cluster, Truncation};
-use hawser_model::{PartitionId, ProducerIdentity, Timestamp, TransactionSerial};
+use hawser_model::{ClusterNow, PartitionId, ProducerIdentity, Timestamp, TransactionSerial};
 use hawser_protocol::batch::Outcome::{Abort, Commit};
 use hawser_protocol::kafka::wire::{Reader, Writer};
 use hawser_protocol::peer::transaction::Marker;
@@ -41,7 +41,7 @@ pub fn tombstone(id: &str) -> Record {
     Record::tombstone(KEY_TYPE, |to| to.string(Some(id)))
 }
 
-pub fn write(id: &str, state: &State, cluster: &Cluster) -> Record {
+pub fn write(id: &str, state: &State, cluster: &Cluster, now: ClusterNow) -> Record {
     let extras = TransactionExtras {
         serial: state.serial,
         former: state.former,
@@ -49,7 +49,8 @@ pub fn write(id: &str, state: &State, cluster: &Cluster) -> Record {
         partitions: state.unfinished().map(|(_, all)| all.clone()).unwrap_or_default(),
         earlier_truncations: state.earlier_truncations.clone(),
     };
-    tombstone(id).with_value(VALUE, |to| write_value(to, state, cluster)).with_extras(&extras)
+    let key = tombstone(id).written_at(now);
+    key.with_value(VALUE, |to| write_value(to, state, cluster, now)).with_extras(&extras)
 }
 
 /// Returns the transactional id, and its state unless it has expired.
@@ -62,10 +63,10 @@ pub fn read(record: &Record) -> Result<(Name, Option<State>), Unreadable> {
         return Ok((id, None));
     }
     let extras = record.read_extras()?;
-    Ok((id, Some(record.read_value(VALUE, |from| read_value(from, extras))?)))
+    Ok((id, Some(record.read_value(VALUE, |from| read_value(from, record, extras))?)))
 }
 
-fn write_value(to: &mut Writer, state: &State, cluster: &Cluster) {
+fn write_value(to: &mut Writer, state: &State, cluster: &Cluster, now: ClusterNow) {
     to.i64(state.producer.id.to_wire());
     to.i16(state.producer.epoch.to_wire());
     to.milliseconds(state.timeout);
@@ -76,17 +77,18 @@ fn write_value(to: &mut Writer, state: &State, cluster: &Cluster) {
         to.array(indexes, Writer::i32);
         to.no_tags();
     });
-    to.i64(state.updated_at.get());
-    to.i64(state.unfinished().map_or(-1, |(since, _)| since.get()));
+    to.i64(now.date_of(state.updated_at).get());
+    to.i64(state.unfinished().map_or(-1, |(since, _)| now.date_of(since).get()));
     to.no_tags();
 }
 
-fn read_value(from: &mut Reader, extras: TransactionExtras) -> Option<State> {
+fn read_value(from: &mut Reader, record: &Record, extras: TransactionExtras) -> Option<State> {
     let TransactionExtras { serial, former, marked_as, partitions, earlier_truncations } = extras;
     let producer = ProducerIdentity::from_wire(from.i64()?, from.i16()?)?;
     let (timeout, status) = (milliseconds(from.i32()?)?, from.i8()?);
     from.array(|from| Some((read_name(from)?, from.array(Reader::i32)?, from.no_tags()?)))?;
-    let (updated_at, since) = (Timestamp::new(from.i64()?), Timestamp::new(from.i64()?));
+    let [updated_at, since] =
+        [from.i64()?, from.i64()?].map(|it| record.stamp_of(Timestamp::new(it)));
     from.no_tags()?;
     let marker = |outcome| Some(Marker { producer: marked_as?, serial, outcome });
     let phase = match status {

@@ -126,7 +126,7 @@ impl Transaction {
 
     pub fn save(&mut self, context: &mut Context, shared: &mut Shared) {
         self.state.updated_at = context.now.latest;
-        let record = record::write(&self.id, &self.state, context.cluster);
+        let record = record::write(&self.id, &self.state, context.cluster, context.now);
         context.out.entries.push(Entry::Records(vec![record]));
         self.schedule(context, shared);
     }

@@ -141,7 +141,7 @@ fn mangled(
     byte: Option<u8>,
 ) -> Vec<Record> {
     let mut all = records(log);
-    let Record { key, value, extras } = which.get_mut(&mut all);
+    let Record { key, value, extras, .. } = which.get_mut(&mut all);
     if let Some(Some(field)) = [Some(key), value.as_mut(), extras.as_mut()].get_mut(part) {
         let (mut bytes, place) = (field.to_vec(), place.index(field.len()));
         match byte {

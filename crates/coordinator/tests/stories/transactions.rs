@@ -61,7 +61,7 @@ impl Stage<Transactions> {
     }
 
     fn state(&self) -> String {
-        let described = self.machine.describe(TRUCK, &self.cluster);
+        let described = self.machine.describe(TRUCK, &self.cluster, self.now);
         described.map_or("Dead".into(), |described| described.transaction_state.to_string())
     }
 }

@@ -27,7 +27,7 @@ pub enum Command {
         #[command(flatten)]
         options: OperationOptions,
     },
-    /// Accept the nodes' clocks after they all jumped or the cluster was stopped for long
+    /// Count the last outage, as the nodes' clocks measure it, toward retention and expiry
     TrustClocks(OperationOptions),
     /// Hold an unclean leader election, giving up the acknowledged records that the leader lacks
     ElectUnclean {

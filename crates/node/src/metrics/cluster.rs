@@ -69,9 +69,9 @@ fn encode_clocks(clocks: &ClockStatus, out: &mut DescriptorEncoder) -> fmt::Resu
     );
     let leap = (
         "cluster_clock_leap_seconds",
-        "Seconds by which most nodes' clocks are ahead of the cluster time (negative if behind), \
-         or 0 if that is under a minute. While it is positive, retention by time and expiry run \
-         that much late.",
+        "Seconds for which the cluster was stopped within the last day, if the nodes' clocks are \
+         right, or 0 if that is under a minute. What was written before expires that much late, \
+         unless `hawser trust-clocks` confirms the outage.",
         clocks.leap_ms.unwrap_or(0) / 1000,
     );
     [wrong, leap].iter().try_for_each(|(name, help, value)| {

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use hawser_model::metadata::{Address, Change, Cluster, Controller, DiskState, Position, Witness};
 use hawser_model::{
-    BrokerEpoch, DiskId, FeatureLevels, Instant, LeaderEpoch, LogPosition, Nonce, Offset,
-    PartitionEpoch, PartitionId, ReplicaId, Timestamp,
+    AgeAdjustments, BrokerEpoch, DiskId, FeatureLevels, Instant, Interruption, LeaderEpoch,
+    LogPosition, Nonce, Offset, PartitionEpoch, PartitionId, ReplicaId, Timestamp,
 };
 
 use super::admin;
@@ -78,22 +78,39 @@ pub struct Registration {
     pub feature_levels: FeatureLevels,
 }
 
-/// A reading of a broker's wall clock, from which the controller derives the cluster time.
+/// A reading of a broker's clocks, which asks the controller for the time.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct ClockReading {
     pub wall: Timestamp,
     /// The process that took the reading, and when it did by its own monotonic clock.
     pub boot: Nonce,
     pub taken_at: Instant,
+    /// The stamps that this process may have made too early, because its monotonic clock stood still.
+    pub suspension: Interruption,
 }
 
-/// The bounds on the true time, as the active controller saw them when `asked` arrived.
+/// The time as the active controller saw it when `asked` arrived.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct TimeReply {
     pub asked: ClockReading,
-    /// `None` unless the clocks of a majority of the nodes agree.
+    /// This and `latest` bound both the cluster time and the date. They are all that a build of
+    /// feature level 2 sends or reads. `None` unless the wall clocks of most nodes agree.
     pub earliest: Option<Timestamp>,
     pub latest: Timestamp,
+    pub uptime: Option<Uptime>,
+}
+
+/// The cluster time, and the date apart from it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Uptime {
+    pub current: Timestamp,
+    /// Ages may be counted up to this, and no further until the next reply.
+    pub earliest: Timestamp,
+    /// No stamp may be earlier than this.
+    pub least_stamp: Timestamp,
+    pub adjustments: AgeAdjustments,
+    /// Lower and upper bounds on the date. `None` unless the wall clocks of most nodes agree.
+    pub wall: Option<(Timestamp, Timestamp)>,
 }
 
 /// What a broker, as a witness, can tell a controller that is unsure how far the metadata log had
@@ -282,8 +299,18 @@ hawser_format::schema! {
         4 peer: Address, 5 witness_report: WitnessReport, 6 clock: ClockReading,
         7 feature_levels: FeatureLevels,
     }
-    struct ClockReading { 0 wall: Timestamp, 1 boot: Nonce, 2 taken_at: Instant }
-    struct TimeReply { 0 asked: ClockReading, 1 earliest: Option<Timestamp>, 2 latest: Timestamp }
+    struct ClockReading {
+        0 wall: Timestamp, 1 boot: Nonce, 2 taken_at: Instant,
+        3 suspension: Interruption [since 3, ignorable],
+    }
+    struct TimeReply {
+        0 asked: ClockReading, 1 earliest: Option<Timestamp>, 2 latest: Timestamp,
+        3 uptime: Option<Uptime> [since 3, ignorable],
+    }
+    struct Uptime {
+        0 current: Timestamp, 1 earliest: Timestamp, 2 least_stamp: Timestamp,
+        3 adjustments: AgeAdjustments, 4 wall: Option<(Timestamp, Timestamp)>,
+    }
     enum WitnessReport { 0 NotYet, 1 Seen(value: Option<Witness>) }
     struct Heartbeat {
         0 broker_epoch: BrokerEpoch, 1 serial: u64, 2 applied: Position, 3 unanswered_for: Duration,

@@ -3,32 +3,48 @@
 //!
 //! # Invariant
 //!
-//! Segments expire whole and oldest first, the active one included. Whatever is not known counts in
-//! favour of keeping records: those in a gap are taken to be as young as they could be, and to have
-//! no size. A replica is checked only when it has changed or one of its segments has reached an age
-//! limit, and every verdict is computed from scratch.
+//! Segments expire whole and oldest first, the active one included. One expires by age only when
+//! its last append is that old by the cluster time, and its records' timestamps by the date.
+//! Whatever is not known counts in favour of keeping records: those in a gap are taken to be as
+//! young as they could be, and to have no size. A replica is checked only when it has changed or one
+//! of its segments has reached an age limit, and every verdict is computed from scratch.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use hawser_model::{Compaction, Offset, ReplicaId, Retention, Timestamp};
+use hawser_model::{ClusterNow, Compaction, Offset, ReplicaId, Retention, Timestamp};
 
 use crate::catalog::{Catalog, Log};
 use crate::command::Completion;
-use crate::segment::Origin;
+use crate::name::FileId;
+use crate::segment::{Origin, Segment};
 
 /// A replica with a verdict is checked again, because the broker drops a verdict that it cannot act
 /// on at once.
 const TICKS_BETWEEN_REMINDERS: usize = 3;
 const AT_ONCE: Timestamp = Timestamp::new(i64::MIN);
 const NEVER: Timestamp = Timestamp::new(i64::MAX);
+/// A record's timestamp keeps it for at most this much longer than its append does. Otherwise one
+/// producer whose clock is years ahead would stop retention for good.
+const MOST_TIMESTAMP_LEAD: Duration = Duration::from_secs(3600);
+/// The date may leap, so a segment that waits only for it is looked at this often.
+const DATE_CHECK_INTERVAL: Duration = Duration::from_secs(2);
+/// A stamp that is further ahead of the cluster time than this is not worth waiting for.
+const MOST_STAMP_LEAD: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub struct Retainer {
+    now: Option<ClusterNow>,
+    /// For each replica with stamps from the future: a part of it, and a cluster time by which that
+    /// had been written. Such stamps are left by an outage of the controllers, by a salvage, and by
+    /// a build of feature level 2 while the wall clocks were ahead.
+    written_by: BTreeMap<ReplicaId, (Part, Timestamp)>,
+    /// Entries for `written_by` that await their time. The last one given may be older than they are.
+    undated: BTreeMap<ReplicaId, Part>,
     due_at: BTreeMap<ReplicaId, Timestamp>,
     due: BTreeSet<(Timestamp, ReplicaId)>,
     /// The replicas that have had a verdict on each of the last ticks, oldest first. These wait by
-    /// ticks, so that a wall clock which was ahead does not put their next verdict off.
+    /// ticks, so that their next verdict comes even if the cluster time stands still.
     reminders: [BTreeSet<ReplicaId>; TICKS_BETWEEN_REMINDERS],
 }
 
@@ -38,26 +54,39 @@ impl Retainer {
         self.schedule(replica_id, AT_ONCE);
     }
 
+    pub fn set_time(&mut self, now: ClusterNow) {
+        for (replica_id, part) in std::mem::take(&mut self.undated) {
+            self.written_by.insert(replica_id, (part, now.latest));
+            self.schedule(replica_id, AT_ONCE);
+        }
+        let before = self.now.replace(now);
+        if before.is_none_or(|it| it.adjustments != now.adjustments || it.earliest > now.earliest) {
+            let waiting = Vec::from_iter(self.due_at.keys().copied());
+            waiting.into_iter().for_each(|replica_id| self.schedule(replica_id, AT_ONCE));
+        }
+    }
+
     pub fn review(
         &mut self,
         catalog: &Catalog,
         changed: impl Iterator<Item = ReplicaId>,
-        now: Timestamp,
         out: &mut Vec<Completion>,
     ) {
+        let now = self.now.unwrap_or(ClusterNow::exactly(Default::default(), Timestamp::MIN));
         let due = self
             .due
             .iter()
-            .take_while(|(due_at, _)| *due_at <= now)
+            .take_while(|(due_at, _)| *due_at <= now.earliest)
             .map(|(_, replica_id)| *replica_id);
         let reminded = std::mem::take(&mut self.reminders[0]);
         self.reminders.rotate_left(1);
         for replica_id in due.chain(changed).chain(reminded).collect::<BTreeSet<_>>() {
             self.reminders.iter_mut().for_each(|replicas| _ = replicas.remove(&replica_id));
             let mut due_at = NEVER;
-            for verdict in judge(catalog, replica_id, now) {
+            for verdict in self.judge(catalog, replica_id, now) {
                 match verdict {
-                    Verdict::NotBefore(time) => due_at = due_at.min(time),
+                    Verdict::Wait(Duration::MAX) => {}
+                    Verdict::Wait(time) => due_at = due_at.min(now.earliest + time),
                     Verdict::Now(completion) => {
                         out.push(completion);
                         self.reminders[TICKS_BETWEEN_REMINDERS - 1].insert(replica_id);
@@ -77,50 +106,98 @@ impl Retainer {
             self.due.insert((due_at, replica_id));
         }
     }
+
+    fn judge(&mut self, catalog: &Catalog, replica_id: ReplicaId, now: ClusterNow) -> Vec<Verdict> {
+        let Some(log) = catalog.logs().get(&replica_id) else {
+            self.written_by.remove(&replica_id);
+            return Vec::new();
+        };
+        let written_by = self.written_by.get(&replica_id).copied();
+        let mut ages = Ages { now, written_by, has_met_the_future: false };
+        let policy = catalog.policy(replica_id);
+        let compaction = policy
+            .compaction
+            .map(|it| judge_compaction(replica_id, log, &it, policy.segment_age(), &mut ages));
+        let expiry = judge_expiry(replica_id, log, &policy.retention, &mut ages);
+        if ages.has_met_the_future && self.now.is_some() {
+            let newest = log.history.extents(log.start..log.committed).map(|(_, it)| it.id).max();
+            self.undated.insert(replica_id, Part { end: log.committed, newest });
+        }
+        [expiry].into_iter().chain(compaction).collect()
+    }
+}
+
+/// What a log held at one moment. Offsets alone would not do, since an unclean election reuses them.
+#[derive(Clone, Copy)]
+struct Part {
+    end: Offset,
+    newest: Option<FileId>,
 }
 
 enum Verdict {
     Now(Completion),
-    NotBefore(Timestamp),
+    Wait(Duration),
 }
 
-fn judge(catalog: &Catalog, replica_id: ReplicaId, now: Timestamp) -> Vec<Verdict> {
-    let Some(log) = catalog.logs().get(&replica_id) else { return Vec::new() };
-    let policy = catalog.policy(replica_id);
-    let compaction = policy
-        .compaction
-        .map(|it| judge_compaction(replica_id, log, &it, policy.segment_age(), now));
-    [judge_expiry(replica_id, log, &policy.retention, now)].into_iter().chain(compaction).collect()
+/// Measures the ages of one replica's segments.
+struct Ages {
+    now: ClusterNow,
+    written_by: Option<(Part, Timestamp)>,
+    has_met_the_future: bool,
+}
+
+impl Ages {
+    /// How long it is until a stamp in the segment has the given age.
+    fn until(&mut self, age: Duration, stamp: Timestamp, segment: &Segment) -> Duration {
+        let known = self
+            .written_by
+            .filter(|(it, _)| segment.end <= it.end && Some(segment.id) <= it.newest);
+        let stamp = known.map_or(stamp, |(_, time)| stamp.min(time));
+        self.has_met_the_future |= known.is_none() && stamp > self.now.latest + MOST_STAMP_LEAD;
+        age.saturating_sub(self.now.age_of(stamp))
+    }
+
+    /// How long it is until a segment is older than `age`. The records of a gap before it would be
+    /// deleted with it, and may have later timestamps than its own.
+    fn until_expiry(&mut self, age: Duration, segment: &Segment, follows_gap: bool) -> Duration {
+        let (age, stamp) = (age.saturating_add(Duration::from_millis(1)), segment.last_appended_at);
+        let by_append = self.until(age, stamp, segment);
+        let at_most = self.until(age.saturating_add(MOST_TIMESTAMP_LEAD), stamp, segment);
+        let by_date = age.saturating_sub(self.now.earliest_wall - segment.greatest_known_time);
+        match follows_gap {
+            true => at_most,
+            false => by_append.max(by_date.min(at_most).min(DATE_CHECK_INTERVAL)),
+        }
+    }
 }
 
 fn judge_expiry(
     replica_id: ReplicaId,
     log: &Log,
     retention: &Retention,
-    now: Timestamp,
+    ages: &mut Ages,
 ) -> Verdict {
     let surplus_end = retention.bytes.map_or(log.start, |limit| surplus_end(log, limit));
-    let (mut before, mut kept_until) = (surplus_end, NEVER);
+    let (mut before, mut kept_for) = (surplus_end, Duration::MAX);
     let (mut held_end, mut follows_gap) = (before, false);
     for (extent, segment) in log.history.extents(before..log.committed) {
+        let Some(age) = retention.age else { break };
         follows_gap |= extent.start > held_end;
         held_end = extent.end;
-        // The records of a gap would be deleted with this segment, and may have later timestamps
-        // than its own.
-        let time =
-            if follows_gap { segment.latest_plausible_time() } else { segment.retention_time() };
         // An empty segment has no time. It and any gap before it expire with the next segment that
         // has a batch.
-        let Some(time) = time else { continue };
-        let expires_at = retention.age.map_or(NEVER, |age| after(time, age));
-        if expires_at >= now {
-            kept_until = expires_at;
+        if segment.batch_bytes == 0 {
+            continue;
+        }
+        let wait = ages.until_expiry(age, segment, follows_gap);
+        if !wait.is_zero() {
+            kept_for = wait;
             break;
         }
         (before, follows_gap) = (extent.end, false);
     }
     if before == log.start {
-        return Verdict::NotBefore(kept_until);
+        return Verdict::Wait(kept_for);
     }
     Verdict::Now(Completion::Expired { replica_id, before, retention: *retention })
 }
@@ -148,41 +225,36 @@ fn judge_compaction(
     log: &Log,
     compaction: &Compaction,
     segment_age: Duration,
-    now: Timestamp,
+    ages: &mut Ages,
 ) -> Verdict {
     let from = log.marks.clean.max(log.start);
     let (mut before, mut dirty_bytes, mut clean_bytes) = (from, 0, log.history.bytes());
-    let (mut ripe_at, mut overdue_at) = (None, NEVER);
+    let (mut ripe_in, mut overdue_in) = (None, Duration::MAX);
     let mut extents = log.history.extents(from..log.committed).peekable();
     while let Some((extent, segment)) = extents.next() {
         let is_open = segment.origin == Origin::Append && extents.peek().is_none();
-        let ends_at = if is_open { after(segment.first_appended_at, segment_age) } else { AT_ONCE };
-        // Without `min.compaction.lag.ms` the time is ignored, so that a timestamp from a wrong
-        // clock delays nothing.
-        let lag = Some(compaction.min_age).filter(|lag| !lag.is_zero());
-        let may_begin_at =
-            ends_at.max(lag.map_or(AT_ONCE, |it| after(segment.last_appended_at, it)));
+        let open_for = if is_open { segment_age } else { Duration::ZERO };
+        let may_begin_in = ages
+            .until(open_for, segment.first_appended_at, segment)
+            .max(ages.until(compaction.min_age, segment.last_appended_at, segment));
         clean_bytes = clean_bytes.saturating_sub(segment.size());
-        if extent.start > before && ripe_at.is_none() {
+        if extent.start > before && ripe_in.is_none() {
             break;
-        } else if ripe_at.is_none() && may_begin_at <= now {
+        } else if ripe_in.is_none() && may_begin_in.is_zero() {
             (before, dirty_bytes) = (extent.end, dirty_bytes + segment.size());
-            overdue_at = overdue_at.min(after(segment.first_appended_at, compaction.max_age));
+            let own = ages.until(compaction.max_age, segment.first_appended_at, segment);
+            overdue_in = overdue_in.min(own);
         } else {
-            ripe_at.get_or_insert(may_begin_at);
+            ripe_in.get_or_insert(may_begin_in);
         }
     }
     let needed = u64::from(compaction.dirty_thousandths) * (clean_bytes + dirty_bytes);
-    if before > from && (1000 * dirty_bytes >= needed || overdue_at <= now) {
+    if before > from && (1000 * dirty_bytes >= needed || overdue_in.is_zero()) {
         return Verdict::Now(Completion::Compactable {
             replica_id,
             before,
             compaction: *compaction,
         });
     }
-    Verdict::NotBefore(ripe_at.unwrap_or(NEVER).min(overdue_at))
-}
-
-fn after(time: Timestamp, duration: Duration) -> Timestamp {
-    Timestamp::new(time.get().saturating_add(duration.as_millis().try_into().unwrap_or(i64::MAX)))
+    Verdict::Wait(ripe_in.unwrap_or(Duration::MAX).min(overdue_in))
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use hawser_format::FeatureLevel;
 use hawser_model::metadata::{Position, Witness};
-use hawser_model::{DiskId, Now};
+use hawser_model::{ClusterNow, DiskId, Now};
 use hawser_model::{
     LeaderEpoch, MetadataLogId, NodeId, Offset, PartitionId, ReplicaId, Timestamp, TopicId,
 };
@@ -130,7 +130,7 @@ impl Rig {
     }
 
     pub fn work(&mut self, work_queue: WorkQueue) -> bool {
-        self.disk.as_ref().unwrap().submit(Command::SetTime(self.now.wall));
+        self.submit(Command::SetTime(ClusterNow::exactly(self.now.instant, self.now.wall)));
         self.disk.as_ref().unwrap().work(work_queue, self.now, &mut self.heard)
     }
 

@@ -137,7 +137,7 @@ impl Checks {
                 || record.key.is_some() && history.from(record.offset).any(replaces)
         };
         let is_spent = || {
-            let first_pass = appended_at + lag.saturating_sub(self.time.leeway());
+            let first_pass = appended_at + lag;
             (is_marker(entry) || record.value.is_none())
                 && policies().any(|(it, until)| {
                     self.time.had_passed(it.tombstone_retention, first_pass, until)

@@ -91,8 +91,6 @@ impl Checks {
         }
         let applied = metadata.cluster.brokers().map(|it| metadata.applied.get(&it.broker_epoch));
         let applied: Vec<Position> = applied.map(|it| it.copied().unwrap_or_default()).collect();
-        let reached = applied.iter().filter(|it| it.term == metadata.cluster.position.term).count();
-        self.follow_handover(2 * reached > applied.len());
         self.end_policies_replaced_by(applied.iter().map(|it| it.index).min().unwrap_or_default());
     }
 
@@ -146,7 +144,8 @@ impl Checks {
         );
         if next.position.term > before.position.term {
             self.coverage.count("metadata: new term");
-            self.controller_became_active();
+            let is_amid_wrong_clocks = self.time.nodes_with_wrong_clocks().count() > 2;
+            self.coverage.count_if(is_amid_wrong_clocks, "clock: a takeover amid wrong clocks");
         }
         self.count_right_clocks();
         self.note_policies();

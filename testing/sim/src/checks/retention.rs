@@ -3,8 +3,9 @@
 //! # Invariant
 //!
 //! No start is published, given to a disk or told to a client that passes a record unless a client
-//! asked for its deletion, it is truly older than `retention.ms`, or at least `retention.bytes`
-//! follow it. What a disk or a broker says has expired counts for nothing.
+//! asked for its deletion, it was truly appended `retention.ms` ago and is that old by its
+//! timestamp, or at least `retention.bytes` follow it. What a disk or a broker says has expired
+//! counts for nothing.
 
 use std::time::Duration;
 
@@ -74,8 +75,27 @@ impl Checks {
             }
             _ => wall(appended_at),
         };
-        let age = wall(at + self.time.leeway()) - dated;
-        appended_at <= at && policy.retention.is_some_and(|limit| age >= limit.as_millis() as i128)
+        let age = wall(at + self.time.lead_of_the_date()) - dated;
+        let is_past = |limit: Duration| {
+            self.time.had_passed(limit, appended_at, at) && age >= limit.as_millis() as i128
+        };
+        policy.retention.is_some_and(is_past)
+    }
+
+    /// The partitions whose records are all due to expire within `wait`, if no more are written.
+    pub fn due_within(&self, wait: Duration) -> Vec<(PartitionId, Duration, Offset)> {
+        let now = FIRST_WALL_MILLIS + self.time.now().as_millis() as i64;
+        let due = self.cluster().partitions().filter_map(|(id, _)| {
+            let (policy, _) = self.policies(id.topic).last()?;
+            let retention = policy.retention.filter(|it| policy.deletes && *it <= wait)?;
+            let history = self.history(id)?;
+            // What compaction has emptied has no age, and goes only with a later batch.
+            let last =
+                history.from(history.start).filter(|it| !self.may_lack_whole(id, it)).last()?;
+            let is_past = |it: &Entry| it.contents.max_timestamp.get() <= now;
+            history.from(Offset::ZERO).all(is_past).then_some((id, retention, last.end()))
+        });
+        due.collect()
     }
 }
 

@@ -45,6 +45,10 @@ fn die(sim: &mut Sim, bay: Bay, death: Death, within_operations: u64) {
 
 pub fn pause(sim: &mut Sim, node: NodeId, lasts: Duration) {
     sim.coverage().count("fault: pause");
+    if sim.dice.chance(0.3) {
+        sim.coverage().count("fault: machine suspended");
+        sim.suspend(node);
+    }
     sim.pause(node);
     sim.after(lasts, move |sim| sim.resume(node));
 }

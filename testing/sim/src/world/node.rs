@@ -59,10 +59,22 @@ impl Sim {
         }
     }
 
+    /// A pause during which the machine's monotonic clock stands still.
+    pub fn suspend(&mut self, id: NodeId) {
+        let now = self.now();
+        if let Some(process) = &mut self.node(id).process {
+            info!("suspend node {id}");
+            process.suspended_at.get_or_insert(now);
+        }
+        self.pause(id);
+    }
+
     pub fn resume(&mut self, id: NodeId) {
         let process = self.node(id).process.as_mut();
         let Some(backlog) = process.and_then(|process| process.backlog.take()) else { return };
         info!("resume node {id}");
+        let (now, process) = (self.now(), self.process(id));
+        process.time_suspended += now - process.suspended_at.take().unwrap_or(now);
         // Its timers may well fire before it has read what is waiting.
         if self.dice.chance(0.5) {
             self.step(id);

@@ -43,6 +43,9 @@ pub struct Process {
     pub located: Set<NodeId>,
     /// What its monotonic clock showed when the simulation began.
     pub clock_origin: Instant,
+    /// Its monotonic clock has stood still since then, and for that long before.
+    pub suspended_at: Option<Time>,
+    pub time_suspended: Duration,
     pub next_step: Option<Time>,
     /// While it is paused, what has come due.
     pub backlog: Option<Vec<Action>>,
@@ -121,9 +124,11 @@ impl Sim {
 
     pub(crate) fn clocks(&self, id: NodeId) -> Now {
         let node = &self.nodes[&id];
-        let origin = node.process.as_ref().map_or(Instant::default(), |it| it.clock_origin);
+        let instant = node.process.as_ref().map_or(Instant::default() + self.now(), |it| {
+            it.clock_origin + (it.suspended_at.unwrap_or(self.now()) - it.time_suspended)
+        });
         let wall = Timestamp::new(self.true_wall_time().get() + node.wall_skew_millis);
-        Now { instant: origin + self.now(), wall }
+        Now { instant, wall }
     }
 
     pub fn true_wall_time(&self) -> Timestamp {

@@ -5,9 +5,11 @@ use std::time::Duration;
 use hawser_model::metadata::Topic;
 use hawser_protocol::batch::Builder;
 use hawser_protocol::peer::control::FromController;
+use hawser_protocol::peer::transaction::Protocol;
 
 use crate::groups::{commit_offset, coordinate, fetch_offset};
 use crate::stage::*;
+use crate::transactions::Truck;
 
 const DAY_MS: i64 = 86_400_000;
 
@@ -106,7 +108,7 @@ fn records_still_expire_while_the_leaders_clock_is_wrong() {
 }
 
 #[test]
-fn records_that_expire_while_no_controller_runs_are_deleted_once_one_does() {
+fn the_time_for_which_no_controller_runs_delays_expiry_by_no_more_than_its_length() {
     let mut sim = Sim::with(Setup::default());
     let scans = sim.create_partition_with([A, B, C], &[("retention.ms", "10000")]);
     sim.skew_clock(A, -10 * DAY_MS);
@@ -117,6 +119,8 @@ fn records_that_expire_while_no_controller_runs_are_deleted_once_one_does() {
     sim.run_for(seconds(15));
     assert_eq!(sim.consume(scans), ["short-lived"]);
     start_all(&mut sim);
+    sim.run_for(seconds(9));
+    assert_eq!(sim.start_offset(scans), 0);
     sim.run_for(seconds(6));
     assert_eq!(sim.start_offset(scans), 1);
 }
@@ -143,7 +147,6 @@ fn heartbeats_that_reach_a_new_controller_late_do_not_make_records_expire_early(
     sim.clear(delay);
     sim.run_for(seconds(3));
 
-    // While every clock is behind, the record is stamped by the controller's steady time.
     skew(&mut sim, &nodes, -10 * DAY_MS);
     sim.run_for(seconds(1));
     sim.write(&stamped_now(&sim, scans, "parcel-17"));
@@ -187,4 +190,139 @@ fn a_controller_whose_handover_fails_does_not_take_a_leap_for_an_outage() {
 
     assert_eq!(sim.cluster().position.term, term);
     assert_eq!(sim.consume(scans), ["parcel-17"]);
+}
+
+fn controllers(sim: &Sim) -> Vec<NodeId> {
+    sim.nodes().filter(|node| ![A, B, C].contains(node)).collect()
+}
+
+fn skew_all(sim: &mut Sim, millis: i64) {
+    sim.nodes().for_each(|node| sim.skew_clock(node, millis));
+}
+
+/// To the nodes, this is an outage of a day.
+fn come_back_a_day_later(sim: &mut Sim) {
+    sim.run_for(seconds(2));
+    sim.kill(A, Blackout);
+    skew_all(sim, DAY_MS);
+    start_all(sim);
+    sim.run_for(seconds(5));
+    sim.run_until_settled();
+}
+
+/// Asserts that the one record of a partition is there after `kept`, and gone `within` more.
+fn expires_after(sim: &mut Sim, scans: PartitionId, kept: Duration, within: Duration) {
+    sim.run_for(kept);
+    assert_eq!(sim.start_offset(scans), 0);
+    sim.run_for(within);
+    assert_eq!(sim.start_offset(scans), 1);
+}
+
+#[test]
+fn a_leap_of_all_clocks_as_the_controller_changes_deletes_nothing() {
+    let mut sim = Sim::with(Setup::default());
+    let scans = sim.create_partition_with([A, B, C], &[("retention.ms", "30000")]);
+    sim.write(&stamped_now(&sim, scans, "parcel-17"));
+
+    skew_all(&mut sim, 240_000);
+    controllers(&sim).into_iter().for_each(|node| sim.kill(node, Crash));
+    start_all(&mut sim);
+
+    expires_after(&mut sim, scans, seconds(29), seconds(8));
+}
+
+#[test]
+fn a_record_that_is_dated_long_ago_is_kept_for_its_whole_retention() {
+    let mut sim = Sim::with(Setup::default());
+    let scans = sim.create_partition_with([A, B, C], &[("retention.ms", "10000")]);
+    let long_ago = sim.true_wall_time() - seconds(1_000_000);
+    let batch = Builder::new().record(long_ago, None, Some(b"parcel-17")).finish();
+    sim.write(&Parcel { partition: scans, batch });
+
+    expires_after(&mut sim, scans, seconds(9), seconds(4));
+}
+
+#[test]
+fn a_confirmed_outage_ages_what_was_written_before_it_and_nothing_else() {
+    let mut sim = Sim::with(Setup::default());
+    let scans = sim.create_partition_with([A, B, C], &[("retention.ms", "70000")]);
+    let later = sim.create_partition_with([A, B, C], &[("retention.ms", "70000")]);
+    sim.write(&stamped_now(&sim, scans, "before"));
+    sim.run_for(seconds(2));
+    sim.kill(A, Blackout);
+    sim.run_for(seconds(75));
+    start_all(&mut sim);
+    sim.run_for(seconds(5));
+    sim.run_until_settled();
+
+    // The clocks fall back to the time of the outage, as those without a battery do.
+    skew_all(&mut sim, -80_000);
+    sim.run_for(seconds(1));
+    sim.write(&stamped_now(&sim, later, "after"));
+    skew_all(&mut sim, 0);
+    sim.run_for(seconds(1));
+    assert_eq!(sim.start_offset(scans), 0);
+    sim.operate(Operation::TrustClocks).unwrap();
+    sim.run_for(seconds(5));
+
+    assert_eq!([scans, later].map(|it| sim.start_offset(it)), [1, 0]);
+    expires_after(&mut sim, later, seconds(60), seconds(10));
+}
+
+#[test]
+fn after_an_outage_new_records_bear_the_date_and_expire_on_time() {
+    let mut sim = Sim::with(Setup::default());
+    let configs = [("retention.ms", "10000"), ("message.timestamp.type", "LogAppendTime")];
+    let scans = sim.create_partition_with([A, B, C], &configs);
+    come_back_a_day_later(&mut sim);
+
+    sim.write(&stamped_now(&sim, scans, "parcel-17"));
+
+    let date = sim.consume_batches(scans)[0].header.contents.max_timestamp;
+    assert!(date.distance(sim.true_wall_time().plus_millis(DAY_MS)) < seconds(1));
+    expires_after(&mut sim, scans, seconds(9), seconds(4));
+}
+
+#[test]
+fn after_an_outage_a_transaction_times_out_however_often_its_coordinator_moves() {
+    let (mut sim, scans, _) = three_replicas_in(crate::groups::setup());
+    let log = coordinate(&mut sim, Topic::TRANSACTIONS);
+    come_back_a_day_later(&mut sim);
+    let mut truck = Truck::new(&mut sim, "truck", Protocol::V2, scans);
+    truck.write(&mut sim, "left open").unwrap();
+
+    // Its timeout is 20 s.
+    let began = sim.now();
+    while sim.now() - began < seconds(24) {
+        sim.run_for(seconds(3));
+        let coordinator = sim.leader(log).unwrap();
+        sim.kill(coordinator, Crash);
+        sim.run_until_led_by_another_than(log, coordinator);
+        sim.start(coordinator);
+        sim.run_until_settled();
+    }
+
+    assert_eq!(truck.bounds(&mut sim), [2, 2]);
+}
+
+#[test]
+fn what_a_leader_writes_as_it_wakes_from_a_suspension_is_kept_for_its_whole_retention() {
+    let mut sim = Sim::with(Setup::default());
+    let configs = [("retention.ms", "20000"), ("min.insync.replicas", "1")];
+    let scans = sim.create_partition_with([A], &configs);
+    sim.run_for(seconds(2));
+    let silence =
+        sim.lose(|packet| packet.to == A && matches!(packet.message, Some(Message::ToBroker(_))));
+    sim.suspend(A);
+    sim.run_for(seconds(15));
+    sim.resume(A);
+    assert_eq!(sim.write_at(A, &stamped_now(&sim, scans, "parcel-17")), Ok(0));
+
+    // The controller keeps what the broker finds out, so the broker need not.
+    sim.clear(silence);
+    sim.run_for(seconds(3));
+    sim.kill(A, Crash);
+    sim.start(A);
+
+    expires_after(&mut sim, scans, seconds(16), seconds(6));
 }

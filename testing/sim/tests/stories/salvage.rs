@@ -50,6 +50,30 @@ fn what_two_emptied_controllers_decided_alone_is_taken_back_from_the_brokers() {
 }
 
 #[test]
+fn records_expire_late_and_not_early_when_the_cluster_time_is_lost() {
+    let mut sim = Sim::with_brokers(3);
+    let scans = sim.create_partition_with([A, B, C], &[("retention.ms", "30000")]);
+    // An outage leaves the cluster time a day behind the date, at which it will begin again.
+    sim.kill(A, Blackout);
+    sim.nodes().for_each(|node| sim.skew_clock(node, 86_400_000));
+    start_all(&mut sim);
+    sim.run_for(seconds(5));
+    sim.run_until_settled();
+    sim.write(&Parcel::plain(scans, "parcel-17"));
+
+    lose(&mut sim, &CONTROLLERS);
+    start_all(&mut sim);
+    assert!(carries_on(&mut sim));
+    sim.run_for(seconds(2));
+    sim.kill(A, Blackout);
+    start_all(&mut sim);
+    sim.run_for(seconds(15));
+    assert_eq!(sim.consume(scans), ["parcel-17"]);
+    sim.run_for(seconds(25));
+    assert_eq!(sim.start_offset(scans), 1);
+}
+
+#[test]
 fn every_controller_may_lose_its_disk_while_the_brokers_run_and_again_afterwards() {
     let (mut sim, scans, mut truck) = three_replicas();
     for value in ["first", "second"] {

@@ -54,7 +54,7 @@ impl EventText {
             [] => Self::new(Severity::Recovery, "the nodes' clocks agree again".to_owned(), ""),
             all => Self::new(
                 Severity::Warning,
-                "the nodes' clocks disagree with each other or with the cluster time".to_owned(),
+                "the nodes' clocks disagree with each other, or show an outage".to_owned(),
                 list(all),
             ),
         }

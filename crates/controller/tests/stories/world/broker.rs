@@ -101,7 +101,12 @@ impl Broker {
         let run = self.run.as_ref().expect("only a running broker speaks");
         let to = run.active.filter(|_| now - run.answered_at < CALL_EVERYONE_AFTER);
         let witness_report = WitnessReport::Seen(self.witness);
-        let clock = ClockReading { wall: super::at(now).wall, boot: run.boot, taken_at: now };
+        let clock = ClockReading {
+            wall: super::at(now).wall,
+            boot: run.boot,
+            taken_at: now,
+            suspension: Default::default(),
+        };
         let Some(broker_epoch) = self.broker_epoch() else {
             let address = Address { host: self.host.clone(), port: 1 };
             let (boot, replaces, rack) = (run.boot, run.replaces, self.rack.clone());

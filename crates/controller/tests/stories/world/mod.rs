@@ -56,6 +56,7 @@ pub struct Process {
     store: Store,
     boot: u64,
     alarm: Instant,
+    last_sync_begins_at: Instant,
     disk_free_at: Instant,
 }
 
@@ -77,7 +78,14 @@ impl World {
         let contact = |&id| metadata::Controller::voter(id, peer_address(id));
         let contacts = voter.contacts.iter().map(contact).collect();
         let controller = Controller::new(id, contacts, settings, stored, boot, at(now));
-        voter.process = Some(Process { controller, store, boot, alarm: now, disk_free_at: now });
+        voter.process = Some(Process {
+            controller,
+            store,
+            boot,
+            alarm: now,
+            last_sync_begins_at: now,
+            disk_free_at: now,
+        });
     }
 
     /// Stops a node without anybody noticing, as a power cut would.
@@ -198,7 +206,11 @@ impl World {
     fn write(&mut self, id: NodeId, write: Write) {
         let voter = self.controllers.get_mut(&id).expect("it is a controller");
         let process = voter.process.as_mut().expect("it is running");
-        process.disk_free_at = process.disk_free_at.max(self.now) + voter.sync_time;
+        // As on a real node, all the writes that wait for the disk share its next fsync.
+        if process.last_sync_begins_at <= self.now {
+            process.last_sync_begins_at = process.disk_free_at.max(self.now);
+            process.disk_free_at = process.last_sync_begins_at + voter.sync_time;
+        }
         let (at, boot) = (process.disk_free_at, process.boot);
         self.schedule(at, id, Happening::Write { boot, write });
     }

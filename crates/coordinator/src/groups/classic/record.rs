@@ -69,6 +69,8 @@ impl Classic {
             _ => {
                 let extras = record.read_extras()?;
                 record.read_value(VALUE, |from| self.read(from, extras))?;
+                let changed_at = &mut self.generation.changed_at;
+                *changed_at = changed_at.map(|date| record.stamp_of(date));
             }
         }
         Ok(())
@@ -79,12 +81,13 @@ impl Classic {
             &self.generation;
         let members = Vec::from_iter(self.members.iter().filter(|(_, member)| !member.is_new));
         let mut extras = ClassicGroupExtras { phase: *phase, members: Vec::new() };
+        let changed_at = key.date_of(changed_at.expect("a group that has changed knows when"));
         let record = key.with_value(VALUE, |to| {
             to.string(Some(protocol_type));
             to.i32(*number);
             to.string((!protocol.is_empty()).then_some(protocol));
             to.string((!leader.is_empty()).then_some(leader));
-            to.i64(changed_at.expect("a group that has changed knows when").get());
+            to.i64(changed_at.get());
             to.array(members, |to, (id, member)| {
                 extras.members.push(write_member(to, id, &member.profile, protocol));
             });

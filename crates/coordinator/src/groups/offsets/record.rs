@@ -25,6 +25,7 @@ hawser_format::schema! {
 impl Stored {
     pub fn write(&self, key: Record) -> Record {
         let Committed { offset, leader_epoch, ref metadata, at, retention } = self.committed;
+        let at = key.date_of(at);
         let record = key.with_value(if retention.is_some() { EXPIRING } else { USUAL }, |to| {
             to.i64(offset);
             if retention.is_none() {
@@ -47,7 +48,7 @@ impl Stored {
             let metadata = from.nullable_string()??.to_string();
             let at = Timestamp::new(from.i64()?);
             let retention = if expires { Some(Timestamp::new(from.i64()?) - at) } else { None };
-            Some(Committed { offset, leader_epoch, metadata, at, retention })
+            Some(Committed { offset, leader_epoch, metadata, at: record.stamp_of(at), retention })
         })?;
         let OffsetExtras { topic } = record.read_extras()?;
         Ok(Self { topic, committed })

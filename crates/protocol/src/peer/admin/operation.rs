@@ -44,7 +44,7 @@ pub enum Operation {
     RemoveController(NodeId),
     /// Evens out brokers and disks now, even if the balancer is off.
     Rebalance,
-    /// Sets the cluster time to what a majority of the nodes' clocks say, however far off that is.
+    /// Adds the last outage, as the wall clocks measure it, to the age of what was written before it.
     TrustClocks,
     /// Raises the cluster's feature level, if every node supports the new one. It cannot be undone.
     RaiseFeatureLevel(u16),

@@ -56,8 +56,8 @@ impl FeatureStatus {
 pub struct ClockStatus {
     /// The brokers, and perhaps the active controller, whose clocks differ from the median.
     pub wrong_clocks: Vec<WrongClock>,
-    /// How far the majority's clocks are ahead of the cluster time, in milliseconds, after they all
-    /// jumped or the cluster was stopped for long. Negative if they are behind it.
+    /// For how many milliseconds the cluster has lately not been running, if the wall clocks are
+    /// right. An operator has yet to confirm that.
     pub leap_ms: Option<i64>,
 }
 
@@ -81,9 +81,9 @@ impl ClockStatus {
         });
         let leap = self.leap_ms.map(|ms| {
             format!(
-                "The nodes' clocks are {} the cluster time, because they all jumped or the \
-                 cluster was stopped. Retention and expiry run that much late until the gap has \
-                 closed, within a day. If the clocks are right, `hawser trust-clocks` closes it now.",
+                "The nodes' clocks are {} the time for which the cluster has been seen running, \
+                 because it was stopped or they all jumped. What was written before expires that \
+                 much late. If the clocks are right, `hawser trust-clocks` adds the outage to its age.",
                 describe(ms)
             )
         });

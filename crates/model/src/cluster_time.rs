@@ -1,0 +1,119 @@
+//! The *cluster time*, by which the age of everything that expires is measured.
+//!
+//! It begins at the date on which the cluster was founded, and then counts the time for which a
+//! controller has been active, on that controller's monotonic clock. No wall clock ever moves it,
+//! so each outage leaves it further behind the date.
+//!
+//! # Invariant
+//!
+//! [`ClusterNow::age_of`] a stamp is no more than the time that has truly passed since that stamp
+//! was [`ClusterNow::latest`] on any broker.
+
+use std::time::Duration;
+
+use crate::time::{Instant, Timestamp};
+
+/// A broker's view of the time.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ClusterNow {
+    /// The broker's own monotonic clock.
+    pub instant: Instant,
+    /// A lower bound on the cluster time, up to which ages are counted.
+    pub earliest: Timestamp,
+    /// An upper bound on the cluster time. Whatever will expire is stamped with it.
+    pub latest: Timestamp,
+    pub adjustments: AgeAdjustments,
+    /// The date, for the timestamps that clients see. Nothing expires by it.
+    pub wall: Timestamp,
+    /// The date that most nodes' clocks have reached. A record is kept until it is old by this too.
+    pub earliest_wall: Timestamp,
+}
+
+/// The stamps whose age is more or less than the cluster time that has passed since.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct AgeAdjustments {
+    /// Nothing counts as older than this. Stamps from before it were made by metadata that is lost.
+    pub began_at: Timestamp,
+    /// A broker's monotonic clock stood still, so these stamps may be too early.
+    pub suspension: Interruption,
+    /// An outage that an operator has confirmed, which adds to the age of what came before it.
+    pub outage: Interruption,
+}
+
+/// A span of time that a clock missed, and that concerns the stamps before a certain one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Interruption {
+    pub stamps_before: Timestamp,
+    pub length: Duration,
+}
+
+impl ClusterNow {
+    /// A cluster time that is known exactly, and equals the date.
+    pub fn exactly(instant: Instant, time: Timestamp) -> Self {
+        let adjustments = AgeAdjustments::default();
+        Self { instant, earliest: time, latest: time, adjustments, wall: time, earliest_wall: time }
+    }
+
+    /// How much time has certainly passed since something was stamped.
+    pub fn age_of(self, stamp: Timestamp) -> Duration {
+        let AgeAdjustments { began_at, suspension, outage } = self.adjustments;
+        let stamp = stamp.max(began_at);
+        let stamp = stamp.max((stamp + suspension.length).min(suspension.stamps_before));
+        let added = if stamp < outage.stamps_before { outage.length } else { Duration::ZERO };
+        (self.earliest - stamp).saturating_add(added)
+    }
+
+    /// The date of a stamp, for display. It is too late by any outage that has come since.
+    pub fn date_of(self, stamp: Timestamp) -> Timestamp {
+        stamp.plus_millis(self.wall_lead_ms())
+    }
+
+    /// How far the date is ahead of the cluster time.
+    pub fn wall_lead_ms(self) -> i64 {
+        self.wall.millis_after(self.latest)
+    }
+}
+
+impl Interruption {
+    /// A suspension that makes no stamp older than either of these does.
+    pub fn covering(self, other: Self) -> Self {
+        let stamps_before = self.stamps_before.max(other.stamps_before);
+        Self { stamps_before, length: self.length.max(other.length) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn age_s(adjustments: AgeAdjustments, stamp_s: i64) -> u64 {
+        let now = ClusterNow::exactly(Instant::default(), at(1000));
+        ClusterNow { adjustments, ..now }.age_of(at(stamp_s)).as_secs()
+    }
+
+    fn at(seconds: i64) -> Timestamp {
+        Timestamp::new(1000 * seconds)
+    }
+
+    fn interruption(before_s: i64, length_s: u64) -> Interruption {
+        Interruption { stamps_before: at(before_s), length: Duration::from_secs(length_s) }
+    }
+
+    #[test]
+    fn an_outage_ages_only_what_came_before_it() {
+        let adjustments = AgeAdjustments { outage: interruption(900, 5000), ..Default::default() };
+        assert_eq!([899, 900].map(|it| age_s(adjustments, it)), [5101, 100]);
+    }
+
+    #[test]
+    fn a_stamp_that_a_suspension_may_have_made_early_gains_nothing_from_an_outage_within_it() {
+        let (suspension, outage) = (interruption(950, 100), interruption(900, 5000));
+        let adjustments = AgeAdjustments { suspension, outage, ..Default::default() };
+        assert_eq!([700, 850, 940, 960].map(|it| age_s(adjustments, it)), [5200, 50, 50, 40]);
+    }
+
+    #[test]
+    fn nothing_is_older_than_the_cluster_time_itself() {
+        assert_eq!(age_s(AgeAdjustments { began_at: at(990), ..Default::default() }, 5), 10);
+    }
+}

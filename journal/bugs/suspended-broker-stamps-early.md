@@ -1,0 +1,15 @@
+# What a broker wrote on waking from a suspension expired early
+
+Fixed. Lost data. The review's faults 5.
+
+**How it showed.** In the simulator, a record with a retention of 2.1 s went after 0.5 s. Its leader had been suspended for 2.9 s, and still led.
+
+**Cause.** A broker carries the time for its stamps forward on its monotonic clock, which had stood still.
+
+**Fix.** The controller's next answer shows the broker how much it missed. From then on it counts every earlier stamp as that much later, and tells the controller,
+which stores that and tells the other brokers. [One case remains](../uptime.md#what-it-cannot-do) that no broker can tell from a crash.
+
+**Cost.** After a suspension, all that was written before expires late by the longest suspension so far. At level 2 the controller keeps this only in memory, and
+the broker repeats it for as long as it runs.
+
+**Tests.** `what_a_leader_writes_as_it_wakes_from_a_suspension_is_kept_for_its_whole_retention` fails on the old code. Three in ten of the simulator's pauses are suspensions.
