@@ -16,20 +16,25 @@ The leader is, in this order (`crates/controller/src/rules/election.rs`):
 
 1. An in-sync or eligible holder that kept running or stopped cleanly. Clean means that the disk's
    shutdown mark names the last run that attached it. Healthy ones come before stalled, full or stopping ones.
-2. Otherwise the doubtful holder that has come furthest (epoch, then length), once every holder that is
-   not known to be gone has reported. After 30 s two suffice. One does only if all others are gone.
-   It must not be short of any commit that a [witness](#witnesses) knew of.
-3. Otherwise nobody, and `hawser status` says for whom the partition waits.
+2. Otherwise any replica that reaches a [commit bound](#witnesses).
+3. Otherwise the doubtful holder that has come furthest (epoch, then length), once every holder that is
+   not known to be gone has reported. It must not be short of any commit that a [witness](#witnesses) knew of.
+   Two reports suffice only after `controller.comparison_wait`, which is unset by default.
+4. Otherwise nobody, and `hawser status` says for whom the partition waits.
 
-Gone means a replaced disk, a removed broker, or a failed disk whose broker still runs 5 s into the vacancy.
-At first any failed disk was gone, until a torture story lost records: a power cut made two brokers report
-their disks failed as they died, and the third, put back by a second, led alone.
+Gone means a replaced disk, or a disk or broker that an operator has removed. At first any failed disk was gone, and then one whose broker
+still ran after 5 s, and two reports sufficed after 30 s. [Each of those lost records](bugs/old-disks-lead-without-the-intact-one.md).
+
+A winner that was not compared with every holder [skips offsets](bugs/offsets-refilled-after-a-crash.md). The skip is made of empty batches, because
+every part of the system and every client already knows those from compaction. Only reasoned about: a hole in the log, which would have
+needed a new case in the tail, the catalog, backfill and the fetch; and copying a returning replica's records into the skip, which would show
+one reader a record where another had been shown none.
 
 A disk that opens behind its noted position, or admits to damage, holds nothing. Positions are noted every 2 s.
 
 Only reasoned about: trusting any restarted copy, since we sync before we acknowledge (one old disk
-then loses records, as the model shows); and always waiting for every holder (one dead machine then
-blocks a cluster's restart).
+then loses records, as the model shows). Waiting for every holder means that one dead machine blocks a cluster's restart
+until an operator removes it. We avoided that at first, and now accept it.
 
 ## Witnesses
 
@@ -42,6 +47,10 @@ election clears the floor.
 
 A sound holder has every commit, so no witness can bar it. That is why the floor is what was *committed*, and not what the witness
 *had*: followers often have records that a leader's disk never got. The model finds a sound copy barred by that.
+
+The same report gives a **commit bound**: the last batch that can have been committed. For a leader that is its high watermark, and for a follower its log end.
+Nothing commits without a holder, so the bound stands until that holder is released or its disk is opened again. A replica that has that very batch has every record,
+and leads without waiting for anybody.
 
 The price is that followers hear of a commit up to 50 ms after the producer. We first thought that too short to matter. But with many
 partitions, some quiet one has its only lost write in that moment. A disk goes back as a whole, so one doubtful copy that is short
@@ -61,18 +70,12 @@ Call a disk *quietly old* if it was put back to an earlier state that is not beh
 it lost the last 2 s or so, or what was written while no controller was active. A disk that lies about
 its syncs is the same thing.
 
-Acknowledged records are lost without an operator's command only when no trusted holder can be reached,
-**every copy that is compared is quietly old**, and no witness shows that:
-
-1. All holders are quietly old.
-2. Some are quietly old, and all the others are gone or known to be old. Either their brokers went down with their disks, or
-   the old disk lacks nothing that they had heard to be committed, in any partition that it is compared for.
-3. Two are quietly old, and the rest stay away for 30 s.
+Acknowledged records are lost without an operator's word only when no trusted holder can be reached, **every holder is quietly old, replaced or
+known to be old**, and no witness shows that. Their offsets are used again only if every holder that is left is quietly old, and none was replaced.
 
 Each takes two bad disks of one partition, unless the topic asked for one copy or for
 `min.insync.replicas=1`. Any number of emptied disks, with no quietly old one, never gives a wrong
-leader. In the third case, and with a failed disk that returns, a copy that knows more was committed stops,
-keeps its bytes and is shown by `hawser status`.
+leader. A copy that returns and knows that more was committed stops, keeps its bytes and is shown by `hawser status`.
 
 ## An unclean election of a copy with gaps
 

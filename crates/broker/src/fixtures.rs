@@ -40,6 +40,8 @@ pub fn partition() -> Partition {
         known_committed: Default::default(),
         start: Default::default(),
         written_off: None,
+        evidence: Default::default(),
+        skips: Vec::new(),
         moving: None,
     }
 }
@@ -51,7 +53,7 @@ pub fn batch() -> Submitted {
 pub fn leader_of(partition: &Partition) -> LocalReplica {
     let log = Log::create(REPLICA, SCANS, Settings::default().log_limits());
     let mut replica = LocalReplica::new(REPLICA, SCANS, log);
-    replica.assign(partition, true);
+    replica.assign(partition, true, Timestamp::default());
     replica
 }
 

@@ -47,7 +47,17 @@ impl RecoveredDisk {
     pub(crate) fn arrival(&self, path: String, disk_session: Nonce) -> OpenedDisk {
         let &Self { disk, position, closed_by, lossy, .. } = self;
         let (corrupt, without_state) = (self.corrupt.clone(), self.without_state.clone());
-        OpenedDisk { disk, path, disk_session, position, closed_by, lossy, corrupt, without_state }
+        OpenedDisk {
+            disk,
+            path,
+            disk_session,
+            position,
+            closed_by,
+            lossy,
+            corrupt,
+            without_state,
+            damaged_end: false,
+        }
     }
 
     /// Whether the disk has seen later metadata than `cluster`, or that of another metadata log.

@@ -4,12 +4,13 @@
 //! # Invariant
 //!
 //! These functions keep the invariant of [`Partition`]: a replica becomes a holder only when its
-//! leader proposes it. It stops being one only when its leader proposes that, on proof that it lost
-//! data, or by being removed while enough others are in sync. The functions raise the leader epoch
+//! leader proposes it, or on proof that it has every committed record. It stops being one only when
+//! its leader proposes that, or on proof that it lost data. The functions raise the leader epoch
 //! whenever the leader changes. The caller raises the partition epoch if anything changed.
 //!
 //! They know nothing of time, indexes or messages, so a model checker can call them as they are.
 
+mod comparison;
 mod election;
 mod moves;
 mod proposal;
@@ -17,16 +18,17 @@ mod proposal;
 use hawser_model::metadata::{Partition, Replica};
 use hawser_model::{LogPosition, ReplicaId};
 
-pub use election::{Comparison, Reopening, compare, raise_known_committed, reopen, review};
-pub use moves::{advance_move, brokers_in_sync, retarget, target};
+pub use comparison::{Comparison, Winner, compare};
+pub use election::{Reopening, reopen, review, skip_offsets, take_final_commit};
+pub use moves::{advance_move, brokers_in_sync, end_move, retarget, target};
 pub use proposal::grant;
 
 /// The health of a replica's broker and disk, as the controller sees it. The variants are ordered
 /// from worst to best.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Health {
-    /// The disk has failed or been replaced, or the broker was removed. No election waits for this
-    /// replica.
+    /// The disk was replaced or removed, or the broker was removed. No election waits for this
+    /// replica. Outside elections, a failed disk counts as gone too.
     Gone,
     /// The broker is fenced, or has restarted and not opened the disk yet.
     Away,
@@ -43,7 +45,8 @@ pub trait Environment {
     /// The replica's position, if it has reported one since the partition lost its leader.
     fn report(&self, replica: &Replica) -> Option<Report>;
 
-    /// Whether the partition has been without a leader for so long that two reports suffice.
+    /// Whether the partition has been without a leader for as long as the operator agreed to wait
+    /// for every holder, so that two reports suffice.
     fn has_comparison_wait_expired(&self) -> bool;
 
     /// How many partitions the replica's broker leads. Among equally good candidates, the one with
@@ -57,6 +60,8 @@ pub struct Report {
     /// The committed position, as far as this replica knows.
     pub committed: LogPosition,
     pub complete: bool,
+    /// Whether it has the batch that one of the partition's commit bounds names.
+    pub reaches_commit_bound: bool,
 }
 
 /// Changes the leader, in a new epoch.

@@ -36,8 +36,8 @@ pub struct Settings {
     /// new one.
     pub election_timeout: Duration,
     /// How long an election among doubtful replicas waits for every holder to report, before two
-    /// reports suffice.
-    pub comparison_wait: Duration,
+    /// reports suffice. `None` waits until each has reported or is known to be gone.
+    pub comparison_wait: Option<Duration>,
     /// Whether lost replicas are rebuilt without being asked for.
     pub self_heal: bool,
     /// How long a broker may be away, or a disk stalled, before its replicas are rebuilt elsewhere.
@@ -76,7 +76,7 @@ impl Default for Settings {
             max_replicas_per_broker: 50_000,
             broker_session_timeout: Duration::from_millis(1200),
             election_timeout: Duration::from_millis(400),
-            comparison_wait: Duration::from_secs(30),
+            comparison_wait: None,
             self_heal: true,
             repair_grace: Duration::from_secs(300),
             auto_balance: true,

@@ -26,6 +26,7 @@ mod limits;
 mod liveness;
 mod log_start;
 mod mover;
+mod offline;
 mod old_disks;
 mod operations;
 mod outcome;

@@ -10,6 +10,7 @@ mod acl;
 mod broker;
 mod cluster;
 mod controller;
+mod evidence;
 mod partition;
 mod quotas;
 mod record;
@@ -21,6 +22,7 @@ pub use acl::{Acl, Grants, Matching, Operation, Pattern, Permission, ResourceKin
 pub use broker::{Address, Broker, BrokerState, Disk, DiskState};
 pub use cluster::{Cluster, Topic};
 pub use controller::{Controller, ControllerState};
+pub use evidence::{CommitBound, EVIDENCE_LEVEL, Evidence, OffsetSkip};
 pub use partition::{
     LogStart, Move, MoveReason, Partition, Replica, ReplicaState, Truncation, WriteOff,
     count_brokers,

@@ -105,7 +105,11 @@ schema! {
         0 version: PartitionEpoch, 1 epoch: LeaderEpoch, 2 leader: Option<ReplicaId>,
         3 replicas: Vec<Replica>, 4 min_isr: u8, 5 known_committed: LogPosition, 6 start: LogStart,
         7 written_off: Option<Box<WriteOff>>, 8 moving: Option<Box<Move>>,
+        9 evidence: Evidence [since 3], 10 skips: Vec<OffsetSkip> [since 3],
     }
+    struct Evidence { 0 commit_bounds: Vec<CommitBound>, 1 damaged_ends: Vec<ReplicaId> }
+    struct CommitBound { 0 holder: ReplicaId, 1 last: LogPosition }
+    struct OffsetSkip { 0 epoch: LeaderEpoch, 1 from: LogPosition, 2 to: Offset, 3 is_written_off: bool }
     struct Replica { 0 id: ReplicaId, 1 node: NodeId, 2 disk: DiskId, 3 state: ReplicaState }
     enum ReplicaState { 0 InSync, 1 Eligible, 2 Doubtful, 3 Behind }
     struct WriteOff { 0 gaps: Vec<Range<Offset>>, 1 truncation: Option<Truncation> }

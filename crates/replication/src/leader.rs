@@ -19,14 +19,15 @@ use hawser_protocol::peer::pull::{Follow, Progress, Step};
 use crate::{Log, commit};
 use lag::Lag;
 pub use subscription::Pending;
-use subscription::Subscription;
+use subscription::{Subscription, common_end};
 
 #[derive(Debug)]
 pub struct Leader {
     replica_id: ReplicaId,
     /// The partition as the controller last confirmed it.
     confirmed: Partition,
-    /// The log end offset at election. Earlier leaders may have committed anything up to here.
+    /// The log end offset at election, after any offsets that the election skipped. Earlier leaders
+    /// may have committed anything up to here.
     epoch_start: Offset,
     peers: Vec<Peer>,
     proposal: Option<Proposal>,
@@ -74,10 +75,18 @@ impl Peer {
 }
 
 impl Leader {
-    pub fn new(replica_id: ReplicaId, partition: &Partition, log: &mut Log) -> Self {
+    pub fn new(
+        replica_id: ReplicaId,
+        partition: &Partition,
+        log: &mut Log,
+        now: Timestamp,
+    ) -> Self {
         log.use_rebuilt_producer_state();
-        log.fold_uncommitted();
         log.adopt(partition.epoch);
+        while let Some(span) = partition.skips.last().and_then(|skip| skip.next_span(log.end())) {
+            log.append(Submitted::skip(span).place(log.end(), partition.epoch, now));
+        }
+        log.fold_uncommitted();
         let mut leader = Self {
             replica_id,
             confirmed: partition.clone(),
@@ -104,7 +113,9 @@ impl Leader {
         let is_newly_suspect = |replica: &Replica| {
             replica.state.is_suspect() && self.confirmed.replica(replica.id) != Some(replica)
         };
-        if partition.replicas.iter().any(is_newly_suspect) {
+        let may_shrink =
+            partition.version != self.confirmed.version && partition.is_ready_to_shrink();
+        if may_shrink || partition.replicas.iter().any(is_newly_suspect) {
             let subscriptions = self.peers.iter_mut().filter_map(|it| it.subscription.as_mut());
             subscriptions.for_each(Subscription::request_progress);
         }
@@ -206,8 +217,12 @@ impl Leader {
     }
 
     fn commit_limit(&self, log: &Log) -> Option<Offset> {
-        let electable = self.peers.iter().filter(|peer| peer.is_electable()).map(Peer::durable);
-        let durable = electable.chain([self.own_durable(log)]);
+        self.commit_limit_among(log, Peer::is_electable)
+    }
+
+    fn commit_limit_among(&self, log: &Log, is_awaited: fn(&Peer) -> bool) -> Option<Offset> {
+        let awaited = self.peers.iter().filter(|peer| is_awaited(peer)).map(Peer::durable);
+        let durable = awaited.chain([self.own_durable(log)]);
         commit::limit(commit::ceiling(&self.confirmed, self.epoch_start), durable)
     }
 
@@ -240,10 +255,11 @@ impl Leader {
         follow: &Follow,
     ) -> bool {
         assert_eq!(follow.epoch, self.epoch());
-        let epoch_start = self.epoch_start;
+        let (epoch_start, keep) =
+            (self.epoch_start, common_end(log, &self.confirmed.skips, follow));
         let Some(peer) = self.peer_mut(replica_id) else { return false };
         let identity = Joiner { replica_id, broker_epoch: by, disk_session: follow.disk_session };
-        let subscription = Subscription::new(log, epoch_start, identity, follow);
+        let subscription = Subscription::new(keep, epoch_start, identity, follow);
         if subscription.is_accepted() {
             // An earlier leader may have committed more than this replica knows. The follower may
             // need those records, or the producer state as of them, before it can help to commit

@@ -207,6 +207,16 @@ impl Log {
         LogPosition { epoch, end: self.committed }
     }
 
+    /// The epoch of the batch that ends at `end`, with that offset. `None` if the log does not reach
+    /// so far, or its epochs are lost.
+    pub fn batch_ending_at(&self, end: Offset) -> Option<LogPosition> {
+        let epoch = match end.get().checked_sub(1) {
+            Some(last) => self.epochs.at(Offset::new(last))?,
+            None => LeaderEpoch::default(),
+        };
+        (end <= self.end() && !self.producer_state_is_lost()).then_some(LogPosition { epoch, end })
+    }
+
     pub fn epochs(&self) -> &Epochs {
         &self.epochs
     }

@@ -5,7 +5,7 @@
 //! A role lasts for one leader epoch. Only the log is carried into the next.
 
 use hawser_model::metadata::Partition;
-use hawser_model::{LeaderEpoch, NodeId, PartitionId, ReplicaId};
+use hawser_model::{LeaderEpoch, LogPosition, NodeId, PartitionId, ReplicaId, Timestamp};
 
 use crate::{Follower, Leader, Log};
 
@@ -31,8 +31,8 @@ impl LocalReplica {
     }
 
     /// Takes the role and the log start offset that the partition's latest metadata calls for.
-    pub fn assign(&mut self, partition: &Partition, has_free_space: bool) {
-        self.take_role(partition, has_free_space);
+    pub fn assign(&mut self, partition: &Partition, has_free_space: bool, now: Timestamp) {
+        self.take_role(partition, has_free_space, now);
         let start = self.log.deleted_by(partition.start);
         if self.leader().is_some() {
             // Only committed records are deleted, but this replica may not have heard that they
@@ -42,7 +42,7 @@ impl LocalReplica {
         self.log.trim(start);
     }
 
-    fn take_role(&mut self, partition: &Partition, has_free_space: bool) {
+    fn take_role(&mut self, partition: &Partition, has_free_space: bool, now: Timestamp) {
         let epoch = partition.epoch;
         self.role = match (partition.leading_replica(), &mut self.role) {
             (_, Role::Leader(leader)) if leader.epoch() == epoch => {
@@ -52,11 +52,27 @@ impl LocalReplica {
                 return;
             }
             (Some(leader), _) if leader.id == self.id => {
-                Role::Leader(Box::new(Leader::new(self.id, partition, &mut self.log)))
+                Role::Leader(Box::new(Leader::new(self.id, partition, &mut self.log, now)))
             }
             (Some(leader), _) => Role::Follower(Follower::new(epoch, leader.node, has_free_space)),
             (None, _) => Role::Idle,
         };
+    }
+
+    /// The last batch that can have been committed while this replica was a holder. Only a leader
+    /// can rule out those beyond its high watermark.
+    pub fn commit_bound(&self) -> Option<LogPosition> {
+        let is_exact = self.leader().is_some_and(|leader| leader.knows_high_watermark(&self.log));
+        self.log.batch_ending_at(if is_exact { self.log.committed() } else { self.log.end() })
+    }
+
+    /// Whether the disk has the batch that one of the partition's commit bounds names. Two logs that
+    /// share a batch share all before it.
+    pub fn reaches_commit_bound(&self, partition: &Partition) -> bool {
+        let mut bounds = partition.evidence.commit_bounds.iter().map(|bound| bound.last);
+        bounds.any(|last| {
+            last.end <= self.log.on_disk().end && self.log.batch_ending_at(last.end) == Some(last)
+        })
     }
 
     pub fn leader(&self) -> Option<&Leader> {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use hawser_model::metadata::DiskState;
 use hawser_model::{DiskId, Instant, Nonce, ReplicaId};
 use hawser_protocol::peer::control::{DiskReport, FinalCommit};
-use hawser_replication::Log;
+use hawser_replication::{LocalReplica, Log};
 use hawser_storage::{Completion, ReadError, ReadId, Ticket};
 
 use super::health::Health;
@@ -178,8 +178,9 @@ impl Disk {
         std::mem::take(&mut self.final_commits)
     }
 
-    pub fn note_final_commit(&mut self, replica_id: ReplicaId, log: &Log) {
-        self.final_commits.push(FinalCommit { replica_id, committed: log.committed_position() });
+    pub fn note_final_commit(&mut self, replica: &LocalReplica) {
+        let (committed, bound) = (replica.log.committed_position(), replica.commit_bound());
+        self.final_commits.push(FinalCommit { replica_id: replica.id, committed, bound });
     }
 
     pub fn note_shortage(&mut self, now: Instant) {

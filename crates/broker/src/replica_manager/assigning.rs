@@ -89,9 +89,10 @@ impl ReplicaManager {
         // The replication stream must learn of a new role at once, or it could give the replica
         // messages that were meant for the old role.
         let followed = hosted.replica.following();
-        hosted.replica.assign(partition, !self.disks.get(hosted.slot).is_full());
+        let now = view.clock.cluster_now();
+        hosted.replica.assign(partition, !self.disks.get(hosted.slot).is_full(), now.latest);
         if let Some((leader, log)) = hosted.replica.as_leader() {
-            leader.abort_truncated_transactions(log, view.clock.cluster_now());
+            leader.abort_truncated_transactions(log, now);
         }
         if hosted.replica.following() != followed {
             if let Some((leader, ..)) = followed {

@@ -159,7 +159,7 @@ impl ReplicaManager {
     fn drop_all_on(&mut self, env: &mut Env, slot: DiskSlot) -> Vec<Hosted> {
         let dropped = self.replicas.on_disk(slot).into_iter().filter_map(|(_, replica_id)| {
             let hosted = self.drop_replica(env, replica_id)?;
-            self.disks.get_mut(slot).note_final_commit(replica_id, &hosted.replica.log);
+            self.disks.get_mut(slot).note_final_commit(&hosted.replica);
             Some(*hosted)
         });
         dropped.collect()

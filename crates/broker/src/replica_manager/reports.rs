@@ -93,15 +93,17 @@ impl ReplicaManager {
 
     fn candidate(&self, view: &View, replica_id: ReplicaId) -> Option<Candidate> {
         let replica = &self.replicas.get(replica_id)?.replica;
+        let partition = view.cluster.partition(replica.partition)?;
         Some(Candidate {
             partition: replica.partition,
             replica_id,
-            epoch: view.cluster.partition(replica.partition)?.epoch,
+            epoch: partition.epoch,
             position: replica.log.position(),
             committed: replica.log.committed_position(),
             complete: replica.log.is_complete(),
             gaps: reported_gaps(&replica.log),
             producer_state_condition: replica.log.producer_state_condition(),
+            reaches_commit_bound: replica.reaches_commit_bound(partition),
         })
     }
 

@@ -201,11 +201,19 @@ impl Rig {
             let join: Vec<_> = joiners.map(joiner).collect();
             let releases =
                 partition.meets_min_isr() && outside.clone().any(|it| it.state.is_holder());
+            let ends_move = partition.is_ready_to_shrink();
             if let Some(leader) =
-                partition.leading_replica().filter(|_| releases || !join.is_empty())
+                partition.leading_replica().filter(|_| releases || ends_move || !join.is_empty())
             {
                 let (version, keep) = (partition.version, partition.in_sync().map(|it| it.id));
-                let proposal = Proposal { partition: id, version, join, keep: keep.collect() };
+                let proposal = Proposal {
+                    partition: id,
+                    version,
+                    join,
+                    keep: keep.collect(),
+                    keeps_holders: false,
+                    ends_move,
+                };
                 proposals.entry(leader.node).or_default().push(proposal);
             }
         }
@@ -262,6 +270,7 @@ impl Rig {
 fn opened(disk: DiskId) -> OpenedDisk {
     let (path, disk_session) = (format!("/data/{}", u64::MAX - disk.get()), Nonce::default());
     OpenedDisk {
+        damaged_end: false,
         disk,
         path,
         disk_session,

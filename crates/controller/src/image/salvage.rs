@@ -75,6 +75,8 @@ fn doubted(old: &Partition, leap: u32) -> Partition {
         leader: None,
         ..old.clone()
     };
+    // A lost decision may have released the holders that gave these.
+    new.evidence.commit_bounds.clear();
     let holders = new.replicas.iter_mut().filter(|replica| replica.state.is_holder());
     holders.for_each(|replica| replica.state = ReplicaState::Doubtful);
     new

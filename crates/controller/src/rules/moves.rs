@@ -2,9 +2,9 @@
 //!
 //! # Invariant
 //!
-//! A replica leaves only if that does not lower the number of brokers in sync (unless fewer
-//! replicas were asked for), and a holder only if enough others are in sync. A cancelled move is
-//! simply a move whose target is its original.
+//! One of the original replicas, or a new one that has become a holder, leaves only in a change
+//! that the leader has proposed, and only if the partition [is ready](Partition::is_ready_to_shrink).
+//! So no failure ends a move. A cancelled move is simply a move whose target is its original.
 
 use hawser_model::ReplicaId;
 use hawser_model::metadata::{Move, MoveReason, Partition, Replica, ReplicaState, count_brokers};
@@ -43,7 +43,7 @@ pub fn retarget(partition: &mut Partition, target: &[Replica], reason: MoveReaso
     partition.moving = Some(Box::new(Move { original, target, reason }));
 }
 
-/// Takes a move as far as it can safely go.
+/// Takes a move as far as it can go without the leader's word.
 pub fn advance_move(partition: &mut Partition, environment: &impl Environment) {
     let Some(mut moving) = partition.moving.take() else { return };
     if is_needless_repair(partition, &moving) {
@@ -52,16 +52,28 @@ pub fn advance_move(partition: &mut Partition, environment: &impl Environment) {
     let is_named =
         |replica_id| moving.original.contains(&replica_id) || moving.target.contains(&replica_id);
     partition.replicas.retain(|replica| replica.state.is_holder() || is_named(replica.id));
-    let staying: Vec<_> = moving
-        .target
-        .iter()
-        .filter_map(|&replica_id| partition.replica(replica_id))
-        .copied()
-        .collect();
-    if !may_finish(partition, &moving, &staying) {
-        partition.moving = Some(moving);
-        return;
+    let is_settled = |it: &Replica| {
+        moving.target.contains(&it.id)
+            && (it.state == ReplicaState::InSync || moving.original.contains(&it.id))
+    };
+    let is_over = partition.replicas.iter().all(is_settled);
+    partition.moving = Some(moving);
+    if is_over {
+        take_target(partition, environment);
     }
+}
+
+/// Drops the replicas that a move leaves, if it is ready for that. The leader must have heard from
+/// its in-sync followers since it became so.
+pub fn end_move(partition: &mut Partition, environment: &impl Environment) {
+    if partition.is_ready_to_shrink() {
+        take_target(partition, environment);
+    }
+}
+
+fn take_target(partition: &mut Partition, environment: &impl Environment) {
+    let staying = target(partition);
+    let moving = partition.moving.take().expect("it is moving");
     if partition.leader.is_some_and(|leader| !moving.target.contains(&leader)) {
         let mut successors = staying.iter().filter(|replica| replica.state == ReplicaState::InSync);
         let successor = match moving.reason {
@@ -86,15 +98,4 @@ fn is_needless_repair(partition: &Partition, moving: &Move) -> bool {
         && moving.target.len() == moving.original.len()
         && replaced.all(is_in_sync)
         && !newcomers.any(is_in_sync)
-}
-
-fn may_finish(partition: &Partition, moving: &Move, staying: &[Replica]) -> bool {
-    let has_arrived =
-        |it: &Replica| it.state == ReplicaState::InSync || moving.original.contains(&it.id);
-    if !staying.iter().all(has_arrived) {
-        return false;
-    }
-    let in_sync_now = brokers_in_sync(partition.replicas.iter());
-    let needed = in_sync_now.min(staying.len()).max(partition.min_isr.into());
-    staying.len() == partition.replicas.len() || brokers_in_sync(staying.iter()) >= needed
 }

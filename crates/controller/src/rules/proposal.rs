@@ -2,15 +2,16 @@
 
 use hawser_model::ReplicaId;
 use hawser_model::metadata::{Partition, Replica, ReplicaState};
+use hawser_protocol::peer::control::Proposal;
 
-use super::{Environment, Health, review, set_leader};
+use super::{Environment, Health, end_move, review, set_leader};
 
 /// Applies a proposal. The caller has checked that it is the leader's and names the current
 /// partition epoch, and has left out of `join` any replica that has been reopened since the leader
 /// saw it catch up.
 pub fn grant(
     partition: &mut Partition,
-    keep: &[ReplicaId],
+    &Proposal { ref keep, keeps_holders, ends_move, .. }: &Proposal,
     join: &[ReplicaId],
     environment: &impl Environment,
 ) {
@@ -38,8 +39,14 @@ pub fn grant(
     // A degraded leader is replaced here if a healthy replica has just joined. It then releases no
     // holder.
     review(partition, environment);
-    if partition.leader == Some(leader) && partition.meets_min_isr() {
+    if partition.leader != Some(leader) {
+        return;
+    }
+    if !keeps_holders && partition.meets_min_isr() {
         let others = partition.replicas.iter_mut().filter(|it| it.state != ReplicaState::InSync);
         others.for_each(|replica| replica.state = ReplicaState::Behind);
+    }
+    if ends_move {
+        end_move(partition, environment);
     }
 }

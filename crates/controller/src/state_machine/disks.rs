@@ -9,9 +9,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_model::metadata::{Broker, Disk, DiskState, Replica};
-use hawser_model::{DiskId, LogPosition, Map, NodeId, PartitionId, ReplicaId};
+use hawser_model::{DiskId, Map, NodeId, PartitionId, ReplicaId};
 use hawser_protocol::peer::admin::Place;
-use hawser_protocol::peer::control::{DiskReport, Heartbeat, OpenedDisk};
+use hawser_protocol::peer::control::{DiskReport, FinalCommit, Heartbeat, OpenedDisk};
 use hawser_storage::fs::Space;
 
 use super::pending::PendingImage;
@@ -75,8 +75,7 @@ impl Disks {
             self.positions.remove(&place);
             pending.note(Note::Position(place, opened.position));
         }
-        let final_commits =
-            beat.final_commits.iter().map(|it| (it.replica_id, it.committed)).collect();
+        let final_commits = beat.final_commits.iter().map(|&it| (it.replica_id, it)).collect();
         for partition in affected {
             revise_replicas(pending, id, partition, opened_disks, &final_commits);
         }
@@ -116,6 +115,8 @@ fn judge(pending: &PendingImage, broker: &Broker, opened: &OpenedDisk) -> Reopen
     let last_user = broker.disks.get(&opened.disk).map(|disk| disk.broker_epoch);
     if opened.lossy || opened.position < noted {
         Reopening::Lossy
+    } else if opened.damaged_end {
+        Reopening::DamagedEnd
     } else if opened.closed_by.is_some() && opened.closed_by == last_user {
         Reopening::Intact
     } else {
@@ -135,10 +136,12 @@ fn log_disk_changes(
     for &(id, disk) in changed {
         let found = opened_disks.iter().find(|(opened, _)| opened.disk == id).map(|it| it.1);
         let kind = match found {
-            Some(Reopening::Unclean) if old.disks.contains_key(&id) => {
+            Some(Reopening::Unclean | Reopening::DamagedEnd) if old.disks.contains_key(&id) => {
                 ChangeKind::DiskOpenedAfterCrash
             }
-            Some(Reopening::Unclean | Reopening::Intact) => ChangeKind::DiskOpened,
+            Some(Reopening::Unclean | Reopening::DamagedEnd | Reopening::Intact) => {
+                ChangeKind::DiskOpened
+            }
             Some(Reopening::Lossy) | None => {
                 notable.push((disk.path.as_str(), disk.state, found.is_some()));
                 continue;
@@ -156,7 +159,7 @@ fn revise_replicas(
     broker: NodeId,
     id: PartitionId,
     disks: &[(&OpenedDisk, Reopening)],
-    final_commits: &Map<ReplicaId, LogPosition>,
+    final_commits: &Map<ReplicaId, FinalCommit>,
 ) {
     let here = pending.partition(id).replicas.iter().filter(|replica| replica.node == broker);
     let here: Vec<Replica> = here.copied().collect();
@@ -167,10 +170,15 @@ fn revise_replicas(
         let verdict = if is_corrupt { Reopening::Lossy } else { *of_disk };
         Some((replica, verdict, !opened.without_state.contains(&replica.id)))
     });
+    // A report is repeated for a while, but its bound lapses when the disk is opened again.
+    let final_commit = |replica: &Replica| {
+        let report = *final_commits.get(&replica.id)?;
+        let has_failed = pending.cluster().disk_state(replica) == Some(DiskState::Failed);
+        Some(FinalCommit { bound: report.bound.filter(|_| has_failed), ..report })
+    };
+    let final_commits: Vec<_> = here.iter().filter_map(final_commit).collect();
     pending.revise(id, |partition, _| {
-        for &committed in here.iter().filter_map(|replica| final_commits.get(&replica.id)) {
-            rules::raise_known_committed(partition, committed);
-        }
+        final_commits.into_iter().for_each(|report| rules::take_final_commit(partition, report));
         for (replica, verdict, has_state) in reopened.clone() {
             let verdict = if has_state { verdict } else { Reopening::Lossy };
             rules::reopen(partition, replica.id, verdict);

@@ -3,7 +3,7 @@
 //! A drain only marks the broker or disk. Repair then moves its replicas a few at a time, as it
 //! would those of a disk that had failed.
 
-use hawser_model::metadata::{MoveReason, Record};
+use hawser_model::metadata::{DiskState, MoveReason, Record};
 use hawser_model::{DiskId, NodeId, PartitionId};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::admin::{Place, Plan};
@@ -89,6 +89,24 @@ pub fn remove_broker(
     plan.remarks.push(format!("broker {broker} is removed from the cluster"));
     plan.remarks.extend(unplaceable.iter().map(waits));
     Ok(plan)
+}
+
+/// Takes the operator's word that a disk will not come back, so that no election waits for it. If
+/// it does come back, it is opened like any other.
+pub fn remove_disk(pending: &mut PendingImage, disk: Place) -> Outcome<Plan> {
+    known_places(pending, disk.broker, Some(disk.disk))?;
+    let mut broker = pending.broker(disk.broker).clone();
+    let entry = broker.disks.get_mut(&disk.disk).expect("the disk is known");
+    let name = format!("{} on broker {}", entry.path, disk.broker);
+    if entry.state.is_in_use() {
+        let why =
+            format!("{name} was working when it was last heard of; drain it, or remove its broker");
+        return reject(ErrorCode::InvalidRequest, why);
+    }
+    entry.state = DiskState::Replaced;
+    pending.put_broker(broker);
+    pending.review(pending.index().disk(disk).partitions.clone());
+    Ok(remark(format!("{name} is removed from the cluster")))
 }
 
 pub fn known_places(

@@ -34,6 +34,7 @@ pub struct Index {
     pub unprotected: u32,
     pub under_replicated: BTreeSet<PartitionId>,
     pub moving: BTreeSet<PartitionId>,
+    pub with_skips: BTreeSet<PartitionId>,
 }
 
 #[derive(Default)]
@@ -141,6 +142,9 @@ impl Index {
         }
         if brokers_in_sync(partition.replicas.iter()) < partition.replication_factor() {
             direction.list(&mut self.under_replicated, id);
+        }
+        if !partition.skips.is_empty() {
+            direction.list(&mut self.with_skips, id);
         }
     }
 

@@ -10,6 +10,8 @@
 //! doubtful replica on that disk stops being a holder, just as if the disk's write counter had gone
 //! back. That includes the short replica itself, so the evidence is used exactly once: a replica
 //! that catches up afterwards is not discredited again when the disk is next reopened.
+//!
+//! A discredited replica can still lead if it reaches one of its partition's commit bounds.
 
 use std::collections::BTreeSet;
 

@@ -14,7 +14,7 @@ use hawser_protocol::peer::admin::{Operation, Place, Plan};
 use super::balance::{Tolerance, even_out_everything};
 use super::controllers::{add_controller, remove_controller};
 use super::disks::Disks;
-use super::drain::{drain, known_places, remove_broker, undrain};
+use super::drain::{drain, known_places, remove_broker, remove_disk, undrain};
 use super::features::{HeardControllers, raise_feature_level};
 use super::index::place;
 use super::leadership::elect_preferred;
@@ -95,6 +95,7 @@ impl Operator<'_> {
             Operation::Drain { broker, disk } => drain(pending, broker, disk),
             Operation::Undrain { broker, disk } => undrain(pending, broker, disk),
             Operation::RemoveBroker(broker) => remove_broker(pending, self.disks, broker),
+            Operation::RemoveDisk(disk) => remove_disk(pending, disk),
             Operation::AddController(id, ref peer) => add_controller(pending, id, peer, dry_run),
             Operation::RemoveController(id) => remove_controller(pending, heard, id, dry_run),
             Operation::Rebalance => Ok(rebalance(pending)),
@@ -203,6 +204,7 @@ fn subject_of(pending: &PendingImage, operation: &Operation) -> String {
         | Operation::ElectUnclean(partition)
         | Operation::ElectSurvivor(partition) => pending.name(partition),
         Operation::Drain { broker, disk: Some(_) }
+        | Operation::RemoveDisk(Place { broker, .. })
         | Operation::Undrain { broker, disk: Some(_) } => format!("a disk of broker {broker}"),
         Operation::Drain { broker, .. }
         | Operation::Undrain { broker, .. }
@@ -217,11 +219,13 @@ fn subject_of(pending: &PendingImage, operation: &Operation) -> String {
 }
 
 fn as_many_as_fit(operations: &[Operation]) -> &[Operation] {
-    use Operation::{Drain, Rebalance, RemoveBroker, Undrain};
+    use Operation::{Drain, Rebalance, RemoveBroker, RemoveDisk, Undrain};
     let mut partitions = 0;
     let fitting = operations.iter().take_while(|operation| {
-        let is_wide =
-            matches!(operation, Drain { .. } | Undrain { .. } | RemoveBroker(_) | Rebalance);
+        let is_wide = matches!(
+            operation,
+            Drain { .. } | Undrain { .. } | RemoveBroker(_) | RemoveDisk(_) | Rebalance
+        );
         partitions += if is_wide { LONGEST_FORECAST } else { 1 };
         partitions <= MOST_PARTITIONS_AT_ONCE
     });

@@ -12,9 +12,9 @@
 mod savepoint;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use hawser_model::metadata::{Broker, BrokerState, Cluster, DiskState, Partition, Record, Replica};
+use hawser_model::metadata::{EVIDENCE_LEVEL, Evidence};
 use hawser_model::{Instant, LeaderEpoch, Map, NodeId, Nonce, PartitionId, ReplicaId};
 use hawser_model::{Timestamp, TopicSettings};
 use hawser_protocol::peer::admin::Place;
@@ -28,11 +28,6 @@ use crate::Settings;
 use crate::image::{Decisions, MetadataImage};
 use crate::notes::{Note, Notes};
 use crate::rules::{self, Environment, Health, Report};
-
-/// How long a broker must stay live after its partition goes offline, for a failed disk not to be
-/// waited for. It is longer than a controller takes to fence a dead broker, even just after
-/// starting.
-const OUTLIVING: Duration = Duration::from_secs(5);
 
 pub struct PendingImage {
     settings: Settings,
@@ -385,13 +380,21 @@ impl PendingImage {
         let asked = self.cluster.topic(id.topic).expect("the topic is known").settings.min_isr;
         let capped = |partition: &Partition| partition.replication_factor().min(asked.into()) as u8;
         let view = self.view(id);
-        let holders = partition.replicas.iter().filter(|it| it.state.is_holder());
-        let holders: Vec<_> = holders.map(|it| it.id).collect();
+        let is_proven = |it: &&Replica| {
+            it.state.is_holder() || view.report(it).is_some_and(|it| it.reaches_commit_bound)
+        };
+        let proven: Vec<_> = partition.replicas.iter().filter(is_proven).map(|it| it.id).collect();
         rules::review(partition, &view);
         partition.min_isr = capped(partition);
         rules::advance_move(partition, &view);
+        if view.ends_moves_unasked(partition) {
+            rules::end_move(partition, &view);
+        }
         partition.min_isr = capped(partition);
-        let was_holder = |it: &Replica| !it.state.is_holder() || holders.contains(&it.id);
+        if self.cluster.feature_level() < EVIDENCE_LEVEL {
+            (partition.evidence, partition.skips) = (Evidence::default(), Vec::new());
+        }
+        let was_holder = |it: &Replica| !it.state.is_holder() || proven.contains(&it.id);
         assert!(
             partition.replicas.iter().all(was_holder),
             "the rules made a holder: {partition:?}"
@@ -423,32 +426,36 @@ impl<'a> View<'a> {
         (self.pending.disk_session(replica) == Some(*disk_session)).then_some(candidate)
     }
 
-    /// When power fails, disks often report errors just before their broker dies, and come back
-    /// with it. So a comparison passes over a failed disk only once its broker has outlived it.
-    fn may_return_from_failure(&self, replica: &Replica) -> bool {
-        let cluster = self.pending.cluster();
-        let is_live = cluster.broker(replica.node).is_some_and(|it| it.state == BrokerState::Live);
-        let is_recent = self.election.is_some_and(|it| self.pending.now - it.since < OUTLIVING);
-        cluster.disk_state(replica) == Some(DiskState::Failed) && (is_recent || !is_live)
+    /// Whether the leader is of a release that never proposes the end of a move. Such a leader
+    /// releases a replica that has failed, so its moves may end once none is awaiting that.
+    fn ends_moves_unasked(&self, partition: &Partition) -> bool {
+        let leader =
+            partition.leading_replica().and_then(|it| self.pending.cluster.broker(it.node));
+        leader.is_some_and(|broker| broker.feature_levels.newest < EVIDENCE_LEVEL)
+            && !partition.replicas.iter().any(|replica| replica.state.is_suspect())
     }
 }
 
 impl Environment for View<'_> {
     fn health(&self, replica: &Replica) -> Health {
-        if self.may_return_from_failure(replica) {
+        // A disk that has failed, or cannot be opened, may come back with every record.
+        if self.pending.cluster.disk_state(replica) == Some(DiskState::Failed) {
             return Health::Away;
         }
         self.pending.health(place(replica))
     }
 
     fn report(&self, replica: &Replica) -> Option<Report> {
-        let &Candidate { position, committed, complete, .. } = self.candidate(replica)?;
-        Some(Report { position, committed, complete })
+        let &Candidate { position, committed, complete, reaches_commit_bound, .. } =
+            self.candidate(replica)?;
+        Some(Report { position, committed, complete, reaches_commit_bound })
     }
 
     fn has_comparison_wait_expired(&self) -> bool {
-        self.election
-            .is_some_and(|it| self.pending.now - it.since >= self.pending.settings.comparison_wait)
+        let waited = self.election.map(|it| self.pending.now - it.since);
+        waited
+            .zip(self.pending.settings.comparison_wait)
+            .is_some_and(|(waited, wait)| waited >= wait)
     }
 
     fn leader_count(&self, replica: &Replica) -> u32 {

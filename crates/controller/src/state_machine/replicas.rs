@@ -1,7 +1,7 @@
 //! Handles what heartbeats say about single replicas: ISR proposals and election candidates.
 
 use hawser_model::NodeId;
-use hawser_model::metadata::{DiskState, Replica};
+use hawser_model::metadata::Replica;
 use hawser_protocol::peer::control::{Candidate, Joiner, Proposal};
 
 use super::index::place;
@@ -24,7 +24,7 @@ pub fn consider_proposal(pending: &mut PendingImage, from: NodeId, proposal: &Pr
     pending.revise(proposal.partition, |partition, view| {
         // Even if nothing is granted, the leader must learn that the matter is settled.
         partition.version = partition.version.next();
-        rules::grant(partition, &proposal.keep, &join, view);
+        rules::grant(partition, proposal, &join, view);
     });
 }
 
@@ -52,9 +52,7 @@ pub fn consider_candidate(pending: &mut PendingImage, from: NodeId, candidate: &
     };
     let earlier = election.reports.insert(candidate.replica_id, (disk_session, candidate.clone()));
     let has_changed = earlier.is_none_or(|it| (it.0, &it.1) != (disk_session, candidate));
-    let has_failed = |it: &Replica| pending.cluster().disk_state(it) == Some(DiskState::Failed);
-    let any_failed = pending.partition(id).replicas.iter().any(has_failed);
-    if has_changed || any_failed || pending.view(id).has_comparison_wait_expired() {
+    if has_changed || pending.view(id).has_comparison_wait_expired() {
         pending.review([id]);
     }
 }

@@ -1,24 +1,25 @@
 //! Tells an operator what is wrong, and what each thing is waiting for.
 
-use hawser_model::metadata::{Broker, DiskState, Partition, Replica, ReplicaState};
+use hawser_model::metadata::{Broker, DiskState, Replica, ReplicaState};
 use hawser_model::{NodeId, PartitionId};
 use hawser_protocol::peer::admin::{
     BrokerStatus, DiskStatus, MoveStatus, UnderReplicatedPartition,
 };
-use hawser_protocol::peer::admin::{ClockStatus, FeatureStatus, Place, Status, Totals};
+use hawser_protocol::peer::admin::{
+    ClockStatus, FeatureStatus, Place, SkippedOffsets, Status, Totals,
+};
 use hawser_protocol::peer::control::ReplicaReport;
 
 use super::index::place;
 use super::mover::{describe_move, staying_brokers, target_places};
+use super::offline::awaited_for_election;
 use super::pending::PendingImage;
 use super::placement::listed_disks;
 use super::progress::ReplicaProgress;
 use super::repair::{Repair, RepairAction, places_of};
 use super::spread::is_as_requested;
-use super::unclean::{
-    describe_gaps, gaps_that_no_replica_can_fill, running_candidates, unclean_election_command,
-};
-use crate::rules::{self, Comparison, Health};
+use super::unclean::{describe_gaps, gaps_that_no_replica_can_fill, unclean_election_command};
+use crate::rules::{self, Health};
 
 const LONGEST_LIST: usize = 1000;
 
@@ -70,6 +71,7 @@ impl StatusSources<'_> {
             rebalancing: pending.notes().is_rebalancing(),
             clocks,
             features,
+            skipped_offsets: self.skipped_offsets(),
         }
     }
 
@@ -119,7 +121,7 @@ impl StatusSources<'_> {
                     let outlooks = missing.map(|replica| self.awaited_for_replica(id, replica));
                     self.advice_on_gaps(id).into_iter().chain(outlooks).collect()
                 }
-                None => self.awaited_for_election(id, partition),
+                None => awaited_for_election(self.pending, self.progress, id),
             },
         }
     }
@@ -149,40 +151,16 @@ impl StatusSources<'_> {
         ))
     }
 
-    fn awaited_for_election(&self, id: PartitionId, partition: &Partition) -> Vec<String> {
-        let describe = |replica: &Replica| match self.progress.fault(self.pending, replica) {
-            Some(fault) => format!("a replica that may hold acknowledged records: {fault}"),
-            None => format!("broker {} to say how far its replica has come", replica.node),
-        };
-        let election = match running_candidates(self.pending, id) {
-            Ok(_) => {
-                format!("an unclean election ({})", unclean_election_command(self.pending, id))
-            }
-            Err(awaited) => format!("{awaited}, and then an unclean election"),
-        };
-        match rules::compare(partition, &self.pending.view(id)) {
-            Comparison::Awaiting(holders) if holders.is_empty() => {
-                vec![format!(
-                    "a lost disk to be brought back, or {election}: no other replica is known to \
-                     hold every acknowledged record"
-                )]
-            }
-            Comparison::Awaiting(holders)
-                if !holders.iter().any(|it| self.pending.is_running(it)) =>
-            {
-                let mut awaited: Vec<_> = holders.iter().map(describe).collect();
-                awaited[holders.len() - 1] += &format!("; or, if none comes back, {election}");
-                awaited
-            }
-            Comparison::Awaiting(holders) => holders.iter().map(describe).collect(),
-            Comparison::Short { best, end, committed } => vec![format!(
-                "a lost disk to be brought back, or {election}: all before offset \
-                 {committed} was acknowledged, but the best replica left, on broker {}, ends at \
-                 {end}",
-                best.node
-            )],
-            Comparison::Winner(_) => vec!["an election, which is due".to_owned()],
-        }
+    fn skipped_offsets(&self) -> Vec<SkippedOffsets> {
+        let skips = self.pending.index().with_skips.iter().flat_map(|&id| {
+            self.pending.partition(id).retained_skips().map(move |skip| SkippedOffsets {
+                topic: self.pending.topic_name(id).to_owned(),
+                partition: id.index,
+                from: skip.from.end.get(),
+                to: skip.to.get(),
+            })
+        });
+        skips.take(LONGEST_LIST).collect()
     }
 
     /// What will bring a replica, or its replacement, into sync.

@@ -322,6 +322,8 @@ fn empty_partition(first_replica: ReplicaId, places: &[Place]) -> Partition {
         known_committed: Default::default(),
         start: Default::default(),
         written_off: None,
+        evidence: Default::default(),
+        skips: Vec::new(),
         moving: None,
     }
 }

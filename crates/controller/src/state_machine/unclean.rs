@@ -9,7 +9,9 @@
 
 use std::ops::Range;
 
-use hawser_model::metadata::{Partition, Replica, ReplicaState, Truncation, WriteOff};
+use hawser_model::metadata::{
+    EVIDENCE_LEVEL, Partition, Replica, ReplicaState, Truncation, WriteOff,
+};
 use hawser_model::{LogPosition, Offset, PartitionId, ReplicaId};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::admin::Place;
@@ -56,7 +58,7 @@ pub fn elect_unclean(
         reject(ErrorCode::EligibleLeadersNotAvailable, why)
     })?;
     let survivor = choose_survivor(&candidates);
-    let (home, written_off, loss) = match &survivor {
+    let (home, mut written_off, mut loss) = match &survivor {
         Some((candidate, replica)) => {
             let truncation = truncation_by_electing(pending, id, candidate, replica);
             let earlier = pending.partition(id).written_off.as_deref();
@@ -73,9 +75,22 @@ pub fn elect_unclean(
             (home_for_empty_replica(pending, id)?, written_off, loss)
         }
     };
+    let from = survivor.as_ref().map(|(it, _)| it.position).unwrap_or_default();
+    let skips = pending.cluster().feature_level() >= EVIDENCE_LEVEL;
     let (survivor, first_fresh) = (survivor.map(|(_, it)| it.id), pending.cluster().next_replica());
     pending.revise(id, |partition, _| {
+        let ended = partition.epoch;
         start_again(partition, home, survivor, first_fresh);
+        if skips {
+            let to = rules::skip_offsets(partition, from, true);
+            written_off
+                .truncation
+                .iter_mut()
+                .filter(|it| it.epoch == ended)
+                .for_each(|it| it.at = to);
+            loss += &format!("; the log resumes at offset {to}, so that no offset is used twice");
+        }
+        partition.known_committed = LogPosition::default();
         partition.written_off = Some(Box::new(written_off));
     });
     let is_fresh_or_survivor = |it: &Replica| it.id >= first_fresh || Some(it.id) == survivor;
@@ -180,9 +195,14 @@ fn home_for_empty_replica(pending: &mut PendingImage, id: PartitionId) -> Outcom
 }
 
 /// The complete replica that has come furthest, unless another has more records in spite of its
-/// gaps.
+/// gaps. What a replica of an earlier epoch has beyond its high watermark may have been replaced
+/// since, and does not count.
 fn choose_survivor(candidates: &[(Candidate, Replica)]) -> Option<(Candidate, Replica)> {
-    let held = |it: &Candidate| it.position.end.get() - count_offsets(&it.gaps);
+    let latest = candidates.iter().map(|(it, _)| it.position.epoch).max()?;
+    let held = |it: &Candidate| {
+        let end = if it.position.epoch == latest { it.position.end } else { it.committed.end };
+        end.get().saturating_sub(count_offsets(&it.gaps))
+    };
     let (complete, others): (Vec<&_>, Vec<&_>) = candidates.iter().partition(|(it, _)| it.complete);
     let furthest = complete.into_iter().max_by_key(|(it, _)| it.position);
     others.into_iter().chain(furthest).max_by_key(|(it, _)| held(it)).cloned()
@@ -191,10 +211,17 @@ fn choose_survivor(candidates: &[(Candidate, Replica)]) -> Option<(Candidate, Re
 fn describe_loss(survivor: &Candidate, truncation: Option<Truncation>) -> String {
     let mut losses = Vec::new();
     losses.extend((!survivor.gaps.is_empty()).then(|| describe_gaps(&survivor.gaps)));
-    let end = survivor.position.end;
-    losses.push(format!("any acknowledged records from offset {end} on are lost"));
+    // Even a holder's disk may have gone back to before a later leader replaced its last batches.
+    let (committed, end) = (survivor.committed.end, survivor.position.end);
+    losses.push(match committed < end {
+        true => format!(
+            "any acknowledged records from offset {committed} on may be lost: the replica has \
+             records up to offset {end}, but they may not be those that were acknowledged"
+        ),
+        false => format!("any acknowledged records from offset {end} on are lost"),
+    });
     if truncation.is_some() {
-        losses.push("any transaction that is open at that offset is aborted".to_owned());
+        losses.push("any transaction that is open at the replica's end is aborted".to_owned());
     }
     if let ProducerStateCondition::Rebuilt { hidden_transactions } =
         survivor.producer_state_condition
@@ -282,6 +309,5 @@ fn start_again(
     };
     partition.replicas = (fresh.get()..).zip(places).map(replica).collect();
     partition.moving = None;
-    partition.known_committed = LogPosition::default();
     rules::set_leader(partition, Some(partition.replicas[slot].id));
 }

@@ -5,6 +5,7 @@ use hawser_model::Nonce;
 use hawser_model::metadata::ReplicaState::{Behind, Doubtful, Eligible, InSync};
 use hawser_model::metadata::{Address, BrokerState, DiskState, Record};
 use hawser_protocol::peer::Message;
+use hawser_protocol::peer::admin::{Operation, Place};
 use hawser_protocol::peer::control::{FromBroker, Registration, WitnessReport};
 
 use crate::world::*;
@@ -135,8 +136,27 @@ fn after_a_power_cut_the_longest_log_leads_once_all_have_been_compared() {
 }
 
 #[test]
-fn two_doubtful_replicas_suffice_after_a_wait_but_one_never_does() {
+fn two_doubtful_replicas_wait_for_the_third_until_its_broker_is_removed() {
     let mut world = World::with_brokers(3);
+    let scans = world.create_partition(&[A, B, C]);
+    [A, B, C].into_iter().for_each(|id| world.kill(id));
+    world.broker(B).log_end = 7;
+
+    [A, B].into_iter().for_each(|id| world.start(id));
+    world.run_for(seconds(1000));
+    assert_eq!(world.leader(scans), None);
+    let advice = world.status().under_replicated.remove(0).waiting_for.concat();
+    assert!(advice.contains("`hawser remove-broker 3`") && !advice.contains("unclean"), "{advice}");
+
+    world.operate(Operation::RemoveBroker(C)).unwrap();
+    assert_eq!(world.leader(scans), Some(B));
+    assert_eq!(world.status().skipped_offsets[0].from, 7);
+}
+
+#[test]
+fn two_doubtful_replicas_suffice_after_a_wait_but_one_never_does() {
+    let settings = Settings { comparison_wait: Some(seconds(30)), ..Settings::default() };
+    let mut world = World::new(0, 1, 3, settings);
     let scans = world.create_partition(&[A, B, C]);
     [A, B, C].into_iter().for_each(|id| world.kill(id));
     world.broker(B).log_end = 7;
@@ -148,6 +168,7 @@ fn two_doubtful_replicas_suffice_after_a_wait_but_one_never_does() {
     world.start(B);
     world.run_for(seconds(1));
     assert_eq!(world.leader(scans), Some(B));
+    assert_eq!(world.partition(scans).skips.len(), 1);
 }
 
 #[test]
@@ -166,18 +187,24 @@ fn a_disk_that_failed_as_its_broker_died_is_waited_for() {
 }
 
 #[test]
-fn a_failed_disk_is_passed_over_once_its_broker_has_outlived_it() {
+fn a_failed_disk_whose_broker_vouches_for_nothing_is_waited_for_until_it_is_removed() {
     let mut world = World::with_brokers(3);
     let scans = world.create_partition(&[A, B, C]);
     world.kill(A);
     [B, C].into_iter().for_each(|id| world.disk(id, scans).state = DiskState::Failed);
 
     world.start(A);
-    world.run_for(seconds(2));
-    assert_eq!(world.leader(scans), None);
+    for broker in [B, C] {
+        world.run_for(seconds(100));
+        assert_eq!(world.leader(scans), None);
+        let advice = world.status().under_replicated.remove(0).waiting_for.concat();
+        assert!(advice.contains(&format!("`hawser remove-disk {broker} disk-")), "{advice}");
+        let disk = world.disk(broker, scans).id;
+        world.operate(Operation::RemoveDisk(Place { broker, disk })).unwrap();
+    }
 
-    world.run_for(seconds(5));
     assert_eq!(world.leader(scans), Some(A));
+    assert_eq!(world.partition(scans).skips.len(), 1);
 }
 
 #[test]

@@ -199,11 +199,16 @@ fn records_are_given_up_only_by_an_unclean_election_which_names_them() {
     world.run_for(seconds(100));
     let (before, waiting_for) =
         (world.partition(scans).clone(), world.status().under_replicated.remove(0).waiting_for);
-    assert!(waiting_for.len() == 2 && waiting_for[0].contains("broker 1 is down"));
+    assert!(waiting_for.len() == 3 && waiting_for[0].contains("broker 1 is down"));
+    assert!(waiting_for[2].contains("`hawser elect-unclean"), "{waiting_for:?}");
 
     let plan = world.operate(Operation::ElectUnclean(scans)).unwrap();
 
-    assert!(plan.remarks[0].contains("from offset 7 on are lost"), "{plan:?}");
+    assert!(
+        plan.remarks[0]
+            .contains("from offset 0 on may be lost: the replica has records up to offset 7"),
+        "{plan:?}"
+    );
     assert_eq!(world.replica_states(scans), [Behind, Behind, InSync]);
     assert!(
         before.replicas[..2].iter().all(|old| world.partition(scans).replica(old.id).is_none())

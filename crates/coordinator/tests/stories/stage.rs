@@ -52,6 +52,8 @@ impl<M: Machine> Stage<M> {
             known_committed,
             written_off,
             moving: None,
+            evidence: Default::default(),
+            skips: Vec::new(),
         };
         self.cluster.apply(&Record::Topic { id, name: name.into(), settings });
         for index in 0..partitions {

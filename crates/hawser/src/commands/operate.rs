@@ -27,6 +27,14 @@ pub enum Command {
         #[command(flatten)]
         options: OperationOptions,
     },
+    /// Declare a failed or missing disk gone for good, so that no election waits for it
+    RemoveDisk {
+        broker: u32,
+        /// The disk's path, or the end of it
+        disk: String,
+        #[command(flatten)]
+        options: OperationOptions,
+    },
     /// Count the last outage, as the nodes' clocks measure it, toward retention and expiry
     TrustClocks(OperationOptions),
     /// Hold an unclean leader election, giving up the acknowledged records that the leader lacks
@@ -101,6 +109,11 @@ pub fn run(command: Command) -> Result<()> {
         ),
         Command::RemoveBroker { broker, options } => {
             options.begin(Operation::RemoveBroker(NodeId::new(broker)))
+        }
+        Command::RemoveDisk { broker, disk, options } => {
+            let broker = NodeId::new(broker);
+            let disk = find_disk(&options.target, broker, &disk)?;
+            options.begin(Operation::RemoveDisk(Place { broker, disk }))
         }
         Command::TrustClocks(options) => options.begin(Operation::TrustClocks),
         Command::ElectUnclean { topic, partition, accept_loss, options } => {

@@ -95,8 +95,13 @@ fn needs_attention(disk: DiskState) -> bool {
 }
 
 fn describe(status: &Status, all_disks: bool) -> String {
-    let sections =
-        [brokers(status), disks(status, all_disks), under_replicated(status), moves(status)];
+    let sections = [
+        brokers(status),
+        disks(status, all_disks),
+        under_replicated(status),
+        moves(status),
+        skipped_offsets(status),
+    ];
     let sections = sections.into_iter().filter(|table| table.lines().count() > 1);
     std::iter::once(summary(status)).chain(sections).collect::<Vec<_>>().join("\n")
 }
@@ -201,4 +206,16 @@ fn moves(status: &Status) -> String {
         ]
     });
     table(["MOVING", "REASON", "BROKERS", "COPIED", "RATE"], rows)
+}
+
+fn skipped_offsets(status: &Status) -> String {
+    let rows = status.skipped_offsets.iter().map(|skip| {
+        [
+            format!("{}-{}", skip.topic, skip.partition),
+            skip.from.to_string(),
+            skip.to.to_string(),
+            "its leader could not be shown to have every acknowledged record".to_owned(),
+        ]
+    });
+    table(["SKIPPED OFFSETS", "FROM", "RESUMED AT", "WHY"], rows)
 }

@@ -12,6 +12,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+use super::{Evidence, OffsetSkip};
 use crate::{DiskId, LeaderEpoch, LogPosition, NodeId, Offset, PartitionEpoch, ReplicaId};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -36,6 +37,10 @@ pub struct Partition {
     /// The records that unclean elections have given up, if there has been such an election.
     pub written_off: Option<Box<WriteOff>>,
     pub moving: Option<Box<Move>>,
+    pub evidence: Evidence,
+    /// The offsets that elections have skipped, in ascending order. A leader whose log ends before
+    /// the last of these fills it before it appends anything else.
+    pub skips: Vec<OffsetSkip>,
 }
 
 /// Records before `offset` are deleted, if they were written in `epoch` or earlier. The epoch
@@ -61,7 +66,7 @@ pub struct WriteOff {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Truncation {
-    /// The log end offset of the elected replica. Transaction markers that were beyond it will
+    /// The offset at which the elected replica resumes. Transaction markers that it lacks will
     /// never be sent again, so the leader aborts the transactions that are open at this offset.
     pub at: Offset,
     /// The leaderless epoch that the election ended. It distinguishes one truncation from another.
@@ -144,6 +149,21 @@ impl Partition {
         self.written_off.as_ref()?.truncation
     }
 
+    /// Whether a replica that knows of this commit holds acknowledged records that an election has
+    /// passed over, and that no operator has given up.
+    pub fn has_skipped_commit(&self, committed: LogPosition) -> bool {
+        self.retained_skips().any(|skip| !skip.is_written_off && skip.passes_over(committed))
+    }
+
+    /// The skips that the log start offset has not passed.
+    pub fn retained_skips(&self) -> impl Iterator<Item = &OffsetSkip> {
+        self.skips.iter().filter(|skip| skip.to > self.start.offset)
+    }
+
+    pub fn holders(&self) -> impl Iterator<Item = &Replica> + Clone {
+        self.replicas.iter().filter(|replica| replica.state.is_holder())
+    }
+
     pub fn in_sync(&self) -> impl Iterator<Item = &Replica> + Clone {
         self.replicas.iter().filter(|replica| replica.state == ReplicaState::InSync)
     }
@@ -153,7 +173,7 @@ impl Partition {
     }
 
     pub fn has_enough_holders(&self) -> bool {
-        self.are_enough(self.replicas.iter().filter(|replica| replica.state.is_holder()))
+        self.are_enough(self.holders())
     }
 
     /// Whether this state has no holder that was not one in `earlier`, and still lists every
@@ -171,6 +191,25 @@ impl Partition {
     pub fn replication_factor(&self) -> usize {
         let moving = self.moving.as_ref();
         moving.map_or(self.replicas.len(), |it| it.original.len().min(it.target.len()))
+    }
+
+    /// Whether a move has replicas to drop, and the replicas' states allow it: the new ones are in
+    /// the ISR, and those that stay make as large an ISR and as many holders as there are now, or
+    /// as were asked for. The states may be out of date, so only the leader can end such a move.
+    pub fn is_ready_to_shrink(&self) -> bool {
+        let Some(moving) = &self.moving else { return false };
+        let stays = |replica: &&Replica| moving.target.contains(&replica.id);
+        let has_arrived =
+            |it: &Replica| it.state == ReplicaState::InSync || moving.original.contains(&it.id);
+        let staying = self.replicas.iter().filter(stays);
+        let wanted = staying.clone().count();
+        wanted < self.replicas.len()
+            && staying.clone().all(has_arrived)
+            && self.are_enough(self.in_sync().filter(stays))
+            && count_brokers(self.in_sync().filter(stays))
+                >= count_brokers(self.in_sync()).min(wanted)
+            && count_brokers(self.holders().filter(stays))
+                >= count_brokers(self.holders()).min(wanted)
     }
 
     fn are_enough<'a>(&self, replicas: impl Iterator<Item = &'a Replica> + Clone) -> bool {

@@ -1,5 +1,6 @@
 //! Makes batches: the coordinators' own records, transaction markers, and load for tests.
 
+use hawser_model::metadata::OffsetSkip;
 use hawser_model::{
     LeaderEpoch, Offset, ProducerEpoch, ProducerId, Sequence, Timestamp, TransactionSerial,
 };
@@ -124,9 +125,24 @@ impl Submitted {
         let (key, value) = layout::marker_record(outcome, serial);
         builder.record(time, Some(&key), Some(&value)).finish()
     }
+
+    /// A batch that takes up `span` offsets and holds no records. It has no timestamp, so retention
+    /// counts from its append. See [`OffsetSkip`].
+    pub fn skip(span: u32) -> Self {
+        let last_offset_delta = i32::try_from(span - 1).expect("a skip's batch fits the format");
+        let (mut builder, max_timestamp) = (Builder::new(), Timestamp::new(-1));
+        builder.fields = Fields { last_offset_delta, max_timestamp, ..builder.fields };
+        builder.finish()
+    }
 }
 
 impl Batch {
+    /// Whether the batch is a part of an [`OffsetSkip`].
+    pub fn is_skip(&self) -> bool {
+        u64::from(self.header.contents.span) >= OffsetSkip::BATCH_OFFSETS
+            && Fields::split(&self.body).is_ok_and(|(fields, _)| fields.count == 0)
+    }
+
     /// The batch that has this header, if it is a transaction marker. A marker's body holds nothing
     /// that its header does not, so a corrupt one can be made again byte for byte.
     pub fn marker_with(header: BatchHeader) -> Option<Self> {

@@ -13,7 +13,7 @@ use crate::kafka::ErrorCode;
 
 pub use operation::{Operation, Place, Plan, PlannedMove};
 pub use status::{BrokerStatus, DiskStatus, MoveStatus, Status, Totals, UnderReplicatedPartition};
-pub use status::{ClockStatus, FeatureStatus, WrongClock};
+pub use status::{ClockStatus, FeatureStatus, SkippedOffsets, WrongClock};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Request {

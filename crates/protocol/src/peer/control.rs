@@ -174,6 +174,8 @@ pub struct OpenedDisk {
     pub corrupt: Vec<ReplicaId>,
     /// Replicas whose saved producer state is corrupt.
     pub without_state: Vec<ReplicaId>,
+    /// The journal's end was damaged, so any of the replicas may have been longer than it is.
+    pub damaged_end: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -192,6 +194,9 @@ pub struct DiskReport {
 pub struct FinalCommit {
     pub replica_id: ReplicaId,
     pub committed: LogPosition,
+    /// The epoch and the end of the last batch that can have been committed with this replica's
+    /// help.
+    pub bound: Option<LogPosition>,
 }
 
 /// A leader's request to change the ISR, like Kafka's AlterPartition.
@@ -201,8 +206,9 @@ pub struct FinalCommit {
 /// partition epoch has changed.
 ///
 /// In-sync replicas that are left out become eligible. If enough are then in sync and the leader
-/// is among them, all other holders are released. A leader resigns by leaving itself out, which
-/// releases nobody, and is not granted unless another in-sync replica can take over.
+/// is among them, all other holders are released, unless it `keeps_holders`. A leader resigns by
+/// leaving itself out, which releases nobody, and is not granted unless another in-sync replica can
+/// take over.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Proposal {
     pub partition: PartitionId,
@@ -212,6 +218,10 @@ pub struct Proposal {
     pub join: Vec<Joiner>,
     /// The replicas that are in sync now and are to stay so.
     pub keep: Vec<ReplicaId>,
+    /// No commit is waiting for a holder outside the ISR, so none is to be released.
+    pub keeps_holders: bool,
+    /// Every in-sync follower has answered since the partition's move became ready to end.
+    pub ends_move: bool,
 }
 
 /// A replica that the leader saw catch up, with its broker epoch and disk session at that time.
@@ -236,6 +246,9 @@ pub struct Candidate {
     /// The oldest of the replica's gaps, ascending, up to [`MOST_REPORTED_GAPS`].
     pub gaps: Vec<Range<Offset>>,
     pub producer_state_condition: ProducerStateCondition,
+    /// The replica has the batch that one of the partition's commit bounds names, and so has been
+    /// given every committed record.
+    pub reaches_commit_bound: bool,
 }
 
 pub const MOST_REPORTED_GAPS: usize = 1000;
@@ -322,22 +335,27 @@ hawser_format::schema! {
     struct OpenedDisk {
         0 disk: DiskId, 1 path: String, 2 disk_session: Nonce, 3 position: u64,
         4 closed_by: Option<BrokerEpoch>, 5 lossy: bool, 6 corrupt: Vec<ReplicaId>,
-        7 without_state: Vec<ReplicaId>,
+        7 without_state: Vec<ReplicaId>, 8 damaged_end: bool [since 3, ignorable],
     }
     struct DiskReport {
         0 disk: DiskId, 1 disk_session: Nonce, 2 state: DiskState, 3 position: u64,
         4 total_bytes: u64, 5 free_bytes: u64,
     }
-    struct FinalCommit { 0 replica_id: ReplicaId, 1 committed: LogPosition }
+    struct FinalCommit {
+        0 replica_id: ReplicaId, 1 committed: LogPosition,
+        2 bound: Option<LogPosition> [since 3, ignorable],
+    }
     struct Proposal {
         0 partition: PartitionId, 1 version: PartitionEpoch, 2 join: Vec<Joiner>,
-        3 keep: Vec<ReplicaId>,
+        3 keep: Vec<ReplicaId>, 4 keeps_holders: bool [since 3, ignorable],
+        5 ends_move: bool [since 3, ignorable],
     }
     struct Joiner { 0 replica_id: ReplicaId, 1 broker_epoch: BrokerEpoch, 2 disk_session: Nonce }
     struct Candidate {
         0 partition: PartitionId, 1 replica_id: ReplicaId, 2 epoch: LeaderEpoch,
         3 position: LogPosition, 4 committed: LogPosition, 5 complete: bool,
         6 gaps: Vec<Range<Offset>>, 7 producer_state_condition: ProducerStateCondition,
+        8 reaches_commit_bound: bool [since 3, ignorable],
     }
     enum ProducerStateCondition { 0 Intact, 1 Rebuilding, 2 Rebuilt { 0 hidden_transactions: u64 } }
     struct ReplicaReport {

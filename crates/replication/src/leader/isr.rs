@@ -5,10 +5,14 @@
 //! A follower is proposed for the ISR only when it has every committed record on disk and commits
 //! already wait for it. One proposal is open at a time. Commits stop waiting for a holder only when
 //! the controller has confirmed the change.
+//!
+//! A holder is given up, by a release or by the end of a move, only after every in-sync follower has
+//! answered. The controller's view of them may be out of date, and the holder may have the last
+//! intact copy.
 
 use std::time::Duration;
 
-use hawser_model::metadata::Cluster;
+use hawser_model::metadata::{Cluster, DiskState, Topic};
 use hawser_model::{Instant, PartitionId};
 use hawser_protocol::peer::control::{Joiner, Proposal};
 
@@ -46,19 +50,25 @@ impl Leader {
                 && peer.lag.current(now) < near
                 && (peer.is_caught_up(log) || peer.lag.last().is_some_and(|last| last < near));
         }
+        let has_late = self.peers.iter().any(|peer| peer.is_in_sync() && !peer.stays(timeout, now));
+        let releases =
+            has_late || (self.needs_release(id, log, cluster) && self.have_all_answered());
+        let ends_move =
+            self.confirmed.is_ready_to_shrink() && !has_late && self.have_all_answered();
+        let join: Vec<_> = self.peers.iter().filter_map(|peer| peer.as_joiner(log)).collect();
         let (keep, join) = if self.leader_is_likely_at_fault(timeout, now) {
             let followers = self.peers.iter().filter(|peer| peer.is_in_sync());
             (followers.map(|peer| peer.replica.id).collect(), Vec::new())
-        } else if self.wants_a_change(log, timeout, now) {
+        } else if releases || ends_move || !join.is_empty() {
             self.bar_late_followers(timeout, now);
             let staying = self.peers.iter().filter(|peer| peer.stays(timeout, now));
-            let keep = staying.map(|peer| peer.replica.id).chain([self.replica_id]).collect();
-            (keep, self.peers.iter().filter_map(|peer| peer.as_joiner(log)).collect())
+            (staying.map(|peer| peer.replica.id).chain([self.replica_id]).collect(), join)
         } else {
             return None;
         };
-        let version = self.confirmed.version;
-        Some(self.proposal.insert(Proposal { partition: id, version, join, keep }))
+        let (version, keeps_holders) = (self.confirmed.version, !releases);
+        let proposal = Proposal { partition: id, version, join, keep, keeps_holders, ends_move };
+        Some(self.proposal.insert(proposal))
     }
 
     /// Whether the next review could decide differently just because time has passed.
@@ -86,22 +96,31 @@ impl Leader {
             && followers().count() > 1
     }
 
-    fn wants_a_change(&self, log: &Log, timeout: Duration, now: Instant) -> bool {
-        let mut peers = self.peers.iter();
-        peers.any(|peer| peer.is_in_sync() && !peer.stays(timeout, now))
-            || self.peers.iter().any(|peer| peer.as_joiner(log).is_some())
-            || self.may_release()
+    /// Whether the holders outside the ISR stand in the way of anything. Until they do, they have
+    /// every committed record, and can take over if the other disks are lost.
+    fn needs_release(&self, id: PartitionId, log: &Log, cluster: &Cluster) -> bool {
+        let suspects = || self.peers.iter().filter(|peer| peer.replica.state.is_suspect());
+        let is_gone = |peer: &Peer| {
+            cluster.disk_state(&peer.replica).is_none_or(|it| it == DiskState::Replaced)
+        };
+        // A coordinator serves only once every holder has adopted its epoch.
+        let delays_coordinator =
+            || !self.has_taken_over(log) && cluster.topic(id.topic).is_some_and(Topic::is_internal);
+        suspects().any(|peer| !peer.joining)
+            && self.meets_min_isr()
+            && (self.commit_limit_among(log, Peer::is_in_sync) > Some(log.committed())
+                || suspects().all(is_gone)
+                || delays_coordinator())
     }
 
-    /// Whether an eligible or doubtful replica may stop being a holder. That needs an answer from
-    /// every in-sync follower since the controller demoted it. Until then they may have failed too,
-    /// and the demoted replica may be the only one that comes back.
-    fn may_release(&self) -> bool {
-        let has_answered =
-            |peer: &Peer| peer.subscription.as_ref().is_some_and(|it| it.has_answered());
-        self.peers.iter().any(|peer| peer.replica.state.is_suspect() && !peer.joining)
-            && self.meets_min_isr()
-            && self.peers.iter().filter(|peer| peer.is_in_sync()).all(has_answered)
+    /// Whether every in-sync follower has answered since the controller last demoted a replica, or
+    /// made a move ready to end. Until then they may have failed unnoticed.
+    fn have_all_answered(&self) -> bool {
+        let has_answered = |peer: &Peer| {
+            peer.durable().is_some()
+                && peer.subscription.as_ref().is_some_and(|it| it.has_answered())
+        };
+        self.peers.iter().filter(|peer| peer.is_in_sync()).all(has_answered)
     }
 
     fn bar_late_followers(&mut self, timeout: Duration, now: Instant) {

@@ -13,6 +13,7 @@
 use std::collections::VecDeque;
 
 use hawser_model::Offset;
+use hawser_model::metadata::OffsetSkip;
 use hawser_protocol::batch::{Batch, up_to_bytes};
 use hawser_protocol::peer::control::Joiner;
 use hawser_protocol::peer::pull::{CompactionTargets, Follow, Progress, Step};
@@ -74,8 +75,13 @@ pub enum Pending {
 }
 
 impl Subscription {
-    pub fn new(log: &Log, epoch_start: Offset, identity: Joiner, follow: &Follow) -> Self {
-        let keep = common_end(log, follow);
+    /// `keep` is the follower's [`common_end`].
+    pub fn new(
+        keep: Option<Offset>,
+        epoch_start: Offset,
+        identity: Joiner,
+        follow: &Follow,
+    ) -> Self {
         let stage = match keep {
             None => Stage::Refusing,
             Some(_) => {
@@ -235,9 +241,12 @@ impl Subscription {
 }
 
 /// The offset to which a follower must truncate. `None` if that would drop committed records.
-fn common_end(log: &Log, follow: &Follow) -> Option<Offset> {
+pub fn common_end(log: &Log, skips: &[OffsetSkip], follow: &Follow) -> Option<Offset> {
     if follow.needs_snapshot {
-        return (follow.committed <= log.end()).then_some(follow.committed);
+        // It has no epochs to compare. But a commit amid skipped offsets is of other records.
+        let is_skipped = |skip: &OffsetSkip| skip.lies_amid(follow.committed);
+        let agrees = follow.committed <= log.start() || !skips.iter().any(is_skipped);
+        return (agrees && follow.committed <= log.end()).then_some(follow.committed);
     }
     let agreed = log.epochs().agreement(log.end(), &Epochs(follow.epochs.clone()), follow.end);
     // Records before the leader's log start offset cannot be compared, and no longer matter.

@@ -70,6 +70,8 @@ impl Trio {
             known_committed: Default::default(),
             start: Default::default(),
             written_off: None,
+            evidence: Default::default(),
+            skips: Vec::new(),
             moving: None,
         };
         let create = |who| {
@@ -85,7 +87,9 @@ impl Trio {
         self.leader = who;
         self.partition.leader = Some(replica_id(who));
         self.partition.epoch = self.partition.epoch.next();
-        self.replicas.iter_mut().for_each(|replica| replica.assign(&self.partition, true));
+        self.replicas
+            .iter_mut()
+            .for_each(|replica| replica.assign(&self.partition, true, Timestamp::default()));
         [A, B, C].into_iter().for_each(|who| self.follow(who));
     }
 
@@ -99,13 +103,13 @@ impl Trio {
     fn set_replica_state(&mut self, who: usize, state: ReplicaState) {
         self.partition.replicas[who].state = state;
         self.partition.version = self.partition.version.next();
-        self.replicas[self.leader].assign(&self.partition, true);
+        self.replicas[self.leader].assign(&self.partition, true, Timestamp::default());
     }
 
     /// The controller commits a new log start offset, and only `who` hears of it.
     fn delete_before(&mut self, offset: u64, who: usize) {
         self.partition.start = LogStart { epoch: self.partition.epoch, offset: at(offset) };
-        self.replicas[who].assign(&self.partition, true);
+        self.replicas[who].assign(&self.partition, true, Timestamp::default());
     }
 
     fn log(&self, who: usize) -> &Log {
@@ -369,7 +373,7 @@ fn a_log_start_from_before_an_unclean_election_spares_the_records_that_reuse_its
     trio.append(scan(1));
     trio.sync(&[B]);
 
-    trio.replicas[B].assign(&trio.partition, true);
+    trio.replicas[B].assign(&trio.partition, true, Timestamp::default());
 
     assert_eq!((trio.log(B).start(), trio.log(B).committed()), (at(1), at(2)));
 }

@@ -3,6 +3,7 @@
 use hawser_controller::rules::{self, Environment, Health, Reopening, Report};
 use hawser_model::metadata::{Move, MoveReason, Partition, Replica, ReplicaState};
 use hawser_model::{DiskId, LeaderEpoch, LogPosition, NodeId, ReplicaId};
+use hawser_protocol::peer::control::{self, FinalCommit};
 
 use super::{Action, Broker, Disk, ModelReplica, Position, State, brokers};
 use crate::check::{BROKERS, Check, Weakness};
@@ -123,7 +124,9 @@ impl State {
                 self.left.failed_disks -= 1;
                 let replica = self.lose_disk(broker, &mut outlook);
                 self.witnessed = self.witnessed.max(replica.committed.end);
-                rules::raise_known_committed(&mut partition, final_commit(check, replica).unpack());
+                let committed = final_commit(check, replica).unpack();
+                let report = FinalCommit { replica_id: replica_id(broker), committed, bound: None };
+                rules::take_final_commit(&mut partition, report);
             }
             ControllerAction::CancelMove => {
                 let original =
@@ -185,7 +188,15 @@ impl State {
             }
             Proposal::ReleaseSuspects => {}
         }
-        rules::grant(partition, &keep, &join, outlook);
+        let proposal = control::Proposal {
+            partition: Default::default(),
+            version: partition.version,
+            join: Vec::new(),
+            keep,
+            keeps_holders: false,
+            ends_move: true,
+        };
+        rules::grant(partition, &proposal, &join, outlook);
     }
 
     fn restart(&mut self, check: &Check, broker: Broker, how: Restart) -> Reopening {
@@ -214,7 +225,7 @@ fn report(check: &Check, disk: Disk) -> Report {
         position.epoch = 0;
     }
     let (position, committed) = (position.unpack(), LogPosition::default());
-    Report { position, committed, complete: true }
+    Report { position, committed, complete: true, reaches_commit_bound: false }
 }
 
 fn final_commit(check: &Check, replica: ModelReplica) -> Position {
@@ -266,6 +277,8 @@ impl Metadata {
             known_committed: self.known_committed.unpack(),
             start: Default::default(),
             written_off: None,
+            evidence: Default::default(),
+            skips: Vec::new(),
             moving: self.target.map(moving).map(Box::new),
         }
     }

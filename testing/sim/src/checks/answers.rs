@@ -246,6 +246,10 @@ impl Checks {
                         batch.header.end() <= high_watermark,
                         "{id} served beyond its watermark"
                     );
+                    if let Some(skip) = self.skip_ending_with(id, &batch) {
+                        self.served(id, skip);
+                        continue;
+                    }
                     if self.stands_for_given_up_offsets(id, &batch)
                         || self.stands_for_removed_offsets(id, &batch)
                     {

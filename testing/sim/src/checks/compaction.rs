@@ -74,8 +74,10 @@ impl Checks {
     pub fn comes_next(&self, id: PartitionId, position: Offset, offsets: &Range<Offset>) -> bool {
         let due = self.history(id).into_iter().flat_map(|history| history.from(position));
         let mut skipped = due.take_while(|entry| entry.base < offsets.start).peekable();
-        offsets.contains(&position)
-            || skipped.peek().is_some() && skipped.all(|entry| self.may_lack_whole(id, entry))
+        let is_passed = |entry: &Entry| {
+            self.may_lack_whole(id, entry) || (entry.is_skip() && entry.end() == offsets.end)
+        };
+        offsets.contains(&position) || skipped.peek().is_some() && skipped.all(is_passed)
     }
 
     /// Checks all that a replica holds, given from its start on.

@@ -34,6 +34,12 @@ impl Entry {
         Self { base: header.base, epoch: header.epoch, contents: header.contents, fingerprint }
     }
 
+    /// Whether it holds no records, and only takes up offsets that an election has skipped. No
+    /// client of the simulator sends a batch of nearly that many.
+    pub fn is_skip(&self) -> bool {
+        self.contents.span > 1 << 24
+    }
+
     pub fn end(&self) -> Offset {
         self.base + u64::from(self.contents.span)
     }

@@ -12,7 +12,7 @@ use hawser_model::{
     LeaderEpoch, Map, NodeId, Offset, PartitionId, ProducerEpoch, ProducerId, ReplicaId, Sequence,
     Timestamp,
 };
-use hawser_protocol::batch::Batch;
+use hawser_protocol::batch::{Batch, BatchHeader};
 
 use super::Checks;
 use super::entry::{Entry, Written, records_of};
@@ -160,6 +160,17 @@ impl Checks {
     pub(super) fn stands_for_given_up_offsets(&self, id: PartitionId, batch: &Batch) -> bool {
         self.history(id).and_then(|history| history.given_up) >= Some(batch.header.end())
             && batch.records().is_ok_and(|records| records.iter().next().is_none())
+    }
+
+    /// The batch of skipped offsets for which a reader is given this empty one, at its last offset.
+    pub fn skip_ending_with(&self, id: PartitionId, batch: &Batch) -> Option<Entry> {
+        let BatchHeader { base, epoch, .. } = batch.header;
+        if batch.header.contents.span > 1 || batch.body != Batch::empty_at(base, epoch).body {
+            return None;
+        }
+        let earlier = self.history(id)?.appended.range(..(base, epoch)).rev();
+        let mut skips = earlier.map(|(_, it)| it.entry).filter(Entry::is_skip);
+        skips.find(|it| (it.end(), it.epoch) == (base + 1, epoch))
     }
 
     /// Some replica has been told to store this.

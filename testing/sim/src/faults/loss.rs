@@ -5,8 +5,9 @@ mod witnessed;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use hawser_model::metadata::{Partition, Replica, ReplicaState};
 use hawser_model::{DiskId, NodeId};
-use hawser_protocol::peer::admin::{Operation, Request};
+use hawser_protocol::peer::admin::{Operation, Place, Request};
 use hawser_storage::fs::Fault;
 use tracing::info;
 
@@ -232,7 +233,26 @@ impl Losses {
         }
         if self.dead != Some(bay) {
             sim.reopen(bay);
+        } else if matches!(bay, Bay::Data(..)) {
+            remove_if_awaited(sim, bay);
         }
+    }
+}
+
+/// After a crash of all its holders, a partition waits for a dead disk until an operator says that
+/// it is gone. A partition that has a holder which kept running must need no such help.
+fn remove_if_awaited(sim: &mut Sim, bay: Bay) {
+    let (broker, Some(disk)) = (bay.node(), sim.drive(bay).id) else { return };
+    let is_waiting = |partition: &Partition| {
+        let (here, others): (Vec<&_>, Vec<&_>) =
+            partition.holders().partition(|it| it.disk == disk);
+        let is_doubtful = |it: &&Replica| it.state == ReplicaState::Doubtful;
+        partition.leader.is_none() && !here.is_empty() && others.iter().any(is_doubtful)
+    };
+    if sim.is_ready(broker) && sim.cluster().partitions().any(|(_, it)| is_waiting(it)) {
+        sim.coverage().count("disk: declared gone, to end a comparison");
+        let operations = vec![Operation::RemoveDisk(Place { broker, disk })];
+        sim.ask(broker, Request::Operate { operations, dry_run: false });
     }
 }
 

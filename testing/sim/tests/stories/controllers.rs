@@ -74,8 +74,9 @@ fn an_emptied_controller_waits_for_the_missing_one_though_most_brokers_saw_nothi
     // On one side of a split, C is let go and a write is acknowledged without it.
     let side = move |node| [A, B, emptied, knowing].contains(&node);
     let split = sim.lose(move |packet| side(packet.from) != side(packet.to));
-    sim.run_until(|sim| sim.state(scans, C) == Some(Behind));
+    sim.run_until(|sim| sim.state(scans, C) != Some(InSync));
     sim.write(&truck.pack("kept"));
+    assert_eq!(sim.state(scans, C), Some(Behind));
 
     // That side goes down, and one of its controllers comes back on the other with a new disk.
     [A, B, emptied, knowing].into_iter().for_each(|node| sim.kill(node, PowerLoss));

@@ -275,8 +275,10 @@ fn tell(case: &Case, seed: u64) {
     story.sim.run_for(if is_in_journal { millis(1300) } else { seconds(5) });
 
     if case.role == Role::OutOfTheIsr {
+        let (offset, unheard) = let_go(&mut story.sim, C, &Parcel::plain(scans, "unheard"));
+        story.committed.insert(offset);
         story.stop(C, case.discovery != Discovery::RestartAfterCrash);
-        story.sim.run_until(|sim| sim.state(scans, C) == Some(Behind));
+        story.sim.clear(unheard);
     }
     story.lose_the_other_disks();
     if matches!(case.discovery, Discovery::CleanRestart | Discovery::RestartAfterCrash) {

@@ -1,6 +1,7 @@
 //! The known ways in which a replicated log goes wrong, each told as a story that must end well.
 //! `docs/hazards.md` is their index.
 
+mod blackouts;
 mod clocks;
 mod compaction;
 mod consumers;
@@ -8,6 +9,7 @@ mod controllers;
 mod disks;
 mod groups;
 mod in_sync;
+mod last_holder;
 mod last_replica;
 mod late_requests;
 mod moves;

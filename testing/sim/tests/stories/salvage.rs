@@ -96,8 +96,9 @@ fn a_replica_that_a_lost_decision_let_go_does_not_lead() {
     let (mut sim, scans, mut truck) = three_replicas();
     let pair = leave_one_behind(&mut sim);
     sim.stop(A);
-    sim.run_until(|sim| sim.state(scans, A) == Some(Behind) && !sim.is_running(A));
+    sim.run_until(|sim| !sim.is_running(A));
     sim.write(&truck.pack("without A"));
+    assert_eq!(sim.state(scans, A), Some(Behind));
     let last_epoch = sim.partition(scans).epoch;
 
     // All that is left says that A leads, and its disk was closed cleanly.
@@ -116,6 +117,8 @@ fn a_replica_that_a_lost_decision_let_go_does_not_lead() {
 fn a_repair_that_lost_decisions_had_only_begun_needs_no_operator() {
     let mut setup = Setup::default();
     setup.controller.self_heal = true;
+    // The salvaged metadata may count the destroyed disk's replica as a holder.
+    setup.controller.comparison_wait = Some(seconds(5));
     let (mut sim, scans, mut truck) = three_replicas_in(Setup { brokers: 4, ..setup });
     sim.write(&truck.pack("before"));
     let pair = leave_one_behind(&mut sim);

@@ -4,7 +4,7 @@ pub use hawser_model::metadata::ReplicaState::{Behind, Doubtful, Eligible, InSyn
 pub use hawser_model::{NodeId, PartitionId};
 pub use hawser_protocol::kafka::ErrorCode;
 pub use hawser_protocol::peer::admin::Operation;
-use hawser_protocol::peer::admin::{ConfigChange, Edit, Reply, Request};
+use hawser_protocol::peer::admin::{ConfigChange, Edit, Reply, Request, Status};
 use hawser_protocol::peer::control::FromBroker;
 pub use hawser_protocol::peer::{Channel, Message};
 pub use hawser_sim::agenda::{millis, seconds};
@@ -63,10 +63,32 @@ pub fn strand(sim: &mut Sim, leader: NodeId, parcel: &Parcel) -> Pending {
     pending
 }
 
-/// Kills a broker, and waits until commit no longer needs it.
+/// Kills a broker, and waits until it has left the ISR. The next write releases it.
 pub fn lose_follower(sim: &mut Sim, partition: PartitionId, node: NodeId) {
     sim.kill(node, Crash);
-    sim.run_until(|sim| sim.state(partition, node) == Some(Behind));
+    sim.run_until(|sim| sim.state(partition, node) != Some(InSync));
+    sim.run_for(millis(20));
+}
+
+/// Has a follower released although it gets every record: its leader never hears that it has this
+/// one. Returns the record's offset. The follower stays unheard until the obstacle is cleared.
+pub fn let_go(sim: &mut Sim, node: NodeId, parcel: &Parcel) -> (u64, ObstacleId) {
+    let unheard = sim.lose(move |packet| packet.from == node && is_pull(packet));
+    let offset = sim.write(parcel);
+    assert_eq!(sim.state(parcel.partition, node), Some(Behind));
+    (offset, unheard)
+}
+
+/// The offset at which the partition's log resumed after the latest skip.
+pub fn resumed_at(sim: &Sim, partition: PartitionId) -> u64 {
+    sim.partition(partition).skips.last().expect("offsets were skipped").to.get()
+}
+
+pub fn status(sim: &mut Sim, via: NodeId) -> Status {
+    let id = sim.ask(via, Request::Status);
+    sim.run_until(|sim| sim.answer_to(id).is_some());
+    let Some(Some(Reply::Status(status))) = sim.answer_to(id) else { panic!("no status") };
+    Status::clone(status)
 }
 
 pub fn lead_again(sim: &mut Sim, partition: PartitionId, preferred: NodeId) {

@@ -77,7 +77,8 @@ fn a_long_diverged_log_does_not_count_as_progress() {
     sim.kill(A, Crash);
     let leader = sim.run_until_led_by_another_than(scans, A);
     sim.clear_all();
-    sim.run_until(|sim| sim.state(scans, A) == Some(Behind));
+    sim.write(&van.pack("without A"));
+    assert_eq!(sim.state(scans, A), Some(Behind));
 
     // The new leader's record waits for a second replica, and A returns with a longer log.
     let other = if leader == B { C } else { B };
@@ -90,7 +91,7 @@ fn a_long_diverged_log_does_not_count_as_progress() {
     sim.clear_all();
     sim.start(other);
     sim.audit();
-    assert_eq!(sim.consume(scans), ["kept"]);
+    assert_eq!(sim.consume(scans), ["without A", "kept"]);
 }
 
 #[test]

@@ -1,14 +1,14 @@
 //! The last holder left is an older state of itself, and only the other brokers' memory can tell.
 
 use hawser_model::metadata::DiskState;
-use hawser_protocol::peer::admin::{Reply, Request};
+use hawser_protocol::peer::admin::{Place, Reply, Request};
 use hawser_sim::world::Backup;
 
 use crate::stage::*;
 
 /// The controllers hear no more from this broker, so they will not notice if its disk is restored
 /// from an older image.
-fn back_up_unnoticed(sim: &mut Sim, partition: PartitionId, node: NodeId) -> Backup {
+pub fn back_up_unnoticed(sim: &mut Sim, partition: PartitionId, node: NodeId) -> Backup {
     sim.lose(move |packet| {
         packet.from == node && packet.message.as_ref().is_some_and(Message::is_for_controller)
     });
@@ -160,7 +160,7 @@ fn a_replica_that_has_not_caught_up_since_a_restore_does_not_lead_after_a_crash(
 }
 
 #[test]
-fn a_sound_replica_leads_alone_though_the_failed_disks_had_more_that_was_not_committed() {
+fn a_sound_replica_is_not_barred_by_failed_disks_that_had_more_but_waits_until_they_are_removed() {
     let (mut sim, scans, mut truck) = three_replicas();
     sim.write(&truck.pack("kept"));
     let leaders_disk = sim.disk_holding(scans, A);
@@ -173,19 +173,28 @@ fn a_sound_replica_leads_alone_though_the_failed_disks_had_more_that_was_not_com
     sim.drive(leaders_disk).pace = Pace::Normal;
     sim.start(A);
     sim.run_until(|sim| sim.state(scans, A) == Some(Doubtful));
+
+    // To B and C it looks just as if A had acknowledged their second record, and then lost it.
+    sim.run_for(seconds(60));
+    assert_eq!(sim.leader(scans), None);
+    for broker in [B, C] {
+        let disk = sim.replica_on(scans, broker).unwrap().disk;
+        sim.operate(Operation::RemoveDisk(Place { broker, disk })).unwrap();
+    }
     sim.run_until(|sim| sim.leader(scans) == Some(A));
 
-    assert_eq!(sim.on_disk(scans, A), 1);
+    assert_eq!(sim.partition(scans).skips[0].from.end.get(), 1);
 }
 
 #[test]
 fn a_replica_that_may_not_lead_still_shows_up_an_old_one() {
     let (mut sim, scans, mut truck) = three_replicas();
     lose_follower(&mut sim, scans, C);
+    sim.write(&truck.pack("without C"));
     let backup = back_up_unnoticed(&mut sim, scans, A);
     sim.write(&truck.pack("kept"));
     sim.start(C);
-    sim.run_until(|sim| sim.on_disk(scans, C) == 1);
+    sim.run_until(|sim| sim.on_disk(scans, C) == 2);
 
     let lost = sim.disk_holding(scans, B);
     sim.kill(B, PowerLoss);

@@ -157,9 +157,10 @@ fn a_producer_is_not_told_that_a_transaction_committed_which_an_unclean_election
         truck.begin(&mut sim);
         truck.write(&mut sim, "open").unwrap();
         lose_follower(&mut sim, scans, C);
+        sim.write(&Parcel::plain(scans, "lost"));
         elect_the_stale_replica(&mut sim, scans);
 
-        assert_eq!(truck.bounds(&mut sim), [2, 2]);
+        assert_eq!(truck.bounds(&mut sim), [resumed_at(&sim, scans) as i64 + 1; 2]);
         assert_eq!(truck.end(&mut sim, Commit), Err(ErrorCode::ProducerFenced));
 
         let mut truck = Truck::new(&mut sim, "truck", protocol, scans);
@@ -184,7 +185,7 @@ fn a_transaction_stays_open_on_a_survivor_that_was_in_sync_when_it_crashed() {
     start_all(&mut sim);
     sim.run_for(seconds(3));
 
-    assert_eq!(truck.bounds(&mut sim), [0, 1]);
+    assert_eq!(truck.bounds(&mut sim), [0, resumed_at(&sim, scans) as i64]);
     truck.end(&mut sim, Commit).unwrap();
 }
 
@@ -228,7 +229,7 @@ fn a_log_start_offset_beyond_the_survivors_end_deletes_none_of_the_records_that_
     sim.request(A, &requests::delete_records(&sim.target(scans), Offset::new(5)), 2).unwrap();
     elect_the_stale_replica(&mut sim, scans);
 
-    assert_eq!(write(&mut sim, "new"), 1);
+    assert_eq!(write(&mut sim, "new"), resumed_at(&sim, scans));
     for node in [C, A, B] {
         sim.kill(node, PowerLoss);
         sim.start(node);
@@ -267,6 +268,7 @@ fn an_unclean_election_in_the_middle_of_a_move_keeps_the_replication_factor() {
     let history = write_history(&mut sim, &mut truck, 10);
     sim.run_for(seconds(2));
     lose_follower(&mut sim, scans, C);
+    sim.write(&Parcel::plain(scans, "lost"));
     sim.lose(is_backfill);
     reassign(&mut sim, scans, [A, D, E]);
     sim.run_for(seconds(1));

@@ -241,6 +241,10 @@ fn fetched(
             None => batches.clear(),
         }
     }
+    // Some clients move past an empty batch by its first offset, and not by its last.
+    for skip in batches.iter_mut().filter(|batch| batch.is_skip()) {
+        *skip = Batch::empty_at(Offset::new(skip.header.end().get() - 1), skip.header.epoch);
+    }
     Fetched { bounds: records.bounds, batches, aborted, read_from: None }
 }
 

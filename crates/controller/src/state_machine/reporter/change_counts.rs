@@ -19,6 +19,7 @@ pub enum ChangeKind {
     FoundLeader,
     ChangedLeader,
     FellBehind,
+    SkippedOffsets,
     RepairBegan,
     DrainBegan,
     BalanceBegan,
@@ -62,7 +63,9 @@ impl ChangeCounts {
             };
             self.note(kind, Some(id), Some(replica.node));
         }
-        for kind in leadership_change(old, new).into_iter().chain(move_change(old, new)) {
+        let skip = (old.skips.last() != new.skips.last()).then_some(ChangeKind::SkippedOffsets);
+        for kind in [leadership_change(old, new), move_change(old, new), skip].into_iter().flatten()
+        {
             self.note(kind, Some(id), None);
         }
     }
@@ -147,6 +150,7 @@ impl ChangeKind {
             Self::FoundLeader => (Severity::Recovery, format!("{partitions} got a leader again")),
             Self::ChangedLeader => (Severity::Routine, format!("{partitions} changed leader")),
             Self::FellBehind => (Severity::Warning, format!("{replicas} fell out of sync")),
+            Self::SkippedOffsets => (Severity::Warning, format!("{partitions} skipped offsets")),
             Self::RepairBegan => {
                 (Severity::Routine, format!("rebuilding lost replicas of {partitions}"))
             }
@@ -169,6 +173,10 @@ impl ChangeKind {
             Self::FellBehind => {
                 Some(format!("{} lagged or could not be reached", name_brokers(brokers)))
             }
+            Self::SkippedOffsets => Some(
+                "the leader may lack acknowledged records, so it resumes beyond their offsets"
+                    .to_owned(),
+            ),
             Self::ChangedLeader => Some("by a hand-over".to_owned()),
             _ => None,
         }

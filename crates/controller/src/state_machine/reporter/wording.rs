@@ -144,9 +144,9 @@ impl EventText {
             Operation::Drain { .. } => (Severity::Routine, "drain"),
             Operation::Undrain { .. } => (Severity::Routine, "stop draining"),
             Operation::AddController(..) => (Severity::Routine, "add"),
-            Operation::RemoveBroker(_) | Operation::RemoveController(_) => {
-                (Severity::Warning, "remove")
-            }
+            Operation::RemoveBroker(_)
+            | Operation::RemoveDisk(_)
+            | Operation::RemoveController(_) => (Severity::Warning, "remove"),
             Operation::Rebalance => (Severity::Routine, "rebalance"),
             Operation::TrustClocks => (Severity::Warning, "trust the clocks of"),
             Operation::RaiseFeatureLevel(_) => (Severity::Warning, "raise the feature level of"),

@@ -175,6 +175,7 @@ impl Broker {
                     lossy,
                     corrupt,
                     without_state: Vec::new(),
+                    damaged_end: false,
                 };
                 heartbeat.opened_disks.push(opened);
             }
@@ -208,6 +209,7 @@ impl Broker {
                         gaps: Vec::new(),
                         producer_state_condition: Default::default(),
                         complete,
+                        reaches_commit_bound: false,
                     });
                 }
             }
@@ -246,10 +248,13 @@ fn propose(
     let join: Vec<_> = outside.clone().filter_map(joiner).collect();
     let may_release = partition.meets_min_isr() && outside.clone().any(|it| it.state.is_holder());
     let keep = partition.in_sync().map(|replica| replica.id).collect();
-    (may_release || !join.is_empty()).then_some(Proposal {
+    let ends_move = partition.is_ready_to_shrink();
+    (may_release || ends_move || !join.is_empty()).then_some(Proposal {
         partition: id,
         version: partition.version,
         join,
         keep,
+        keeps_holders: false,
+        ends_move,
     })
 }

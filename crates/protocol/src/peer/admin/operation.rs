@@ -38,6 +38,8 @@ pub enum Operation {
     },
     /// Forgets a broker that has stopped. Any replicas that it still holds count as lost.
     RemoveBroker(NodeId),
+    /// Says that a disk which has failed, or cannot be opened, is gone for good.
+    RemoveDisk(Place),
     /// Lists a controller, which becomes a voter once it has caught up.
     AddController(NodeId, Address),
     /// Takes a controller out of the quorum, and then off the list.
@@ -95,6 +97,7 @@ hawser_format::schema! {
         11 Rebalance,
         12 TrustClocks,
         13 RaiseFeatureLevel(level: u16),
+        14 RemoveDisk(place: Place) [since 3],
     }
     fixed Place { broker: NodeId, disk: DiskId }
     struct Plan { 0 moves: Vec<PlannedMove>, 1 remarks: Vec<String> }

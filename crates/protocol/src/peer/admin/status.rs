@@ -25,6 +25,21 @@ pub struct Status {
     pub rebalancing: bool,
     pub clocks: ClockStatus,
     pub features: FeatureStatus,
+    /// The offsets that elections have skipped, as long as their logs go back so far. A long list is
+    /// cut short.
+    #[serde(default)]
+    pub skipped_offsets: Vec<SkippedOffsets>,
+}
+
+/// Offsets that hold no records, because the leader that was elected could not be shown to have
+/// every record that had been acknowledged.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SkippedOffsets {
+    pub topic: String,
+    pub partition: u32,
+    pub from: u64,
+    /// The offset at which the log resumes.
+    pub to: u64,
 }
 
 /// The cluster's feature level, and the levels that its nodes support.
@@ -167,7 +182,9 @@ hawser_format::schema! {
         5 under_replicated: Vec<UnderReplicatedPartition>, 6 moves: Vec<MoveStatus>,
         7 rebalancing: bool, 8 clocks: ClockStatus,
         9 features: FeatureStatus,
+        12 skipped_offsets: Vec<SkippedOffsets> [since 3, ignorable],
     }
+    struct SkippedOffsets { 0 topic: String, 1 partition: u32, 2 from: u64, 3 to: u64 }
     struct FeatureStatus {
         0 level: FeatureLevel, 1 controllers: Vec<(NodeId, Option<FeatureLevels>)>,
         2 brokers: Vec<(NodeId, FeatureLevels)>,

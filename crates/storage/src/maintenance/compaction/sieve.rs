@@ -92,6 +92,8 @@ impl Sieve {
                 self.has_records.extend(kept.is_some().then_some(id));
                 kept
             }
+            // Backfill passes these offsets in one step only if a batch covers them.
+            _ if batch.is_skip() => Some(batch.clone()),
             _ => self.sift_records(batch, is_last),
         }
     }

@@ -1,0 +1,89 @@
+//! Compares the logs of a partition's replicas, when none of them can be trusted by itself.
+//!
+//! # Invariant
+//!
+//! Silence proves nothing, so a comparison waits for every holder that is not known to be gone,
+//! unless the operator has agreed to go on sooner. A winner that may lack an acknowledged record is
+//! marked as such, so that the record's offset is not used again.
+
+use std::cmp::Reverse;
+
+use hawser_model::metadata::{Partition, Replica};
+use hawser_model::{LogPosition, Offset, ReplicaId};
+
+use super::{Environment, Health, Report};
+
+/// The outcome of comparing doubtful holders.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Comparison {
+    Winner(Winner),
+    /// These replicas may yet report. If there are none, no holder is left.
+    Awaiting(Vec<Replica>),
+    /// All have reported, and even the best lacks records that are known to have been committed.
+    Short {
+        best: Replica,
+        end: Offset,
+        committed: Offset,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Winner {
+    pub id: ReplicaId,
+    pub position: LogPosition,
+    /// Whether it has every committed record, unless every holder's disk has lost writes unnoticed.
+    pub is_proven: bool,
+}
+
+/// Compares the holders' log positions to find a leader. Every holder once had every committed
+/// record. If one of those compared still does, so does the one with the greatest position. If that
+/// position is before one that any replica knew to be committed, none does.
+pub fn compare(partition: &Partition, environment: &impl Environment) -> Comparison {
+    let (mut reported, mut awaited, mut known_committed) =
+        (Vec::new(), Vec::new(), partition.known_committed);
+    for &replica in &partition.replicas {
+        // A report counts only if it was made in an epoch that has no leader to add to it.
+        let report = environment.report(&replica).filter(|_| partition.leader.is_none());
+        known_committed =
+            report.map_or(known_committed, |report| known_committed.max(report.committed));
+        match (replica.state.is_holder(), environment.health(&replica), report) {
+            // A replica that is not a holder is only a witness, and is waited for only if it is
+            // running.
+            (_, Health::Gone, _) | (false, Health::Away, _) => {}
+            (true, Health::Away, _) | (_, _, None) => awaited.push(replica),
+            (_, _, Some(report)) => reported.push((replica, report)),
+        }
+    }
+    let has_damaged_end = |it: &Replica| partition.evidence.damaged_ends.contains(&it.id);
+    reported.sort_by_key(|(it, Report { position, complete, .. })| {
+        let fitness = (*complete, !has_damaged_end(it), environment.health(it));
+        (Reverse((it.state.is_holder(), *position, fitness)), environment.leader_count(it))
+    });
+    let is_vouched_for = |(it, report): &&(Replica, Report)| {
+        report.reaches_commit_bound && (report.complete || it.state.is_holder())
+    };
+    if let Some(&(Replica { id, .. }, Report { position, .. })) =
+        reported.iter().find(is_vouched_for)
+    {
+        return Comparison::Winner(Winner { id, position, is_proven: true });
+    }
+    let Some(&(best, Report { position, .. })) = reported.first() else {
+        return Comparison::Awaiting(awaited);
+    };
+    let compared = reported.iter().filter(|(it, _)| it.state.is_holder()).count();
+    let is_enough =
+        awaited.is_empty() || (compared >= 2 && environment.has_comparison_wait_expired());
+    if is_enough && best.state.is_holder() && position >= known_committed {
+        // A leader never leaves fewer holders than min ISR, so any that are lacking have lost data.
+        let is_proven = compared == partition.holders().count()
+            && partition.has_enough_holders()
+            && !has_damaged_end(&best)
+            && reported.iter().all(|(_, other)| other.position <= position)
+            && partition.skips.last().is_none_or(|skip| skip.to <= position.end);
+        Comparison::Winner(Winner { id: best.id, position, is_proven })
+    } else if awaited.is_empty() && position < known_committed {
+        Comparison::Short { best, end: position.end, committed: known_committed.end }
+    } else {
+        Comparison::Awaiting(awaited)
+    }
+}

@@ -1,0 +1,97 @@
+//! Tells an operator what an offline partition is waiting for, and how the wait can be ended.
+//!
+//! # Invariant
+//!
+//! A command that accepts a loss is named only after those that would end the wait with no known
+//! loss. Which those are is found by asking the election rules, so the advice cannot disagree with
+//! them.
+
+use hawser_model::PartitionId;
+use hawser_model::metadata::{DiskState, Replica};
+
+use super::pending::{PendingImage, View};
+use super::progress::ReplicaProgress;
+use super::unclean::{running_candidates, unclean_election_command};
+use crate::rules::{self, Comparison, Environment, Health, Report};
+
+/// How things would be if the operator removed every broker and disk that is away.
+struct WithoutTheAbsent<'a>(View<'a>);
+
+pub fn awaited_for_election(
+    pending: &PendingImage,
+    progress: &ReplicaProgress,
+    id: PartitionId,
+) -> Vec<String> {
+    let partition = pending.partition(id);
+    let describe = |replica: &Replica| match progress.fault(pending, replica) {
+        Some(fault) => format!("a replica that may hold acknowledged records: {fault}"),
+        None => format!("broker {} to say how far its replica has come", replica.node),
+    };
+    let election = match running_candidates(pending, id) {
+        Ok(_) => format!("an unclean election ({})", unclean_election_command(pending, id)),
+        Err(awaited) => format!("{awaited}, and then an unclean election"),
+    };
+    let awaited = match rules::compare(partition, &pending.view(id)) {
+        Comparison::Awaiting(awaited) => awaited,
+        Comparison::Short { .. } => Vec::new(),
+        Comparison::Winner(_) => return vec!["an election, which is due".to_owned()],
+    };
+    let mut lines: Vec<_> = awaited.iter().map(describe).collect();
+    if awaited.iter().any(|replica| pending.is_running(replica)) {
+        return lines;
+    }
+    let loss = match rules::compare(partition, &WithoutTheAbsent(pending.view(id))) {
+        Comparison::Winner(_) => {
+            let mut commands: Vec<_> =
+                awaited.iter().map(|it| removal_command(pending, it)).collect();
+            commands.dedup();
+            let commands = commands.join(" and ");
+            lines.push(format!("or, if that is gone for good, {commands}, with no known loss"));
+            return lines;
+        }
+        Comparison::Short { best, end, committed } => format!(
+            "all before offset {committed} was acknowledged, but the best replica left, on broker \
+             {}, ends at {end}",
+            best.node
+        ),
+        Comparison::Awaiting(_) => {
+            "no other replica is known to hold every acknowledged record".to_owned()
+        }
+    };
+    lines.push(match awaited.is_empty() {
+        true => format!("a lost disk to be brought back, or {election}: {loss}"),
+        false => format!("or, if none comes back, {election}: {loss}"),
+    });
+    lines
+}
+
+/// The command that declares an absent replica's broker gone, or only its disk if that is enough.
+fn removal_command(pending: &PendingImage, replica: &Replica) -> String {
+    let broker = pending.broker(replica.node);
+    let disk = &broker.disks[&replica.disk];
+    match broker.is_up() || disk.state == DiskState::Failed {
+        true => format!("`hawser remove-disk {} {}`", broker.id, disk.path),
+        false => format!("`hawser remove-broker {}`", broker.id),
+    }
+}
+
+impl Environment for WithoutTheAbsent<'_> {
+    fn health(&self, replica: &Replica) -> Health {
+        match self.0.health(replica) {
+            Health::Away => Health::Gone,
+            health => health,
+        }
+    }
+
+    fn report(&self, replica: &Replica) -> Option<Report> {
+        self.0.report(replica)
+    }
+
+    fn has_comparison_wait_expired(&self) -> bool {
+        self.0.has_comparison_wait_expired()
+    }
+
+    fn leader_count(&self, replica: &Replica) -> u32 {
+        self.0.leader_count(replica)
+    }
+}

@@ -1,0 +1,75 @@
+//! What the controller remembers of failed and damaged disks, for an election among doubtful
+//! replicas, and the offsets that it skips when such an election proves nothing.
+//!
+//! # Invariant
+//!
+//! A commit waits for every holder. So while a holder's disk stays failed, nothing is committed
+//! beyond what that holder had, and a replica that has as much has every committed record.
+
+use crate::{FeatureLevel, LeaderEpoch, LogPosition, Offset, ReplicaId};
+
+/// Below this feature level the metadata has neither [`Evidence`] nor an [`OffsetSkip`].
+pub const EVIDENCE_LEVEL: FeatureLevel = FeatureLevel::new(3);
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Evidence {
+    /// One for each holder whose disk has failed under a running broker, and not been opened since.
+    pub commit_bounds: Vec<CommitBound>,
+    /// The doubtful holders whose journal was found damaged at its end.
+    pub damaged_ends: Vec<ReplicaId>,
+}
+
+/// A running broker's word that nothing is committed beyond a certain batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CommitBound {
+    /// The holder whose disk failed.
+    pub holder: ReplicaId,
+    /// The leader epoch in which that batch was appended, and its end.
+    pub last: LogPosition,
+}
+
+/// Offsets that no new record is given, because records that the elected replica lacks may have
+/// had them. The leader fills them with batches that hold no records.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct OffsetSkip {
+    /// The leader epoch that the election began.
+    pub epoch: LeaderEpoch,
+    /// The position of the elected replica.
+    pub from: LogPosition,
+    /// The offset of the next record.
+    pub to: Offset,
+    /// Whether an operator has given up the records that the elected replica lacks.
+    pub is_written_off: bool,
+}
+
+impl OffsetSkip {
+    /// The least number of offsets in one batch of a skip. The most is twice as many, which still
+    /// fits Kafka's batch format.
+    pub const BATCH_OFFSETS: u64 = 1_000_000_000;
+    /// A skip passes ten billion offsets, which is nearly three hours at a million records a
+    /// second. The controllers notice a disk that has lost more than a few seconds.
+    const BATCHES: u64 = 10;
+
+    /// Where a log resumes if the last offset that is known to have been used is before `end`.
+    pub fn target(end: Offset) -> Offset {
+        Offset::new((end.get().div_ceil(Self::BATCH_OFFSETS) + Self::BATCHES) * Self::BATCH_OFFSETS)
+    }
+
+    /// The number of offsets in the batch that a log which ends at `end` needs next, if any.
+    pub fn next_span(self, end: Offset) -> Option<u32> {
+        let next = (end.get().div_ceil(Self::BATCH_OFFSETS) + 1) * Self::BATCH_OFFSETS;
+        (end < self.to).then(|| (next - end.get()) as u32)
+    }
+
+    /// Whether an offset is among the skipped ones, and no batch of the skip begins or ends there.
+    pub fn lies_amid(self, offset: Offset) -> bool {
+        self.from.end < offset
+            && offset < self.to
+            && !offset.get().is_multiple_of(Self::BATCH_OFFSETS)
+    }
+
+    /// Whether a replica that knows of this commit has records that the elected replica lacked.
+    pub fn passes_over(self, committed: LogPosition) -> bool {
+        committed > self.from && committed.epoch < self.epoch
+    }
+}

@@ -1,0 +1,165 @@
+//! Every holder of a partition crashes, and some come back late, old, empty or not at all.
+
+use hawser_model::Offset;
+use hawser_protocol::peer::admin::Place;
+
+use crate::stage::*;
+use crate::unclean::elect_unclean;
+use crate::witnesses::back_up_unnoticed;
+
+/// "first" and "second" are acknowledged, the power fails, and the disks of `old` lose the second.
+fn after_a_blackout(setup: Setup, old: &[NodeId]) -> (Sim, PartitionId, [Bay; 3]) {
+    let (mut sim, scans, _) = three_replicas_in(setup);
+    let disks = [A, B, C].map(|node| sim.disk_holding(scans, node));
+    sim.write(&Parcel::plain(scans, "first"));
+    let backups: Vec<_> = old.iter().map(|&it| back_up_unnoticed(&mut sim, scans, it)).collect();
+    sim.write(&Parcel::plain(scans, "second"));
+    sim.kill(A, Blackout);
+    sim.clear_all();
+    for (&node, backup) in old.iter().zip(&backups) {
+        sim.restore_image(sim.disk_holding(scans, node), backup);
+    }
+    (sim, scans, disks)
+}
+
+fn start_all_but(sim: &mut Sim, absent: NodeId) {
+    sim.nodes().filter(|&node| node != absent).for_each(|node| sim.start(node));
+}
+
+fn advice(sim: &mut Sim) -> String {
+    status(sim, A).under_replicated[0].waiting_for.concat()
+}
+
+#[test]
+fn an_old_disk_does_not_lead_while_the_intact_ones_cannot_be_opened() {
+    let (mut sim, scans, disks) = after_a_blackout(Setup::default(), &[A]);
+    disks[1..].iter().for_each(|&disk| sim.break_disk(disk, Fault::Eio));
+    start_all(&mut sim);
+    sim.run_for(seconds(600));
+    assert_eq!(sim.leader(scans), None);
+
+    for &disk in &disks[1..] {
+        sim.heal_disk(disk);
+        sim.reopen(disk);
+    }
+
+    assert_eq!(sim.consume(scans), ["first", "second"]);
+    assert_eq!(sim.write(&Parcel::plain(scans, "third")), 2);
+    sim.audit();
+}
+
+#[test]
+fn two_old_disks_do_not_outvote_the_intact_one_however_late_it_is() {
+    let (mut sim, scans, _) = after_a_blackout(Setup::default(), &[A, B]);
+    start_all_but(&mut sim, C);
+    sim.run_for(seconds(600));
+    assert_eq!(sim.leader(scans), None);
+
+    sim.start(C);
+
+    assert_eq!(sim.consume(scans), ["first", "second"]);
+    assert_eq!(sim.write(&Parcel::plain(scans, "third")), 2);
+    sim.audit();
+}
+
+#[test]
+fn the_status_names_the_removal_that_ends_a_wait_and_offers_no_loss() {
+    let (mut sim, scans, disks) = after_a_blackout(Setup { brokers: 4, ..Setup::default() }, &[]);
+    sim.destroy_disk(disks[1]);
+    start_all_but(&mut sim, C);
+    sim.run_for(seconds(60));
+
+    let advice = advice(&mut sim);
+    assert!(advice.contains("`hawser remove-disk 2 "), "{advice}");
+    assert!(advice.contains("`hawser remove-broker 3`") && !advice.contains("unclean"), "{advice}");
+    let disk = sim.replica_on(scans, B).unwrap().disk;
+    sim.operate(Operation::RemoveDisk(Place { broker: B, disk })).unwrap();
+    sim.operate(Operation::RemoveBroker(C)).unwrap();
+
+    assert_eq!(sim.consume(scans), ["first", "second"]);
+}
+
+#[test]
+fn a_lone_survivor_leads_unaided_and_uses_no_offset_that_it_may_have_lost() {
+    let (mut sim, scans, disks) = after_a_blackout(short_memory(3), &[A]);
+    disks[1..].iter().for_each(|&disk| sim.wipe(disk));
+    sim.checks.expect_loss_from(scans, Offset::new(1));
+    start_all(&mut sim);
+    sim.run_until_settled();
+
+    let end = sim.end_offset_at(A, scans).unwrap();
+    let skipped = status(&mut sim, A).skipped_offsets.remove(0);
+    assert!(end > 1 << 32 && (skipped.from, skipped.to) == (1, end), "{skipped:?}");
+    for from in [1, 2, end / 2, end - 1] {
+        let mut position = from;
+        while position < end {
+            // A client may go by either end of an empty batch.
+            let last = sim.fetch_at(A, scans, position).unwrap().pop().unwrap().header;
+            assert!(last.base.get() >= position && last.contents.span == 1, "{last:?}");
+            position = last.end().get();
+        }
+    }
+    assert_eq!(sim.write(&Parcel::plain(scans, "third")), end);
+    assert_eq!(sim.consume(scans), ["first", "third"]);
+    sim.audit();
+}
+
+#[test]
+fn a_survivor_that_loses_its_skip_does_not_use_the_offsets_after_that_again() {
+    let (mut sim, scans, disks) = after_a_blackout(Setup::default(), &[]);
+    let backup = sim.back_up(disks[0]);
+    disks[1..].iter().for_each(|&disk| sim.wipe(disk));
+    start_all(&mut sim);
+    let used = sim.write(&Parcel::plain(scans, "third"));
+
+    let others = [B, C].map(|node| sim.bays(node).collect::<Vec<_>>()).concat();
+    sim.kill(A, Blackout);
+    others.into_iter().for_each(|disk| sim.wipe(disk));
+    sim.restore_image(disks[0], &backup);
+    sim.checks.expect_loss_from(scans, Offset::new(2));
+    start_all(&mut sim);
+    sim.run_for(seconds(5));
+    if sim.leader(scans).is_none() {
+        elect_unclean(&mut sim, scans);
+    }
+
+    assert!(sim.write(&Parcel::plain(scans, "fourth")) > used + (1 << 32));
+}
+
+#[test]
+fn a_plain_crash_skips_no_offset_whatever_the_replication_factor() {
+    let mut sim = Sim::with_brokers(3);
+    let all =
+        [sim.create_partition([A]), sim.create_partition([A, B]), sim.create_partition([A, B, C])];
+    for round in 0..2 {
+        for id in all {
+            assert_eq!(sim.write(&Parcel::plain(id, &format!("{round} of {id}"))), round);
+        }
+        sim.kill(A, Blackout);
+        start_all(&mut sim);
+    }
+}
+
+#[test]
+fn an_unclean_election_names_the_offset_from_which_an_old_leader_may_differ() {
+    let (mut sim, scans, _) = three_replicas();
+    sim.write(&Parcel::plain(scans, "first"));
+    sim.run_for(seconds(2));
+    for value in ["never", "acknowledged"] {
+        strand(&mut sim, A, &Parcel::plain(scans, value));
+    }
+    sim.kill(A, PowerLoss);
+    sim.clear_all();
+    assert_eq!(sim.write(&Parcel::plain(scans, "lost")), 1);
+    let disks = [B, C].map(|node| sim.disk_holding(scans, node));
+    sim.kill(B, Blackout);
+    disks.into_iter().for_each(|disk| sim.wipe(disk));
+    start_all(&mut sim);
+    sim.run_for(seconds(5));
+
+    sim.checks.expect_loss_from(scans, Offset::new(1));
+    let told = elect_unclean(&mut sim, scans);
+
+    assert!(told.contains("records from offset 1 on may be lost"), "{told}");
+    assert!(sim.write(&Parcel::plain(scans, "new")) > 1 << 32);
+}
