@@ -9,7 +9,7 @@ pub trait Machine: Default {
     /// Applies the next entry of the log.
     fn replay(&mut self, entry: &Entry) -> Result<(), Unreadable>;
 
-    /// The entries that followed those replayed so far were lost in an unclean election.
+    /// Entries that followed those replayed so far were lost in an unclean election.
     fn replay_truncation(&mut self) {}
 
     /// Starts the timers, once the whole log is replayed.

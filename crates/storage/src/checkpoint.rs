@@ -4,7 +4,9 @@
 //!
 //! The files are overwritten one after the other, the one known to be intact last, so a crash
 //! leaves at least one intact. Journal files are freed only when both are new, so either is enough to
-//! recover from.
+//! recover from. If both are damaged, they are [repaired](repair) where that can be done.
+
+mod repair;
 
 use std::io;
 
@@ -12,7 +14,7 @@ use bytes::{Buf, BufMut};
 use hawser_format::Format;
 
 use crate::catalog::Contents;
-use crate::checksum::checksum;
+use crate::checksum::{checksum, long_checksum};
 use crate::folder::Label;
 use crate::fs::{Access, FileSystem, if_found, unless_full};
 use crate::name::CHECKPOINT_FILES;
@@ -25,6 +27,8 @@ const FORMAT_VERSION: u32 = 2;
 /// The magic, the checksum of the rest, the version and the size of the contents.
 const ENVELOPE_BYTES: usize = 24;
 const CHECKED_FROM: usize = 12;
+/// A long checksum of the envelope and its contents follows them, and is used only for repairs.
+const TRAILER_BYTES: usize = 8;
 
 /// The checkpoint's serial number, the label and the catalog.
 pub type Stored = ((u64, Label), Contents);
@@ -59,17 +63,18 @@ impl CheckpointFiles {
     /// Reads the newer intact checkpoint, and writes nothing. Returns `None` if neither file
     /// exists.
     pub fn load(fs: &dyn FileSystem) -> Result<Option<Loaded>, OpenError> {
-        let mut exists = false;
-        let mut intact = Vec::new();
-        for (index, name) in CHECKPOINT_FILES.into_iter().enumerate() {
-            let bytes = if_found(fs.read(name))?;
-            exists |= bytes.is_some();
-            intact.extend(decode(index, &bytes.unwrap_or_default())?);
+        let [a, b] = CHECKPOINT_FILES.map(|name| if_found(fs.read(name)));
+        let copies = match [a?, b?] {
+            [None, None] => return Ok(None),
+            copies => copies.map(Option::unwrap_or_default),
+        };
+        let mut loaded = newest(&copies)?;
+        if loaded.is_none() {
+            tracing::warn!("both checkpoints of a disk are corrupt; trying to repair them");
+            loaded = newest(&repair::repair(copies))?;
         }
-        match intact.into_iter().max_by_key(|loaded| loaded.checkpoint_files.serial) {
-            None if exists => Err(OpenError::Failed("both of its checkpoints are corrupt".into())),
-            newest => Ok(newest),
-        }
+        let failure = "both of its checkpoints are corrupt; `hawser disk dump` can salvage records";
+        loaded.map(Some).ok_or_else(|| OpenError::Failed(failure.into()))
     }
 
     pub fn are_intact(fs: &dyn FileSystem) -> io::Result<bool> {
@@ -97,7 +102,7 @@ impl CheckpointFiles {
         let mut front = &mut bytes[..];
         front.put_slice(MAGIC);
         front.put_u32_le(sum);
-        bytes
+        with_trailer(bytes)
     }
 
     pub fn write(&mut self, fs: &dyn FileSystem, bytes: &[u8]) -> io::Result<()> {
@@ -137,6 +142,16 @@ fn overwrite(fs: &dyn FileSystem, file_index: usize, bytes: &[u8]) -> io::Result
     if is_new { fs.sync_folder() } else { Ok(()) }
 }
 
+fn with_trailer(mut whole: Vec<u8>) -> Vec<u8> {
+    whole.put_u64_le(long_checksum(&whole));
+    whole
+}
+
+fn newest(copies: &[Vec<u8>; 2]) -> Result<Option<Loaded>, OpenError> {
+    let intact = [decode(0, &copies[0])?, decode(1, &copies[1])?].into_iter().flatten();
+    Ok(intact.max_by_key(|loaded| loaded.checkpoint_files.serial))
+}
+
 /// The version and the whole envelope, if its checksum holds.
 fn open_envelope(bytes: &[u8]) -> Option<(u32, &[u8])> {
     let mut fields = bytes.get(..ENVELOPE_BYTES)?.strip_prefix(MAGIC)?;
@@ -158,7 +173,7 @@ fn decode(file_index: usize, bytes: &[u8]) -> Result<Option<Loaded>, OpenError> 
         return Ok(None);
     }
     let checkpoint_files = CheckpointFiles { intact: file_index, serial };
-    Ok(Some(Loaded { label, contents, checkpoint_files, bytes: whole.to_vec() }))
+    Ok(Some(Loaded { label, contents, checkpoint_files, bytes: with_trailer(whole.to_vec()) }))
 }
 
 #[cfg(test)]

@@ -99,3 +99,18 @@ pub fn decode(salt: Salt, position: u64, bytes: &[u8]) -> Option<Result<Frame, U
     let frame = |entry| Frame { position, entry, body, scheme, body_checksum };
     Some(hawser_format::decode(entry).map(frame))
 }
+
+/// The entry and the body of the frame that begins these bytes, if its body has its checksum. The
+/// tag is ignored, so this needs neither the disk's id nor its key. Also returns the frame's size.
+pub fn decode_untagged(bytes: &[u8]) -> Option<(Entry, &[u8], usize)> {
+    Scheme::ANY.iter().find_map(|scheme| {
+        let fixed = bytes.get(..fixed_bytes(scheme))?;
+        let mut fields = &fixed[scheme.sum_bytes() + scheme.marker().len()..];
+        let (header, rest) = bytes.split_at_checked(fields.get_u8().into())?;
+        let entry = header.get(fixed.len()..)?;
+        let body = rest.get(..fields.get_u32_le() as usize)?;
+        let entry = hawser_format::decode(entry).ok()?;
+        let is_intact = scheme.body_checksum(body) == fields.get_uint_le(scheme.sum_bytes());
+        is_intact.then_some((entry, body, header.len() + body.len()))
+    })
+}

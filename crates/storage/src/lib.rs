@@ -9,7 +9,7 @@
 //! three parts: `commits`, `reads` and `maintenance`, which the `pacer` keeps within what the device
 //! can do. Each part hands out jobs of I/O and takes them back. The formats are in `disk_format`, `frame`,
 //! `record`, `journal`, `segment_file`, `state_file` and `checkpoint`. An `inspection` recovers a
-//! disk without changing it.
+//! disk without changing it, and `salvage` finds the batches of one that cannot be recovered.
 //!
 //! # A batch's way through this crate
 //!
@@ -61,6 +61,7 @@ mod reads;
 mod record;
 mod recovered;
 mod recovery;
+mod salvage;
 mod segment;
 mod segment_file;
 mod signposts;
@@ -79,4 +80,5 @@ pub use opening::{OpenError, Owner};
 pub use options::Options;
 pub use recovered::{Recovered, RecoveredReplica, RecoveredState};
 pub use recovery::check_owner;
+pub use salvage::Salvage;
 pub use work_queue::WorkQueue;

@@ -115,11 +115,6 @@ impl Job {
         rates: &mut Rates,
     ) -> Turn {
         let (view, now) = (env.view, env.view.now());
-        if let Some(chunk) = self.write_off_gap(view, replicas) {
-            self.stage = Stage::AwaitingStore(None);
-            self.store(disks, chunk, now);
-            return Turn::ChunkUnderWay;
-        }
         let replica = &replicas.get(self.replica_id).expect("a job ends with its replica").replica;
         let (id, log) = (replica.partition, &replica.log);
         rates.note_urgency_of(view, id);
@@ -140,6 +135,13 @@ impl Job {
         };
         let partition = &topic.partitions[id.index as usize];
         let source = self.plan.next_source(self.replica_id, partition, &view.cluster);
+        if source.is_none()
+            && let Some(chunk) = self.write_off_gap(view, replicas, range.start)
+        {
+            self.stage = Stage::AwaitingStore(None);
+            self.store(disks, chunk, now);
+            return Turn::ChunkUnderWay;
+        }
         self.lacks_source |= source.is_none();
         let Some(source) = source.filter(|_| !disks.get(self.slot).is_full()) else {
             self.stage = Stage::Paused { until: now + RETRY_AFTER };
@@ -149,13 +151,16 @@ impl Job {
     }
 
     /// After an unclean election no replica has the records that the leader lacks, so the leader
-    /// fills such a gap with an empty chunk.
-    fn write_off_gap(&self, view: &View, replicas: &mut Replicas) -> Option<Chunk> {
+    /// fills such a gap with an empty chunk. It first asks the others for the offsets from `asked`
+    /// on, since it may have written them off before, and kept markers that only they still have.
+    fn write_off_gap(&self, view: &View, replicas: &mut Replicas, asked: Offset) -> Option<Chunk> {
         let replica_id = self.replica_id;
         let partition = view.cluster.partition(replicas.get(replica_id)?.replica.partition)?;
         let may_write_off = partition.leader == Some(replica_id) && self.storing.is_none();
         let given_up = partition.written_off.as_ref().filter(|_| may_write_off)?;
-        let chunk = replicas.edit(replica_id)?.replica.log.write_off(&given_up.gaps)?;
+        let unserved = given_up.gaps.iter().find(|gap| gap.contains(&asked)).cloned();
+        let gaps = Vec::from_iter(unserved.into_iter().chain(given_up.gaps.iter().cloned()));
+        let chunk = replicas.edit(replica_id)?.replica.log.write_off(&gaps)?;
         tracing::warn!(%replica_id, range = ?chunk.range, "giving up records after an unclean election");
         Some(chunk)
     }

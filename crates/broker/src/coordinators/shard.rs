@@ -11,6 +11,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hawser_coordinator::{Context, Entry, Output, Reply, Ticket, Unreadable};
+use hawser_model::metadata::Partition;
 use hawser_model::{Offset, ReplicaId};
 use hawser_protocol::batch::{self, Batch, up_to_bytes};
 use hawser_protocol::kafka::ErrorCode;
@@ -214,13 +215,13 @@ impl<M: Kind> Shard<M> {
     /// Replays the log from offset `next`, a chunk at a time, and then marks the shard as loaded.
     fn load(&mut self, env: &mut Env, host: &mut Host, next: Offset) {
         let Some(Leading { leader, log, .. }) = self.leading(host.replicas) else { return };
-        let cut =
-            partition_at::<M>(env.view, self.id.index).and_then(|it| Some(it.truncation()?.at));
-        if cut == Some(next) {
+        let partition = partition_at::<M>(env.view, self.id.index);
+        let losses = || partition.into_iter().flat_map(Partition::losses);
+        if losses().any(|loss| loss == next) {
             self.machine.replay_truncation();
         }
         let next = next.max(log.start());
-        let rest = next..cut.filter(|&cut| cut > next).map_or(log.end(), |cut| cut.min(log.end()));
+        let rest = next..losses().filter(|&loss| loss > next).fold(log.end(), Offset::min);
         let first_chunk = |batches| up_to_bytes(batches, LOAD_CHUNK_BYTES as usize);
         if !leader.has_taken_over(log) {
             self.load_after(env, RETRY_PAUSE, next);

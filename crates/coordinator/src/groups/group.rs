@@ -136,6 +136,9 @@ impl Group {
         record: &Record,
         producer: Option<ProducerId>,
     ) -> Result<(), Unreadable> {
+        // A deletion writes only tombstones. So it has ended, even if the batch that says so was
+        // corrupt and has been given up.
+        self.is_being_deleted &= record.is_tombstone();
         match item {
             Item::Offset(key) if record.is_tombstone() => _ = self.offsets.remove(&key),
             Item::Offset(key) => self.offsets.put(key, Stored::read(record)?, producer),

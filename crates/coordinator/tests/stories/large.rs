@@ -71,6 +71,19 @@ fn a_deletion_that_a_crash_cuts_short_is_finished_by_the_next_coordinator_and_on
 }
 
 #[test]
+fn a_deletion_whose_last_batch_was_given_up_does_not_erase_later_commits() {
+    let mut stage = with_a_large_group();
+    delete(&mut stage);
+    let (last, scans) = (stage.log.len() - 1, stage.topic("scans", OFFSETS));
+    commit(&mut stage, at(scans, 0)).unwrap();
+
+    stage.log.remove(last);
+    stage.fail_over();
+
+    assert!(stage.machine.partitions_read(&long_id()).any(|it| it == at(scans, 0)));
+}
+
+#[test]
 fn a_groups_id_takes_memory_once_for_each_offset_whose_record_repeats_it() {
     let mut stage = Stage::<Groups>::new();
     stage.settings.memory_bytes = 1 << 20;

@@ -169,6 +169,11 @@ fn a_dump_reads_a_crashed_disk_without_changing_it_and_skips_a_corrupt_batch() -
     }
     assert_eq!(dump(&["--check"])?.status.code(), Some(2));
     assert_eq!(dump(&records)?.stdout, b"first\nlast\n");
+
+    for name in ["a.checkpoint", "b.checkpoint"] {
+        std::fs::write(disk.join(name), "")?;
+    }
+    assert_eq!(dump(&records)?.stdout, b"first\nlast\n");
     cluster.finish()
 }
 

@@ -139,6 +139,12 @@ impl Partition {
         self.replica(self.leader?)
     }
 
+    /// The offsets just before which unclean elections have left records missing.
+    pub fn losses(&self) -> impl Iterator<Item = Offset> {
+        let gaps = self.written_off.iter().flat_map(|it| &it.gaps);
+        gaps.map(|gap| gap.end).chain(self.truncation().map(|it| it.at))
+    }
+
     /// Whether an unclean election has given up the record at this offset.
     pub fn has_written_off(&self, offset: Offset) -> bool {
         let gaps = self.written_off.as_ref().map_or(&[][..], |it| &it.gaps);

@@ -64,6 +64,10 @@ impl Salt {
 }
 
 impl Scheme {
+    /// One of each layout.
+    pub const ANY: [Self; 2] =
+        [Self::Keyed(Keyed { secret: [0; 2], file_serial: 0, marker: [0; 2] }), Self::Public(0)];
+
     pub fn is_keyed(&self) -> bool {
         matches!(self, Self::Keyed(_))
     }

@@ -11,9 +11,10 @@ mod bookmark;
 mod check;
 
 use std::io;
+use std::ops::Range;
 use std::time::Duration;
 
-use hawser_model::{DiskId, Instant, ReplicaId, Timestamp};
+use hawser_model::{DiskId, Instant, Offset, ReplicaId, Timestamp};
 
 pub use self::bookmark::Bookmark;
 use self::bookmark::Place;
@@ -28,7 +29,9 @@ use crate::fs::BLOCK_BYTES;
 use crate::name::{FileId, JournalId};
 use crate::options::Options;
 use crate::pacer::Cost;
+use crate::segment::Unsorted;
 use crate::state_file::StateFile;
+use crate::walk::{Cursor, Purpose, Walk};
 
 /// What opening a file counts as, in bytes read.
 const BYTES_PER_FILE: u64 = BLOCK_BYTES as u64;
@@ -47,6 +50,9 @@ pub struct Scrub {
     bookmark: Bookmark,
     /// The file that is partly checked, between two turns.
     unfinished: Option<Target>,
+    /// Unsorted batches that are to be looked up in the journal's indexes. A file that is lost with
+    /// its index shows only in this way.
+    suspects: Vec<(ReplicaId, Range<Offset>, Option<Cursor>)>,
     /// The bookmark as it was last written to its file.
     stored: Bookmark,
     ticks_since_stored: u32,
@@ -65,6 +71,7 @@ enum Target {
     Journal(JournalCheck),
     Segment(SegmentCheck),
     State(ReplicaId, StateFile),
+    Suspect(Box<Walk>),
     Checkpoints,
     /// Not a check: the bookmark is to be stored.
     Bookmark(Bookmark),
@@ -90,6 +97,7 @@ impl Scrub {
             total_bytes: 0,
             bookmark,
             unfinished: None,
+            suspects: Vec::new(),
             stored: bookmark,
             ticks_since_stored: 0,
             completed_at: None,
@@ -131,10 +139,29 @@ impl Scrub {
             (self.stored, self.ticks_since_stored) = (self.bookmark, 0);
             Target::Bookmark(self.bookmark)
         } else {
-            self.unfinished.take().unwrap_or_else(|| self.next_target(cx))
+            let begun = self.unfinished.take().or_else(|| self.next_suspect(cx));
+            begun.unwrap_or_else(|| self.next_target(cx))
         };
         let bytes = self.credit_bytes.min(cx.piece_bytes).max(1);
         Job { target, bytes, corruption: Vec::new(), is_intact: true }
+    }
+
+    fn next_suspect(&mut self, cx: &Context) -> Option<Target> {
+        std::iter::from_fn(|| self.suspects.pop()).find_map(|(replica_id, range, cursor)| {
+            let log = cx.catalog.logs().get(&replica_id)?;
+            let rest = Some(log.next_held(range.start)..range.end).filter(|it| !it.is_empty())?;
+            let mut walk = Walk::plan(log, replica_id, rest, cx.piece_bytes)?;
+            (walk.purpose, walk.cursor) = (Purpose::FindingGaps, cursor);
+            Some(Target::Suspect(Box::new(walk)))
+        })
+    }
+
+    fn suspect_all_in(&mut self, file: JournalId, cx: &Context) {
+        let is_hit = |it: Unsorted| it.overlaps(file.at(0), file.at(u64::MAX));
+        for (&replica_id, log) in cx.catalog.logs() {
+            let hit = log.history.segments().values().filter(|it| it.unsorted.is_some_and(is_hit));
+            self.suspects.extend(hit.map(|it| (replica_id, it.sorted.end..it.end, None)));
+        }
     }
 
     /// The first thing to check at or after the bookmark.
@@ -151,7 +178,10 @@ impl Scrub {
                 let sealed = cx.catalog.contents.sealed.range(at.file..).map(|(&file, _)| file);
                 let mut files = sealed.chain([cx.catalog.head().file]);
                 match files.find(|file| (at.file..=head).contains(file)) {
-                    Some(file) => return Target::Journal(JournalCheck::new(at.max(file.at(0)))),
+                    Some(file) => {
+                        let bytes = cx.catalog.contents.sealed.get(&file).copied().unwrap_or(0);
+                        return Target::Journal(JournalCheck::new(at.max(file.at(0)), bytes));
+                    }
                     None => (ReplicaId::new(0), None),
                 }
             }
@@ -179,12 +209,22 @@ impl Scrub {
 
     /// Returns true if a checkpoint is needed, because one of its copies is corrupt.
     pub fn finish(&mut self, job: Job, cx: &mut Context) -> bool {
-        let Job { target, bytes, corruption, is_intact } = job;
+        let Job { mut target, bytes, corruption, is_intact } = job;
         corruption.into_iter().for_each(|corruption| cx.catalog.lose(corruption));
         self.credit_bytes = self.credit_bytes.saturating_sub(BYTES_PER_FILE + bytes);
         self.bookmark.checked_bytes += bytes;
-        self.bookmark.place = match &target {
-            Target::Journal(check) if check.is_done() => Place::Journal(check.at.file.next().at(0)),
+        self.bookmark.place = match &mut target {
+            Target::Journal(check) if check.is_done() => {
+                if check.is_suspect {
+                    self.suspect_all_in(check.at.file, cx);
+                }
+                Place::Journal(check.at.file.next().at(0))
+            }
+            Target::Suspect(walk) => {
+                walk.report_corruption(cx.catalog);
+                self.suspects.push((walk.replica_id, walk.range.clone(), walk.cursor));
+                return false;
+            }
             Target::Journal(check) => Place::Journal(check.at),
             Target::Segment(check) if check.is_done() => {
                 Place::Segment(check.replica_id, FileId(check.segment.id.0 + 1), 0)
@@ -192,7 +232,7 @@ impl Scrub {
             Target::Segment(check) => {
                 Place::Segment(check.replica_id, check.segment.id, check.rest.bytes.start)
             }
-            &Target::State(replica_id, file) => {
+            &mut Target::State(replica_id, file) => {
                 let log = cx.catalog.logs().get(&replica_id);
                 if !is_intact && log.is_some_and(|log| log.saved.file == Some(file)) {
                     cx.catalog.update(replica_id, |log| log.saved.lose());
@@ -230,6 +270,10 @@ impl Job {
             Target::State(replica_id, file) => {
                 (self.bytes, self.is_intact) =
                     (file.bytes, file.read(folder, *replica_id)?.is_some());
+            }
+            Target::Suspect(walk) => {
+                walk.collect(files)?;
+                self.bytes = walk.bytes;
             }
             Target::Checkpoints => self.is_intact = CheckpointFiles::are_intact(&*folder.fs)?,
             Target::Bookmark(bookmark) => {

@@ -1,12 +1,15 @@
 //! Corruption in segments, sealed journal files, indexes, saved producer state and checkpoints.
 
+use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
+use hawser_format::FeatureLevel;
 use hawser_model::Offset;
 use hawser_storage::fs::FileSystem;
-use hawser_storage::{Change, Completion, OpenError, Options, ReadError, SavedState};
+use hawser_storage::{Change, Completion, OpenError, Options, ReadError, Salvage, SavedState};
 
-use crate::rig::{PLACES, REPLICA, Rig, batches, offsets, quiet};
+use crate::rig::{PLACES, REPLICA, Rig, batch, batches, offsets, quiet};
 
 const A_PASS_OF_THE_SCRUB: Duration = Duration::from_secs(4);
 const LARGE_STATE: [u8; 5000] = [3; 5000];
@@ -170,6 +173,52 @@ fn a_deleted_or_shortened_segment_is_missing_rather_than_a_shorter_log() {
 }
 
 #[test]
+fn the_scrub_finds_a_journal_file_that_is_lost_together_with_its_index() {
+    for is_deleted in [true, false] {
+        let mut rig = Rig::keeping_in(".journal", Options::tiny());
+        for range in [0..20, 20..40, 40..60] {
+            rig.append(range);
+            rig.checkpoint();
+        }
+        let journal = rig.find(".journal", 30).0;
+        for name in [journal.replace("journal", "index"), journal] {
+            match is_deleted {
+                true => rig.remove(&name),
+                false => rig.overwrite(&name, 0, &vec![0; rig.contents(&name).len()]),
+            }
+        }
+
+        rig.pass(3 * A_PASS_OF_THE_SCRUB);
+
+        let lost = rig.take_corruption().into_iter().flat_map(|it| it.start.get()..it.end.get());
+        assert_eq!(BTreeSet::from_iter(lost), BTreeSet::from_iter(20..40));
+    }
+}
+
+#[test]
+fn every_intact_batch_can_be_salvaged_from_a_disk_with_no_checkpoint() {
+    for level in [FeatureLevel::OLDEST, FeatureLevel::NEWEST] {
+        let mut rig = settled(Rig::at_level(level, quiet()));
+        let (replica_id, committed) = (REPLICA, Offset::new(70));
+        rig.append(60..70);
+        let stale = vec![batch(committed, &[0, 0], b"truncated")];
+        rig.write(Change::Append { replica_id, batches: stale, committed });
+        rig.write(Change::Truncate { replica_id, end: committed });
+        rig.append(70..75);
+        rig.files(".checkpoint").iter().for_each(|name| rig.remove(name));
+        rig.corrupt_record(".journal", 65);
+        rig.memory.crash();
+
+        let salvage = Salvage::of_files(Arc::new(rig.memory.clone())).unwrap();
+
+        let mut found = Vec::new();
+        salvage.read(REPLICA, |batch| found.push(batch.clone())).unwrap();
+        assert_eq!(found, [batches(0..65), batches(66..75)].concat());
+        assert_eq!(salvage.replicas().unwrap()[&REPLICA], [offsets(0..65), offsets(66..75)]);
+    }
+}
+
+#[test]
 fn a_corrupt_index_gives_no_wrong_answer_and_is_rebuilt() {
     let mut rig = Rig::keeping_in(".journal", quiet());
     for range in [0..30, 30..60] {
@@ -227,9 +276,22 @@ fn either_checkpoint_may_be_corrupt_and_the_scrub_repairs_it() {
 }
 
 #[test]
+fn a_flipped_bit_in_each_checkpoint_costs_nothing() {
+    for bits in [[300, 300], [300, 555]] {
+        let mut rig = settled(Rig::new());
+        rig.memory.flip_bit("a.checkpoint", bits[0]);
+        rig.memory.flip_bit("b.checkpoint", bits[1]);
+
+        rig.restart();
+
+        assert_eq!(rig.read(0..60), Ok(batches(0..60)));
+    }
+}
+
+#[test]
 fn a_disk_that_has_lost_both_checkpoints_fails_rather_than_starting_empty() {
     let mut rig = settled(Rig::new());
-    rig.files(".checkpoint").iter().for_each(|name| rig.memory.flip_bit(name, 300));
+    rig.files(".checkpoint").iter().for_each(|name| rig.memory.blank_block(name, 0));
     assert!(matches!(rig.try_restart(), Err(OpenError::Failed(_))));
 
     rig.files(".checkpoint").iter().for_each(|name| rig.remove(name));

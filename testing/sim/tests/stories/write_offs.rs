@@ -1,6 +1,8 @@
 //! What an unclean election gives up is gone for producers, readers and coordinators alike, and
 //! nothing else is.
 
+use std::collections::BTreeSet;
+
 use hawser_model::Offset;
 use hawser_model::metadata::Topic;
 use hawser_protocol::batch::Batch;
@@ -146,6 +148,51 @@ fn offsets_are_decided_as_their_transaction_was_though_its_marker_is_illegible()
 
         assert_eq!(fetch_offset(&mut sim, new, scans), Ok(due));
     }
+}
+
+#[test]
+fn a_marker_that_outlived_its_write_off_is_fetched_back_if_the_leader_loses_it_again() {
+    let mut sim = Sim::with(Setup { brokers: 4, ..crate::groups::setup() });
+    let scans = sim.create_partition([A, B, C]);
+    let mut truck = Truck::new(&mut sim, "truck", Protocol::V2, scans);
+    truck.write(&mut sim, "aborted").unwrap();
+    truck.end(&mut sim, Abort).unwrap();
+    sim.run_for(millis(100));
+    sim.write(&Parcel::plain(scans, "later"));
+    let marker = sim.consume_batches(scans).remove(1);
+    give_up(&mut sim, scans, &marker, &[0]);
+    // This leader never saw the corrupt marker, so it has no header to make one from.
+    reassign(&mut sim, scans, [D, B, C]);
+    sim.run_until_settled();
+    assert_eq!(sim.leader(scans), Some(D));
+    let before = sim.consume_batches(scans);
+
+    corrupt(&mut sim, scans, D, &before[1], &[1, 2]);
+    sim.run_for(seconds(10));
+
+    assert!(sim.consume_batches(scans) == before);
+}
+
+#[test]
+fn the_next_transaction_does_not_decide_one_whose_coordinator_record_was_given_up() {
+    let mut sim = stage();
+    let scans = sim.create_partition([A, B, C]);
+    let log = coordinate(&mut sim, Topic::TRANSACTIONS);
+    let mut truck = Truck::new(&mut sim, "truck", Protocol::V2, scans);
+    truck.write(&mut sim, "forgotten").unwrap();
+    let opening = sim.consume_batches(log).pop().unwrap();
+    give_up(&mut sim, log, &opening, &[1, 2]);
+    let old = sim.leader(log).unwrap();
+    sim.kill(old, Crash);
+    sim.start(old);
+    sim.run_until_settled();
+    sim.run_for(seconds(1));
+
+    let mut truck = Truck::new(&mut sim, "truck", Protocol::V2, scans);
+    truck.write(&mut sim, "next").unwrap();
+
+    let writers = sim.consume_batches(scans).into_iter().map(|it| it.header.contents.producer);
+    assert_eq!(BTreeSet::from_iter(writers.map(|stamp| stamp.unwrap().id)).len(), 2);
 }
 
 #[test]

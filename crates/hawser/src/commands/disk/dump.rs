@@ -7,11 +7,14 @@ use std::process::ExitCode;
 use anyhow::{Context, Result};
 use hawser_model::{DiskId, NodeId, Offset, ReplicaId, TopicId};
 use hawser_protocol::batch::{Batch, Kind};
-use hawser_storage::{Inspection, RecoveredReplica};
+use hawser_storage::{Inspection, OpenError, RecoveredReplica, Salvage};
 use indicatif::ProgressBar;
 use serde::Serialize;
+use serde_json::json;
 
 use crate::show::{self, Format};
+
+const UNKNOWN_PARTITION: i32 = -1;
 
 #[derive(clap::Args)]
 #[command(
@@ -23,6 +26,10 @@ pub struct Arguments {
     /// Read every batch, in search of corruption
     #[arg(long, conflicts_with = "replica")]
     check: bool,
+    /// Search the files for batches without recovering the disk, as is done if recovery fails. This
+    /// also finds batches that were never committed, have been deleted, or were set aside
+    #[arg(long)]
+    salvage: bool,
     /// List the batches of the replica with this id
     #[arg(long)]
     replica: Option<u64>,
@@ -64,7 +71,18 @@ struct ReplicaSummary {
 }
 
 pub fn run(arguments: &Arguments) -> Result<ExitCode> {
+    if arguments.salvage {
+        return salvage(arguments);
+    }
     let disk = Inspection::of(&arguments.path);
+    if let Err(OpenError::Failed(reason)) = &disk
+        && Salvage::of(&arguments.path).is_ok_and(|it| !it.is_empty())
+    {
+        eprintln!(
+            "The disk cannot be recovered ({reason}), so its files are searched for batches."
+        );
+        return salvage(arguments);
+    }
     let disk =
         disk.with_context(|| format!("cannot read the disk {}", arguments.path.display()))?;
     let is_intact = match arguments.replica.map(ReplicaId::new) {
@@ -79,6 +97,32 @@ pub fn run(arguments: &Arguments) -> Result<ExitCode> {
         }
     };
     Ok(ExitCode::from(if is_intact { 0 } else { 2 }))
+}
+
+/// Nothing shows that the batches which it finds are all that there were, so its exit code is 2.
+fn salvage(arguments: &Arguments) -> Result<ExitCode> {
+    let disk = Salvage::of(&arguments.path)?;
+    eprintln!("Some of these batches may never have been committed, or have been deleted since.");
+    if let Some(replica_id) = arguments.replica.map(ReplicaId::new) {
+        let mut outcome = Ok(());
+        disk.read(replica_id, |batch| {
+            if batch.header.end().get() > arguments.from {
+                print_batch(batch, UNKNOWN_PARTITION, arguments, &mut outcome);
+            }
+        })?;
+        outcome?;
+    } else if arguments.json {
+        let row = |(replica_id, found)| json!({ "replica_id": replica_id, "found": found });
+        println!(
+            "{}",
+            json!({ "replicas": Vec::from_iter(disk.replicas()?.into_iter().map(row)) })
+        );
+    } else {
+        let replicas = disk.replicas()?.into_iter();
+        let rows = replicas.map(|(id, it)| [id.to_string(), show::list(it.iter().map(offsets))]);
+        println!("{}", show::table(["REPLICA", "OFFSETS FOUND"], rows).trim_end());
+    }
+    Ok(ExitCode::from(2))
 }
 
 fn summarise(disk: &Inspection, arguments: &Arguments) -> Result<bool> {
@@ -162,17 +206,22 @@ fn describe(
 fn list(disk: &Inspection, replica: &RecoveredReplica, arguments: &Arguments) -> Result<bool> {
     let mut outcome = Ok(());
     let missing = disk.read(replica, Offset::new(arguments.from), |batch| {
-        if outcome.is_ok() {
-            outcome = lines(batch, replica, arguments)
-                .and_then(|text| Ok(crate::output::write_data(&text)?));
-        }
+        print_batch(batch, replica.partition.index as i32, arguments, &mut outcome);
     })?;
     outcome?;
     missing.iter().for_each(|gap| eprintln!("missing or corrupt: {}", offsets(gap)));
     Ok(missing.is_empty())
 }
 
-fn lines(batch: &Batch, replica: &RecoveredReplica, arguments: &Arguments) -> Result<Vec<u8>> {
+/// Does nothing once `outcome` is an error.
+fn print_batch(batch: &Batch, partition: i32, arguments: &Arguments, outcome: &mut Result<()>) {
+    if outcome.is_ok() {
+        let text = lines(batch, partition, arguments);
+        *outcome = text.and_then(|text| Ok(crate::output::write_data(&text)?));
+    }
+}
+
+fn lines(batch: &Batch, partition: i32, arguments: &Arguments) -> Result<Vec<u8>> {
     let Some(format) = &arguments.records else {
         let line = if arguments.json {
             serde_json::to_string(&batch.header)?
@@ -181,7 +230,7 @@ fn lines(batch: &Batch, replica: &RecoveredReplica, arguments: &Arguments) -> Re
         };
         return Ok((line + "\n").into_bytes());
     };
-    let (partition, mut text) = (replica.partition.index as i32, Vec::new());
+    let mut text = Vec::new();
     if !matches!(batch.header.contents.kind, Kind::Marker { .. }) {
         for record in batch.records()?.iter().filter(|record| record.offset.get() >= arguments.from)
         {

@@ -17,6 +17,10 @@ pub struct JournalCheck {
     pub at: JournalPosition,
     /// The runs that are left, the next one last. `None` until the index has been read.
     runs: Option<Vec<(ReplicaId, Stretch)>>,
+    /// The file's size according to the catalog, if it is sealed.
+    sealed_bytes: u64,
+    /// Whether the index may lack batches that the catalog has in this file.
+    pub is_suspect: bool,
 }
 
 pub struct SegmentCheck {
@@ -28,8 +32,8 @@ pub struct SegmentCheck {
 }
 
 impl JournalCheck {
-    pub fn new(at: JournalPosition) -> Self {
-        Self { at, runs: None }
+    pub fn new(at: JournalPosition, sealed_bytes: u64) -> Self {
+        Self { at, runs: None, sealed_bytes, is_suspect: false }
     }
 
     pub fn is_done(&self) -> bool {
@@ -55,6 +59,8 @@ impl JournalCheck {
                 runs.sort_unstable_by_key(|(_, stretch)| std::cmp::Reverse(stretch.bytes.start));
                 runs
             });
+            self.is_suspect |=
+                self.runs.is_none() || files.folder.size(Name::Journal(file))? < self.sealed_bytes;
         }
         let Some(runs) = self.runs.as_mut().filter(|runs| !runs.is_empty()) else { return Ok(0) };
         let mut scanner =
