@@ -22,6 +22,7 @@ rot for corruption, round for group commit, and ledger for producer state.
 - [The Raft library is `noraft`](noraft.md)
 - [Changing the voters while the cluster runs](changing-voters.md)
 - [When the controllers have lost decisions](salvage.md)
+- [Every broker's disk keeps the metadata](metadata-on-every-disk.md)
 - [The log start offset is committed by the controller](log-start-offset.md)
 
 ## Faults

@@ -1,6 +1,6 @@
 # When the controllers have lost decisions
 
-Date: 2027-01-04. Status: current. First written with the code of commit 26b9f9a.
+Date: 2027-01-04. Status: current, but the option that it rejects first is now [used](metadata-on-every-disk.md). First written with the code of commit 26b9f9a.
 
 **Problem.** A torture story cut the power to one controller and all brokers, and then wiped the other two controllers.
 In the 30 ms between, those two recorded a failed disk, and a broker wrote under that decision. The third controller

@@ -21,6 +21,7 @@ use crate::event::{DiskEvent, Effect, Event};
 use crate::group_lag::{self, GroupOffsets};
 use crate::lifecycle::Phase;
 use crate::metadata::{self, Affected};
+use crate::metadata_copy;
 use crate::metrics::BrokerMetrics;
 use crate::operator;
 use crate::replica_manager::ReplicaManager;
@@ -224,8 +225,12 @@ impl Broker {
     fn hear_from_controller(&mut self, from: NodeId, message: FromController) {
         let Shared { view, out, controller } = &mut self.shared;
         let (own, own_boot) = (view.config.id, view.config.boot);
+        let logs = view.cluster.metadata_log_id().zip(message.metadata_log_id());
+        if logs.is_some_and(|(ours, theirs)| ours != theirs) {
+            return tracing::debug!(%from, "ignoring a controller of another cluster");
+        }
         match message {
-            FromController::Alive { committed, time } if committed >= view.cluster.position => {
+            FromController::Alive { committed, time, .. } if committed >= view.cluster.position => {
                 if let Some(time) = time.filter(|it| it.asked.boot == own_boot) {
                     view.clock.hear(time);
                 }
@@ -248,6 +253,7 @@ impl Broker {
             FromController::Snapshot(_) if !view.clock.knows_cluster_time() => {}
             FromController::Snapshot(snapshot) => {
                 if let Some(affected) = metadata::apply_snapshot(own, &mut view.cluster, snapshot) {
+                    self.replicas.copy_metadata(None);
                     self.act_on(affected);
                 }
             }
@@ -255,14 +261,20 @@ impl Broker {
                 controller.request_heartbeat();
             }
             FromController::Changes { changes, .. } => {
+                let before = view.cluster.position;
                 let affected = metadata::apply_changes(own, &mut view.cluster, &changes);
+                if let Some(delta) = metadata_copy::encode_delta(before, &changes, &view.cluster) {
+                    self.replicas.copy_metadata(Some(&delta));
+                }
                 self.act_on(affected);
             }
-            FromController::Answer { id, position, reply } => {
+            FromController::Answer { id, position, reply, .. } => {
                 controller.take_answer(view, out, id, (position, reply))
             }
             FromController::RequestMetadata => {
-                let recalled = FromBroker::Metadata(view.cluster.clone().into());
+                let copy = self.replicas.disks().metadata_beyond(&view.cluster).cloned();
+                let recalled =
+                    FromBroker::Metadata(copy.unwrap_or_else(|| view.cluster.clone().into()));
                 out.send(from, Message::ToController(recalled));
             }
         }
@@ -310,9 +322,10 @@ impl Broker {
         let env = &mut self.shared.env();
         let occasion = env.controller.take_occasion(env.view);
         let Some(occasion) = occasion.filter(|_| self.phase != Phase::Stopped) else { return };
-        let witness_report = self.replicas.witness_report(env);
-        let mut report =
-            env.controller.begin_report(env.view, witness_report, self.phase.is_stopping());
+        let disks = self.replicas.disks();
+        let copy = disks.metadata_beyond(&env.view.cluster).and_then(|it| it.witness());
+        let on_disks = (disks.witness_report(), copy);
+        let mut report = env.controller.begin_report(env.view, on_disks, self.phase.is_stopping());
         if let FromBroker::Heartbeat(heartbeat) = &mut report {
             self.replicas.add_to_heartbeat(env.view, occasion, heartbeat);
         }
@@ -341,6 +354,7 @@ impl Broker {
             counters: self.requests.counters().clone(),
             commit_waits: self.replicas.commit_latency().clone(),
             disks: disks.collect(),
+            set_aside: self.replicas.count_set_aside() as u64,
             ..BrokerMetrics::default()
         }
     }

@@ -10,7 +10,7 @@ mod asks;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use hawser_model::metadata::{Controller, Position};
+use hawser_model::metadata::{Controller, Position, Witness};
 use hawser_model::{BrokerEpoch, FeatureLevels, Instant, NodeId, Nonce};
 use hawser_protocol::peer::Message;
 use hawser_protocol::peer::admin::{Reply, Request};
@@ -158,10 +158,11 @@ impl ControllerLink {
     }
 
     /// A registration, or else a heartbeat to which the disks and replicas have yet to be added.
+    /// The pair is what the disks have seen, and the copy of the metadata that they can offer.
     pub fn begin_report(
         &mut self,
         view: &View,
-        witness_report: WitnessReport,
+        (on_disks, metadata_copy): (WitnessReport, Option<Witness>),
         stopping: bool,
     ) -> FromBroker {
         let (config, clock) = (&view.config, view.clock.reading(view.config.boot));
@@ -172,7 +173,8 @@ impl ControllerLink {
                 rack: config.rack.clone(),
                 kafka: config.kafka.clone(),
                 peer: config.peer.clone(),
-                witness_report,
+                witness_report: on_disks,
+                metadata_copy,
                 clock,
                 feature_levels: FeatureLevels::SUPPORTED,
             }));
@@ -183,7 +185,8 @@ impl ControllerLink {
             serial: self.serial,
             applied: view.cluster.position,
             unanswered_for: view.now() - self.last_heard,
-            witness_report,
+            witness_report: WitnessReport::Seen(view.cluster.witness()),
+            metadata_copy,
             clock,
             stopping,
             opened_disks: Vec::new(),
@@ -249,6 +252,10 @@ impl ControllerLink {
 
     fn send_ask(&self, view: &View, out: &mut Outbox, serial: u64, request: Request) {
         let id = AskId { boot: view.config.boot, serial };
-        self.send(view, out, FromBroker::Ask { id, request });
+        self.send(
+            view,
+            out,
+            FromBroker::Ask { id, request, witness: view.cluster.witness().map(Box::new) },
+        );
     }
 }

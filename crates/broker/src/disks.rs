@@ -16,17 +16,20 @@ mod writes;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
-use hawser_model::metadata::{self, DiskState, Witness};
+use bytes::Bytes;
+use hawser_model::metadata::{self, Cluster, DiskState};
 use hawser_model::{DiskId, Instant, Nonce, Offset};
-use hawser_protocol::peer::control::{DiskReport, Heartbeat};
+use hawser_protocol::peer::control::{DiskReport, Heartbeat, WitnessReport};
 use hawser_protocol::peer::pull::BacklogReport;
 use hawser_storage::{Command, Priority, ReadError, TimeQuery};
 
 use crate::clock::Every;
 use crate::env::Env;
 use crate::event::{DiskSlot, Effect};
+use crate::metadata_copy::MetadataCopy;
 use crate::outbox::Outbox;
 use crate::replicas::Hosted;
 use crate::view::View;
@@ -83,10 +86,6 @@ impl Disks {
         self.working().find(|&(_, working)| working == id).map(|(slot, _)| slot)
     }
 
-    pub fn any_opening(&self) -> bool {
-        self.all().any(|disk| matches!(disk.stage(), Stage::Opening))
-    }
-
     /// Whether every disk is either working or has failed.
     pub fn are_settled(&self) -> bool {
         self.all().all(|disk| matches!(disk.stage(), Stage::Working | Stage::Failed { .. }))
@@ -98,8 +97,33 @@ impl Disks {
         self.all().all(Disk::is_fsynced) && self.final_commits.are_delivered()
     }
 
-    pub fn witnesses(&self) -> impl Iterator<Item = Witness> {
-        self.all().filter_map(|disk| disk.found()?.witness)
+    /// What the disks of a broker that has not registered have seen. If none can be opened, they
+    /// may have seen anything.
+    pub fn witness_report(&self) -> WitnessReport {
+        let seen = self.all().filter_map(|disk| disk.found()?.witness).max_by_key(|it| it.position);
+        let is_opening = |disk: &Disk| matches!(disk.stage(), Stage::Opening);
+        let has_opened_none = self.all().all(Disk::has_failed);
+        match self.all().any(is_opening) || has_opened_none {
+            true => WitnessReport::NotYet,
+            false => WitnessReport::Seen(seen),
+        }
+    }
+
+    /// The latest copy of the metadata that `cluster` does not include, among the disks that are not
+    /// attached yet.
+    pub fn metadata_beyond(&self, cluster: &Cluster) -> Option<&Arc<Cluster>> {
+        let copies = self.all().filter_map(|disk| disk.found()?.metadata.as_ref());
+        copies.filter(|it| !cluster.descends_from(it.position)).max_by_key(|it| it.position)
+    }
+
+    /// Notes a change of the metadata, for each disk's copy. `None` if it was replaced as a whole.
+    pub fn follow_metadata(&mut self, delta: Option<&Bytes>) {
+        for disk in self.disks.values_mut().filter(|disk| disk.working().is_some()) {
+            match delta {
+                Some(delta) => disk.writes().metadata_copy.add(delta),
+                None => disk.writes().metadata_copy = MetadataCopy::default(),
+            }
+        }
     }
 
     /// The worst backlog and group commit time among the disks.
@@ -110,7 +134,7 @@ impl Disks {
 
     pub fn add_to_heartbeat(&mut self, view: &View, heartbeat: &mut Heartbeat) {
         for disk in self.all() {
-            let found = disk.found().filter(|found| !found.is_ahead_of(&view.cluster));
+            let found = disk.found().filter(|found| !found.is_foreign_to(&view.cluster));
             let arrival = found.map(|found| found.arrival(disk.path().to_owned(), disk.session()));
             heartbeat.opened_disks.extend(arrival);
             if matches!(disk.stage(), Stage::Failed { was_attached: false }) {
@@ -153,16 +177,18 @@ impl Disks {
         };
         for (&slot, disk) in &self.disks {
             let Some(found) = disk.found() else { continue };
-            if found.is_ahead_of(&view.cluster) {
+            let is_attached =
+                own.disks.get(&found.disk).is_some_and(|it| it.disk_session == disk.session());
+            // Only a controller of feature level 2 attaches a disk without looking at its witness.
+            if found.is_foreign_to(&view.cluster) || is_attached && found.is_ahead_of(&view.cluster)
+            {
                 return Err(format!(
                     "{} has seen later metadata than the controllers have: their disks were lost \
                      or restored from older images; recover them before starting this broker",
                     disk.path()
                 ));
             }
-            if own.disks.get(&found.disk).is_some_and(|it| it.disk_session == disk.session()) {
-                attachable.push(slot);
-            }
+            attachable.extend(is_attached.then_some(slot));
         }
         Ok(attachable)
     }
@@ -232,10 +258,14 @@ impl Disks {
 
     /// Gives each disk one write with all that the step has staged, and then its other commands.
     pub fn submit(&mut self, env: &mut Env) {
+        let mut encoded_metadata = None;
         for (&slot, disk) in self.disks.iter_mut().filter(|(_, disk)| disk.working().is_some()) {
             let level = env.view.cluster.feature_level();
             if disk.writes().is_new_level(level) {
                 env.out.push(Effect::Disk { slot, command: Command::SetLevel(level) });
+            }
+            if env.view.cluster.keeps_history() && disk.is_serving() && !disk.is_full() {
+                disk.writes().stage_metadata(&env.view.cluster, &mut encoded_metadata);
             }
             if let Some((ticket, changes)) = disk.writes().take_staged(env.view.now()) {
                 let witness = env.view.cluster.witness().expect("only a registered broker writes");

@@ -113,6 +113,7 @@ pub fn manager(shared: &mut Shared) -> ReplicaManager {
         corrupt: Vec::new(),
         without_state: Vec::new(),
         replicas: Vec::new(),
+        metadata: None,
     };
     let opening = DiskEvent::Opening { path: "disk".to_owned(), disk_session: Nonce::default() };
     manager.take_disk_event(env, SLOT, opening);

@@ -36,6 +36,7 @@ mod group_lag;
 mod lifecycle;
 mod log_start;
 mod metadata;
+mod metadata_copy;
 mod metrics;
 mod operator;
 mod outbox;

@@ -61,14 +61,13 @@ impl Affected {
     }
 }
 
-/// Replaces the metadata, unless the snapshot is no later or is of another metadata log.
+/// Replaces the metadata, unless the snapshot is no later.
 pub fn apply_snapshot(
     own: NodeId,
     cluster: &mut Cluster,
     snapshot: Arc<Cluster>,
 ) -> Option<Affected> {
-    let is_ours = cluster.metadata_log_id().is_none_or(|id| snapshot.metadata_log_id() == Some(id));
-    if !is_ours || snapshot.position.index <= cluster.position.index {
+    if snapshot.position.index <= cluster.position.index {
         return None;
     }
     let mut affected = Affected { metadata_answers: true, ..Affected::default() };

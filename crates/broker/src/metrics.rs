@@ -22,6 +22,8 @@ pub struct BrokerMetrics {
     pub backfilling: u64,
     /// Replicas whose partition has no leader.
     pub offline: u64,
+    /// Replicas that the metadata does not know, and that are kept but not served.
+    pub set_aside: u64,
     pub leading: u64,
     /// Partitions led by this broker whose ISR is smaller than their replication factor.
     pub under_replicated: u64,

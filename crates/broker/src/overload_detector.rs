@@ -21,7 +21,7 @@ use crate::clock::Every;
 /// The timeout is always at least as long as this many of its peers' group commits.
 const GROUP_COMMITS_PER_TIMEOUT: f64 = 6.0;
 /// Overload comes in waves, so the peers' slowness decays with this half-life instead of at once.
-const HALF_LIFE: Duration = Duration::from_secs(1);
+const HALF_LIFE: Duration = Duration::from_secs(3);
 
 /// A shorter group commit is not reported to peers.
 const MIN_REPORTED_COMMIT_TIME: Duration = Duration::from_millis(100);

@@ -1,5 +1,7 @@
 //! What recovery found on a disk, converted into the replicas that the broker will use.
 
+use std::sync::Arc;
+
 use hawser_model::metadata::{Cluster, Witness};
 use hawser_model::{BrokerEpoch, DiskId, Nonce, ReplicaId};
 use hawser_protocol::peer::control::OpenedDisk;
@@ -7,6 +9,7 @@ use hawser_replication::{LocalReplica, Log};
 use hawser_storage::{OpenError, Recovered};
 
 use crate::config::Settings;
+use crate::metadata_copy;
 
 #[derive(Debug)]
 pub struct RecoveredDisk {
@@ -14,6 +17,7 @@ pub struct RecoveredDisk {
     pub(crate) position: u64,
     pub(crate) closed_by: Option<BrokerEpoch>,
     pub(crate) witness: Option<Witness>,
+    pub(crate) metadata: Option<Arc<Cluster>>,
     pub(crate) lossy: bool,
     pub(crate) corrupt: Vec<ReplicaId>,
     pub(crate) without_state: Vec<ReplicaId>,
@@ -25,7 +29,7 @@ impl RecoveredDisk {
     /// Rebuilds each replica's log and producer state. With millions of producers this takes
     /// seconds, so call it on the disk's own thread.
     pub fn new(recovered: Recovered, settings: &Settings) -> Result<Self, OpenError> {
-        let Recovered { disk, position, closed_by, witness, lossy, replicas: all_found } =
+        let Recovered { disk, position, closed_by, witness, lossy, replicas: all_found, metadata } =
             recovered;
         let (mut corrupt, mut without_state, mut replicas) = (Vec::new(), Vec::new(), Vec::new());
         for found in all_found {
@@ -41,11 +45,22 @@ impl RecoveredDisk {
             without_state.extend(log.producer_state_is_lost().then_some(replica_id));
             replicas.push((LocalReplica::new(replica_id, partition, log), bytes));
         }
-        Ok(Self { disk, position, closed_by, witness, lossy, corrupt, without_state, replicas })
+        let metadata = metadata_copy::decode(&metadata).map(Arc::new);
+        Ok(Self {
+            disk,
+            position,
+            closed_by,
+            witness,
+            metadata,
+            lossy,
+            corrupt,
+            without_state,
+            replicas,
+        })
     }
 
     pub(crate) fn arrival(&self, path: String, disk_session: Nonce) -> OpenedDisk {
-        let &Self { disk, position, closed_by, lossy, .. } = self;
+        let &Self { disk, position, closed_by, lossy, witness, .. } = self;
         let (corrupt, without_state) = (self.corrupt.clone(), self.without_state.clone());
         OpenedDisk {
             disk,
@@ -57,14 +72,16 @@ impl RecoveredDisk {
             corrupt,
             without_state,
             damaged_end: false,
+            witness,
         }
     }
 
-    /// Whether the disk has seen later metadata than `cluster`, or that of another metadata log.
+    /// Whether the disk has been written under another metadata log than that of `cluster`.
+    pub(crate) fn is_foreign_to(&self, cluster: &Cluster) -> bool {
+        self.witness.is_some_and(|seen| Some(seen.metadata_log_id) != cluster.metadata_log_id())
+    }
+
     pub(crate) fn is_ahead_of(&self, cluster: &Cluster) -> bool {
-        self.witness.is_some_and(|seen| {
-            Some(seen.metadata_log_id) != cluster.metadata_log_id()
-                || seen.position > cluster.position
-        })
+        self.witness.is_some_and(|seen| seen.position > cluster.position)
     }
 }

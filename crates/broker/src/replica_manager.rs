@@ -14,10 +14,11 @@ mod reports;
 mod scanning;
 mod settling;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
+use bytes::Bytes;
 use hawser_model::{Compaction, Instant, NodeId, Offset, PartitionId, ReplicaId, Timestamp};
 use hawser_protocol::batch::Submitted;
 use hawser_protocol::kafka::ErrorCode;
@@ -33,7 +34,7 @@ use crate::env::Env;
 use crate::log_start::StartProposals;
 use crate::metrics::WaitHistogram;
 use crate::overload_detector::OverloadDetector;
-use crate::replicas::{Leading, Replicas};
+use crate::replicas::{Hosted, Leading, Replicas};
 use crate::stream::{Feeds, Pulls};
 use crate::tail_budget::TailBudget;
 use crate::view::View;
@@ -47,6 +48,8 @@ const WAIT_FOR_SETTINGS: Duration = Duration::from_secs(5);
 #[derive(Default)]
 pub struct ReplicaManager {
     replicas: Replicas,
+    /// The replicas that the metadata neither lists nor is known to have dropped.
+    set_aside: BTreeMap<ReplicaId, Box<Hosted>>,
     disks: Disks,
     feeds: Feeds,
     pulls: Pulls,
@@ -71,6 +74,10 @@ impl ReplicaManager {
 
     pub fn disks(&self) -> &Disks {
         &self.disks
+    }
+
+    pub fn count_set_aside(&self) -> usize {
+        self.set_aside.len()
     }
 
     /// Whether a leader can take another batch: its disk must not be full, and no batch whose
@@ -288,6 +295,11 @@ impl ReplicaManager {
         self.start_proposals.send(env);
         self.feeds.send(env, &mut self.replicas);
         self.pulls.send(env);
+    }
+
+    /// See [`Disks::follow_metadata`].
+    pub fn copy_metadata(&mut self, delta: Option<&Bytes>) {
+        self.disks.follow_metadata(delta);
     }
 
     /// Sends what the step has staged as one write to each disk, and frees memory.

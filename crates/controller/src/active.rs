@@ -14,7 +14,7 @@ use hawser_model::metadata::Controller;
 use hawser_model::{Instant, MetadataLogId, NodeId, Nonce, Now, TopicId};
 use hawser_protocol::peer::admin::{Reply, Request, Status};
 use hawser_protocol::peer::control::{AskId, FromBroker, FromController, Heartbeat};
-use hawser_protocol::peer::control::{Registration, TimeReply, WitnessReport};
+use hawser_protocol::peer::control::{Registration, TimeReply};
 use hawser_protocol::peer::status_query::{Overview, PartitionView};
 
 use crate::Effect;
@@ -117,14 +117,16 @@ impl Active {
                 let reply = self.state_machine.pending().notes().reply(id);
                 self.decided.extend(reply.map(|reply| Answer { to: from, id, reply }));
             }
-            FromBroker::Ask { id, request } if CreationQueue::concerns(&request) => {
+            FromBroker::Ask { id, request, .. } if CreationQueue::concerns(&request) => {
                 self.creation_queue.push(Ask { from, id, request });
                 self.admit_creations(now, quorum);
             }
-            FromBroker::Ask { id, request: request @ Request::AdvanceLogStarts(_) } => {
+            FromBroker::Ask { id, request: request @ Request::AdvanceLogStarts(_), .. } => {
                 self.log_starts.push(Ask { from, id, request });
             }
-            FromBroker::Ask { id, request } => self.answer(now, Ask { from, id, request }, quorum),
+            FromBroker::Ask { id, request, .. } => {
+                self.answer(now, Ask { from, id, request }, quorum)
+            }
             FromBroker::Metadata(_) => {}
         }
     }
@@ -186,12 +188,6 @@ impl Active {
         out: &mut Vec<Effect>,
     ) {
         let boot = registration.boot;
-        if is_foreign(registration.witness_report, image) {
-            let reason = "this broker's disks have seen metadata that the controllers lack; \
-                          restore the controllers' disks, or empty this broker's"
-                .to_owned();
-            return out.push(Effect::tell(from, FromController::Refused { boot, reason }));
-        }
         out.push(alive(from, image, self.state_machine.tell_time(image, from, registration.clock)));
         match self.state_machine.register(now, from, registration) {
             Admission::Accepted => {
@@ -219,9 +215,6 @@ impl Active {
         image: &MetadataImage,
         out: &mut Vec<Effect>,
     ) {
-        if is_foreign(heartbeat.witness_report, image) {
-            return;
-        }
         out.push(alive(from, image, self.state_machine.tell_time(image, from, heartbeat.clock)));
         self.state_machine.heartbeat(now, from, heartbeat);
         if !self.uncommitted_registrations.contains_key(&from) {
@@ -275,20 +268,16 @@ impl Active {
             held.index <= image.applied.index && quorum.is_confirmed(held.confirmation)
         };
         while let Some(held) = self.held.pop_front_if(is_due) {
-            let position = image.cluster.position;
+            let (position, metadata_log_id) =
+                (image.cluster.position, image.cluster.metadata_log_id());
             out.extend(held.answers.into_iter().map(|Answer { to, id, reply }| {
-                Effect::tell(to, FromController::Answer { id, position, reply })
+                Effect::tell(to, FromController::Answer { id, position, reply, metadata_log_id })
             }));
         }
     }
 }
 
 fn alive(broker: NodeId, image: &MetadataImage, time: Option<TimeReply>) -> Effect {
-    Effect::tell(broker, FromController::Alive { committed: image.cluster.position, time })
-}
-
-/// Whether a broker has applied metadata that is not part of our log. Its epochs and ids would then
-/// mean something other than ours.
-fn is_foreign(witness_report: WitnessReport, image: &MetadataImage) -> bool {
-    matches!(witness_report, WitnessReport::Seen(Some(witness)) if !image.accounts_for(witness))
+    let (committed, metadata_log_id) = (image.cluster.position, image.cluster.metadata_log_id());
+    Effect::tell(broker, FromController::Alive { committed, time, metadata_log_id })
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use hawser_model::metadata::{self, Cluster};
 use hawser_model::{Instant, MetadataLogId, NodeId, Now, TopicId};
 use hawser_protocol::peer::Message;
-use hawser_protocol::peer::control::{FromBroker, FromController, WitnessReport};
+use hawser_protocol::peer::control::{FromBroker, FromController};
 use hawser_protocol::peer::status_query::{Overview, PartitionView};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -15,11 +15,13 @@ use crate::active::Active;
 use crate::clock::AwakeClock;
 use crate::quorum::Quorum;
 use crate::state_machine::{Clocks, PendingImage};
+use crate::witnesses::{self, Standing};
 use crate::{Effect, Event, Settings, Stored};
 
 /// A standby that takes over within this time of seeing a broker's process end still fences that
 /// broker at once.
 const ENDS_REMEMBERED: Duration = Duration::from_secs(2);
+const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
 pub struct Controller {
     id: NodeId,
@@ -37,6 +39,7 @@ pub struct Controller {
     /// The nodes whose processes a standby has seen end and not start again, and when. The active
     /// controller may have died with them, before it could fence them.
     ended: BTreeMap<NodeId, Instant>,
+    next_warning: Instant,
     rng: StdRng,
 }
 
@@ -64,6 +67,7 @@ impl Controller {
             active: None,
             spare_pending_image: None,
             ended: BTreeMap::new(),
+            next_warning: Instant::default(),
             rng,
         }
     }
@@ -168,43 +172,77 @@ impl Controller {
     }
 
     fn hear_broker(&mut self, now: Instant, from: NodeId, said: FromBroker, out: &mut Vec<Effect>) {
-        if matches!(said, FromBroker::Register(_)) {
-            self.ended.remove(&from);
-        }
-        let witness_report = match &said {
-            FromBroker::Register(registration) => registration.witness_report,
-            FromBroker::Heartbeat(heartbeat) => heartbeat.witness_report,
-            FromBroker::Ask { .. } => WitnessReport::NotYet,
+        let testimony = witnesses::testimony(&said);
+        match &said {
             FromBroker::Metadata(cluster) => {
                 return self.quorum.take_broker_metadata(cluster.clone());
             }
-        };
-        if let (FromBroker::Heartbeat(beat), WitnessReport::Seen(Some(seen))) =
-            (&said, witness_report)
-        {
-            self.quorum.note_memory(now, from, seen.metadata_log_id, beat.applied);
+            FromBroker::Register(_) if testimony.is_none() => self.quorum.await_testimony(now),
+            _ => {}
+        }
+        if matches!(said, FromBroker::Register(_)) {
+            self.ended.remove(&from);
+        }
+        let of_disks = testimony.iter().flat_map(|it| it.seen.iter().copied());
+        let judge = |seen| (witnesses::standing(seen, self.quorum.image()), seen);
+        let worst = of_disks.chain(witnesses::of_sender(&said)).map(judge).max_by_key(|it| it.0);
+        if let Some(testimony) = testimony {
+            self.quorum.take_testimony(now, from, testimony);
+        }
+        match worst {
+            Some((Standing::Lost, seen)) if self.active.is_some() => {
+                tracing::error!(
+                    broker = %from, seen = ?seen.position,
+                    "a broker has seen decisions that the controllers have lost; stepping down"
+                );
+                self.quorum.halt_for(seen, out);
+                self.resign_if_deposed();
+            }
+            Some((Standing::Ahead, _)) => {}
+            _ if self.active.is_some() => return self.serve_broker(now, from, said, out),
+            Some((Standing::Foreign, _)) => return,
+            _ => {}
         }
         let needs_referral = match &said {
             FromBroker::Heartbeat(heartbeat) => heartbeat.applied < self.cluster().position,
             _ => matches!(said, FromBroker::Register(_)),
         };
-        let mut has_seen_more = false;
-        if let WitnessReport::Seen(seen) = witness_report {
-            self.quorum.take_witness_report(now, from, seen);
-            let image = self.quorum.image();
-            has_seen_more = seen.is_some_and(|seen| {
-                image.cluster.metadata_log_id().is_none_or(|ours| ours == seen.metadata_log_id)
-                    && seen.position > image.applied
-            });
+        out.push(Effect::tell(from, FromController::Standby));
+        if needs_referral {
+            out.push(Effect::tell(from, FromController::Referral(self.announced.clone())));
         }
-        match &mut self.active {
-            Some(active) if !has_seen_more => active.receive(now, from, said, &self.quorum, out),
-            _ => {
-                out.push(Effect::tell(from, FromController::Standby));
-                if needs_referral {
-                    out.push(Effect::tell(from, FromController::Referral(self.announced.clone())));
-                }
+    }
+
+    /// Passes on to the active controller as much of a message as our history accounts for.
+    fn serve_broker(
+        &mut self,
+        now: Instant,
+        from: NodeId,
+        mut said: FromBroker,
+        out: &mut Vec<Effect>,
+    ) {
+        let image = self.quorum.image();
+        let is_stranger = witnesses::of_sender(&said).is_some_and(|it| !image.accounts_for(it));
+        let disks = witnesses::withhold_disks(&mut said, image);
+        if (is_stranger || !disks.is_empty()) && now >= self.next_warning {
+            self.next_warning = now + WARNING_INTERVAL;
+            tracing::error!(
+                broker = %from, ?disks,
+                "a broker or its disks have seen metadata that contradicts the controllers', and \
+                 are not used; see docs/runbooks/controller.md"
+            );
+        }
+        match (&mut self.active, said) {
+            (Some(active), said) if !is_stranger => {
+                active.receive(now, from, said, &self.quorum, out)
             }
+            (_, FromBroker::Register(registration)) => {
+                let reason = "this broker's disks have seen metadata that the controllers lack, and \
+                              have not been changed; see docs/runbooks/controller.md";
+                let (boot, reason) = (registration.boot, reason.to_owned());
+                out.push(Effect::tell(from, FromController::Refused { boot, reason }));
+            }
+            _ => {}
         }
     }
 

@@ -8,6 +8,7 @@ use hawser_protocol::peer::control::FromController;
 use crate::Write;
 
 #[derive(Debug)]
+#[allow(clippy::large_enum_variant, reason = "nearly every event is a message")]
 pub enum Event {
     Message {
         from: NodeId,

@@ -5,6 +5,7 @@
 //!
 //! Only committed entries are applied to the image, and brokers are sent only what is in it.
 
+mod branches;
 mod salvage;
 
 use std::collections::VecDeque;
@@ -12,9 +13,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use hawser_format::{FeatureLevel, Unreadable};
-use hawser_model::metadata::{Change, Cluster, Position, Record, Witness};
+use hawser_model::metadata::{Change, Cluster, Position, Record};
 use hawser_protocol::peer::status_query::ClusterEvent;
 
+pub use self::branches::{Branches, Testimony};
 use self::salvage::Salvage;
 use crate::event_log::EventLog;
 use crate::item::Item;
@@ -143,13 +145,6 @@ impl MetadataImage {
         let begun = self.terms.partition_point(|first| first.index <= position.index);
         let term = self.terms[..begun].last().map_or(0, |first| first.term);
         position.index <= self.applied.index && term == position.term
-    }
-
-    /// Whether what a broker has seen is a part of this history, and not of some other.
-    pub fn accounts_for(&self, witness: Witness) -> bool {
-        let was_salvaged = self.salvage.is_some_and(|it| it.accounts_for(witness));
-        self.cluster.metadata_log_id() == Some(witness.metadata_log_id)
-            && (self.contains(witness.position) || was_salvaged)
     }
 
     /// Where the log began again after the last salvage.

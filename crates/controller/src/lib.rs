@@ -29,6 +29,7 @@ mod state_machine;
 mod store;
 mod timekeeper;
 mod wall_clocks;
+mod witnesses;
 
 pub use controller::Controller;
 pub use event::{Effect, Event};

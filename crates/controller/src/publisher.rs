@@ -108,8 +108,11 @@ impl Cursor {
         });
         for change in changes {
             let after = std::mem::replace(&mut after, change.position.index);
-            let changes = vec![change];
-            out.push(Effect::tell(broker, FromController::Changes { after, changes }));
+            let (changes, metadata_log_id) = (vec![change], image.cluster.metadata_log_id());
+            out.push(Effect::tell(
+                broker,
+                FromController::Changes { after, changes, metadata_log_id },
+            ));
         }
         self.sent = latest;
     }

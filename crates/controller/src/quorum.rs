@@ -23,7 +23,7 @@ mod voters;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use hawser_model::metadata::{BrokerState, Position, Witness};
+use hawser_model::metadata::{BrokerState, Position};
 use hawser_model::{FeatureLevels, Instant, NodeId, Nonce};
 use hawser_protocol::peer::Message;
 use rand::rngs::StdRng;
@@ -76,6 +76,9 @@ pub struct Quorum {
     next_slow_handover: Instant,
     /// Until when we do not ask to take over, having been no good to the brokers ourselves.
     humbled_until: Instant,
+    /// A controller has started since we last had a leader. If its disk was restored, the next term
+    /// may have been used before.
+    has_seen_a_start: bool,
     stopping: bool,
     rng: StdRng,
 }
@@ -97,7 +100,7 @@ impl Quorum {
             leadership: None,
             following: None,
             pre_votes: None,
-            guard: Guard::new(id),
+            guard: Guard::new(id, settings.accept_loss),
             inquest: None,
             refusal: None,
             accept_loss: settings.accept_loss,
@@ -112,6 +115,7 @@ impl Quorum {
             serial: 0,
             next_slow_handover: now,
             humbled_until: now,
+            has_seen_a_start: true,
             stopping: false,
             rng,
         }
@@ -135,7 +139,9 @@ impl Quorum {
     }
 
     pub fn has_caught_up(&self) -> bool {
-        self.may_lead() && self.leader().is_some()
+        let is_new = self.last() == Position::default();
+        (self.may_lead() && self.leader().is_some())
+            || (is_new && self.guard.awaits_first_broker(self.members()))
     }
 
     pub fn missing(&self, now: Instant) -> Vec<NodeId> {
@@ -159,10 +165,6 @@ impl Quorum {
 
     pub fn persisted(&mut self, out: &mut Vec<Effect>) {
         self.raft.persisted(out);
-    }
-
-    pub fn take_witness_report(&mut self, now: Instant, broker: NodeId, seen: Option<Witness>) {
-        self.guard.take_witness_report(now, broker, seen);
     }
 
     pub fn peer_down(&mut self, now: Instant, peer: NodeId) {
@@ -233,7 +235,7 @@ impl Quorum {
     /// Puts `stored` in place of all that we have, and behaves as if restarted with it.
     fn start_from(&mut self, stored: Stored) {
         (self.boot, self.links) = (Nonce::new(self.rng.random()), BTreeMap::new());
-        (self.guard, self.inquest) = (Guard::new(self.raft.id()), None);
+        (self.guard, self.inquest) = (Guard::new(self.raft.id(), self.accept_loss), None);
         (self.leadership, self.following, self.pre_votes) = (None, None, None);
         self.image = MetadataImage::restore(&stored.snapshot);
         self.raft.replace(stored);
@@ -282,6 +284,12 @@ impl Quorum {
                  start a controller that has the latest. If none has, start them all, with empty \
                  disks for those that have lost theirs"
             ),
+            _ if let Some((brokers, index)) = &self.guard.unheard => tracing::warn!(
+                ?missing, brokers = ?Vec::from_iter(brokers.iter().map(|it| it.get())),
+                "no active controller; waiting for voters or witnesses. Start a missing controller, \
+                 or these brokers. If they are gone, and no controller's disk was restored, restart \
+                 each running controller with controller.accept_loss={index}"
+            ),
             _ => tracing::warn!(?missing, "no active controller; waiting for voters or witnesses"),
         }
     }
@@ -293,7 +301,7 @@ impl Quorum {
             term: self.raft.term(),
             last: self.last(),
             committed: proofs.max_by_key(|proof| proof.position),
-            witnesses: self.running_brokers(),
+            witnesses: self.witnesses(),
             is_salvaged: self.is_salvaged(),
             members: self.raft.members().clone(),
             controllers: self.image.cluster.controllers().to_vec(),
@@ -303,6 +311,11 @@ impl Quorum {
     /// Whether our log is a salvage that no leader has carried on from yet.
     fn is_salvaged(&self) -> bool {
         self.image.resumed() == Some(self.last())
+    }
+
+    fn witnesses(&self) -> Vec<NodeId> {
+        let all = || self.image.cluster.brokers().map(|broker| broker.id).collect();
+        Some(self.running_brokers()).filter(|it| !it.is_empty()).unwrap_or_else(all)
     }
 
     fn running_brokers(&self) -> Vec<NodeId> {

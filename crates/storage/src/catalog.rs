@@ -21,6 +21,7 @@ use hawser_protocol::batch::{BatchHeader, PREFIX_BYTES};
 pub use self::log::{Log, Source};
 use self::log::{NewSegments, Uncommitted};
 use self::transient::Transient;
+use crate::command::METADATA_COPY;
 use crate::disk_format::DiskFormat;
 use crate::journal::BLOCK;
 use crate::journal::group_commit::Layout;
@@ -263,6 +264,10 @@ impl Catalog {
             LogEntry::Stored(_, segment) => {
                 self.retire_file_id(segment.id);
                 self.growing.retain(|&name| name != segment.name(replica_id));
+            }
+            LogEntry::SaveFull(_) | LogEntry::SaveDelta(_) if replica_id == METADATA_COPY => {
+                let new = || Log::new(Default::default());
+                self.contents.logs.entry(replica_id).or_insert_with(new);
             }
             LogEntry::LostTail(_) => self.contents.lost_tails.push(replica_id),
             _ => {}

@@ -125,11 +125,17 @@ pub enum Change {
     /// Discards the records before this committed offset, which become a gap until they are
     /// backfilled.
     Forget { replica_id: ReplicaId, before: Offset },
+    /// Saves the broker's copy of the cluster's metadata, to be returned by recovery.
+    SaveMetadata(SavedState),
     /// The last write before a clean shutdown.
     Close { broker_epoch: BrokerEpoch },
 }
 
-/// Encoded producer state, which storage does not interpret.
+/// The copy of the metadata is kept as the saved state of a log without batches, which has this id.
+/// No replica has it.
+pub const METADATA_COPY: ReplicaId = ReplicaId::new(1 << 63);
+
+/// Encoded producer state or metadata, which storage does not interpret.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum SavedState {
     /// Replaces all that was saved.

@@ -12,7 +12,7 @@ use hawser_model::metadata::Witness;
 use hawser_model::{BrokerEpoch, CompactionMarks, LeaderEpoch, Offset, PartitionId, ReplicaId};
 use hawser_protocol::batch::BatchHeader;
 
-use crate::command::{Change, SavedState};
+use crate::command::{Change, METADATA_COPY, SavedState};
 use crate::disk_format::DiskFormat;
 use crate::name::JournalId;
 use crate::segment::Segment;
@@ -178,6 +178,7 @@ impl Record {
                     Self::of_replica(replica_id, LogEntry::Forget(before))
                 }
                 Change::Delete { replica_id } => Self::of_replica(replica_id, LogEntry::Delete),
+                Change::SaveMetadata(state) => Self::save(METADATA_COPY, Offset::ZERO, state),
                 Change::Close { broker_epoch } => {
                     writes.closed_by = Some(broker_epoch);
                     continue;

@@ -28,6 +28,9 @@ pub struct Recovered {
     /// to again.
     pub lossy: bool,
     pub replicas: Vec<RecoveredReplica>,
+    /// The last full copy of the metadata, then each delta since. Empty if there is none, or it is
+    /// corrupt.
+    pub metadata: Vec<Bytes>,
 }
 
 #[derive(Clone, Debug)]

@@ -88,7 +88,7 @@ impl Checks {
 
     pub(crate) fn message_sent(&mut self, message: &Message) {
         match message {
-            Message::ToBroker(FromController::Changes { after, changes }) => {
+            Message::ToBroker(FromController::Changes { after, changes, .. }) => {
                 self.changes_published(*after, changes);
             }
             Message::ToBroker(FromController::Snapshot(cluster)) => {

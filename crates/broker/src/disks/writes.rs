@@ -8,11 +8,14 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use bytes::Bytes;
+use hawser_model::metadata::Cluster;
 use hawser_model::{FeatureLevel, Instant, ReplicaId};
 use hawser_protocol::batch::Batch;
 use hawser_replication::LocalReplica;
 use hawser_storage::{Change, Ticket};
 
+use crate::metadata_copy::MetadataCopy;
 use crate::metrics::WaitHistogram;
 
 #[derive(Default)]
@@ -25,6 +28,7 @@ pub struct Writes {
     is_closed: bool,
     /// The feature level that the disk was last given.
     level: FeatureLevel,
+    pub metadata_copy: MetadataCopy,
 }
 
 struct Write {
@@ -73,6 +77,14 @@ impl Writes {
     /// Whether the disk has yet to be given this feature level. It then counts as given.
     pub fn is_new_level(&mut self, level: FeatureLevel) -> bool {
         std::mem::replace(&mut self.level, level) < level
+    }
+
+    /// Puts what the disk lacks of the metadata ahead of what is staged.
+    pub fn stage_metadata(&mut self, cluster: &Cluster, whole: &mut Option<Bytes>) {
+        if !self.staged.is_empty() || (!self.is_closed && self.metadata_copy.is_due(cluster)) {
+            let saves = self.metadata_copy.take_saves(cluster, whole);
+            self.staged.splice(..0, saves.into_iter().map(Change::SaveMetadata));
+        }
     }
 
     /// Makes one write of all that is staged, if anything is.

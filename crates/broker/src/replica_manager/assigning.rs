@@ -1,4 +1,12 @@
 //! Creates and deletes local replicas, and sets their roles, to match the metadata.
+//!
+//! # Invariant
+//!
+//! A replica is deleted only if the metadata placed it, and has dropped it since. One that the
+//! metadata has never known is *set aside*: its files are left as they are, and it is taken back if
+//! the metadata comes to list it.
+
+use std::collections::btree_map::Entry;
 
 use hawser_model::metadata::Topic;
 use hawser_model::{NodeId, PartitionId, ReplicaId};
@@ -39,19 +47,52 @@ impl ReplicaManager {
         self.changed_partitions.push(id);
         let cluster = &env.view.cluster;
         let replica = cluster.partition(id).and_then(|it| it.replica(replica_id));
+        let hosted_partition = self.replicas.get(replica_id).map(|it| it.replica.partition);
         let Some((topic, replica)) = cluster.topic(id.topic).zip(replica) else {
-            if let Some(mut dropped) = self.drop_replica(env, replica_id) {
-                // The replica may have been created in this same step, and the disk must see the
-                // creation before the deletion.
-                let writes = self.disks.get_mut(dropped.slot).writes();
-                writes.stage_changes_of(&mut dropped.replica);
-                writes.stage(Change::Delete { replica_id });
-            }
-            return;
+            return match hosted_partition == Some(id) {
+                true if cluster.has_issued(replica_id) => self.delete(env, replica_id),
+                true => self.set_aside(env, replica_id),
+                false => {}
+            };
         };
+        // Two branches of the metadata may have given this id to replicas of different partitions.
+        if hosted_partition.is_some_and(|hosted| hosted != id) {
+            self.set_aside(env, replica_id);
+        }
+        if let Entry::Occupied(kept) = self.set_aside.entry(replica_id) {
+            if kept.get().replica.partition != id {
+                return;
+            }
+            let Hosted { replica, slot, bytes, .. } = *kept.remove();
+            self.replicas.add(Hosted::new(replica, slot, self.disks.get(slot).session(), bytes));
+        }
         if let Some(slot) = self.disks.slot_of(replica.disk) {
             self.assign(env, topic, id, replica_id, slot);
         }
+    }
+
+    fn delete(&mut self, env: &mut Env, replica_id: ReplicaId) {
+        let Some(dropped) = self.drop_and_write_out(env, replica_id) else { return };
+        self.disks.get_mut(dropped.slot).writes().stage(Change::Delete { replica_id });
+    }
+
+    /// Stops hosting a replica, and keeps its records.
+    fn set_aside(&mut self, env: &mut Env, replica_id: ReplicaId) {
+        let Some(kept) = self.drop_and_write_out(env, replica_id) else { return };
+        tracing::error!(
+            path = self.disks.get(kept.slot).path(), %replica_id,
+            partition = %kept.replica.partition, end = %kept.replica.log.end(),
+            "a replica is not in the metadata, and is not known to have been deleted. It is set \
+             aside: `hawser disk dump` reads its records; see docs/runbooks/controller.md"
+        );
+        self.set_aside.insert(replica_id, kept);
+    }
+
+    /// The replica may have been created in this same step, and the disk must see that first.
+    fn drop_and_write_out(&mut self, env: &mut Env, replica_id: ReplicaId) -> Option<Box<Hosted>> {
+        let mut dropped = self.drop_replica(env, replica_id)?;
+        self.disks.get_mut(dropped.slot).writes().stage_changes_of(&mut dropped.replica);
+        Some(dropped)
     }
 
     fn assign(

@@ -4,7 +4,7 @@
 use hawser_model::ReplicaId;
 use hawser_protocol::peer::admin::DeletionReason;
 use hawser_replication::Log;
-use hawser_storage::{Change, Completion};
+use hawser_storage::{Change, Completion, METADATA_COPY};
 
 use super::ReplicaManager;
 use crate::env::Env;
@@ -40,12 +40,17 @@ impl ReplicaManager {
         let (path, now) = (disk.path(), env.view.now());
         match completion {
             Completion::Durable { ticket, .. } => {
+                let mut is_live = false;
                 let waited = disk.take_durable(ticket, now, |replica_id| {
+                    is_live = true;
                     if let Some(hosted) = self.replicas.edit(replica_id) {
                         hosted.replica.log.fsynced(ticket);
                     }
                 });
-                self.backfills.observe_write(waited);
+                // A write of the metadata alone is no measure of what clients wait.
+                if is_live {
+                    self.backfills.observe_write(waited);
+                }
             }
             Completion::Filled { replica_id, range, stored } => {
                 let (replicas, stored) = (&mut self.replicas, stored.then_some(range));
@@ -55,6 +60,12 @@ impl ReplicaManager {
                 tracing::warn!(path, %replica_id, ?range, "found corruption; repairing from a peer");
                 if let Some(log) = self.log_on(slot, replica_id) {
                     log.corrupt(range);
+                }
+            }
+            Completion::SaveNeeded { replica_id: METADATA_COPY } => {
+                tracing::warn!(path, "found corruption in the copy of the metadata; rewriting it");
+                if disk.working().is_some() {
+                    disk.writes().metadata_copy = Default::default();
                 }
             }
             Completion::SaveNeeded { replica_id } => {
@@ -157,6 +168,7 @@ impl ReplicaManager {
     }
 
     fn drop_all_on(&mut self, env: &mut Env, slot: DiskSlot) -> Vec<Hosted> {
+        self.set_aside.retain(|_, kept| kept.slot != slot);
         let dropped = self.replicas.on_disk(slot).into_iter().filter_map(|(_, replica_id)| {
             let hosted = self.drop_replica(env, replica_id)?;
             self.disks.get_mut(slot).note_final_commit(&hosted.replica);

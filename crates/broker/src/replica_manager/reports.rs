@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use hawser_model::{Instant, Offset, ReplicaId};
 use hawser_protocol::peer::control::{
-    Candidate, Heartbeat, MOST_REPORTED_GAPS, Proposal, ReplicaReport, WitnessReport,
+    Candidate, Heartbeat, MOST_REPORTED_GAPS, Proposal, ReplicaReport,
 };
 use hawser_replication::{Follower, Log};
 
@@ -61,16 +61,6 @@ impl ReplicaManager {
     /// Has every replica's stats reported again, since a new controller has none.
     pub fn report_everything(&mut self) {
         self.reports.changed.extend(self.replicas.all().map(|replica| replica.id));
-    }
-
-    pub fn witness_report(&self, env: &Env) -> WitnessReport {
-        // An unregistered broker must first learn what metadata its disks have seen. A registered
-        // one has later metadata than any of its disks.
-        if env.controller.broker_epoch().is_none() && self.disks.any_opening() {
-            return WitnessReport::NotYet;
-        }
-        let seen = self.disks.witnesses().chain(env.view.cluster.witness());
-        WitnessReport::Seen(seen.max_by_key(|witness| witness.position))
     }
 
     pub fn add_to_heartbeat(&mut self, view: &View, occasion: Occasion, heartbeat: &mut Heartbeat) {

@@ -91,7 +91,8 @@ impl Rig {
 
     pub fn ask(&mut self, request: Request) -> Reply {
         let id = AskId { boot: Nonce::default(), serial: self.steps };
-        self.inbox.push(from_broker(self.observer(), FromBroker::Ask { id, request }));
+        self.inbox
+            .push(from_broker(self.observer(), FromBroker::Ask { id, request, witness: None }));
         loop {
             self.step();
             if let Some(reply) = self.reply.take() {
@@ -236,6 +237,7 @@ impl Rig {
                 witness_report,
                 clock,
                 feature_levels: FeatureLevels::SUPPORTED,
+                metadata_copy: None,
             };
             return FromBroker::Register(Box::new(registration));
         };
@@ -263,6 +265,7 @@ impl Rig {
             proposals,
             candidates: Vec::new(),
             replicas: replicas.collect(),
+            metadata_copy: None,
         }))
     }
 }
@@ -279,6 +282,7 @@ fn opened(disk: DiskId) -> OpenedDisk {
         lossy: false,
         corrupt: Vec::new(),
         without_state: Vec::new(),
+        witness: None,
     }
 }
 

@@ -4,14 +4,17 @@
 //!
 //! A term begins only when a majority has lost its leader, or when the leader hands over. So a
 //! controller that is cut off deposes nobody on its return. No vote, our own included, goes to a
-//! log that the guard finds too short.
+//! log that the guard finds too short. The first term after a restart is drawn at random, so that
+//! controllers whose disks were restored give no position of the log a second meaning.
 
 use std::collections::BTreeSet;
 
 use hawser_model::metadata::Position;
 use hawser_model::{Instant, NodeId};
+use rand::Rng;
 
 use super::Quorum;
+use super::guard::TERMS_SKIPPED;
 use super::message::Body;
 use crate::Effect;
 
@@ -71,6 +74,9 @@ impl Quorum {
             return;
         }
         let last = self.last();
+        if self.has_seen_a_start && !is_transfer && last != Position::default() {
+            self.raft.step_down(self.raft.term() + self.rng.random_range(TERMS_SKIPPED));
+        }
         self.raft.campaign();
         let term = self.raft.term();
         self.timer.await_election(now, term, &mut self.rng);

@@ -45,6 +45,7 @@ impl Quorum {
         let reply = self.reply(serial, is_rejected);
         out.push(self.seal(leader, Body::Appended(reply)));
         (self.following, self.pre_votes) = (Some(Following { leader, reply }), None);
+        self.has_seen_a_start = false;
         self.timer.heard_leader(now, term, &mut self.rng);
     }
 

@@ -10,7 +10,7 @@
 //! Witnesses can miss a decision, so they will not do for a disk that is known to have been
 //! emptied. If most disks were, the voters know too little between them, and wait for a salvage. A
 //! new cluster is founded only by all the controllers that are configured, since any one that is
-//! missing may have a cluster already.
+//! missing may have a cluster already, and only on the word of a broker whose disks are new too.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -28,7 +28,7 @@ pub const EVIDENCE_LIFE: Duration = Duration::from_secs(1);
 const WAIT_FOR_ANY_TO_SPEAK: Duration = Duration::from_millis(800);
 /// After this, most of the brokers suffice as witnesses.
 const WAIT_FOR_ALL_WITNESSES: Duration = Duration::from_secs(5);
-/// After this, one does.
+/// After this, half of them do. Fewer may all have been away while something was decided.
 const WAIT_FOR_MOST_WITNESSES: Duration = Duration::from_secs(30);
 /// We may have voted for a missing voter in terms that left no trace with anyone else. The number
 /// is drawn: if we have forgotten an earlier skip, the same again would give one term two leaders,
@@ -41,7 +41,7 @@ pub struct Report {
     pub term: u64,
     pub last: Position,
     pub committed: Option<Witness>,
-    /// The brokers that it believes to be running.
+    /// The brokers that it believes to be running, or all of them if none is.
     pub witnesses: Vec<NodeId>,
     /// Its log is a salvage, which makes up for whatever the others have forgotten.
     pub is_salvaged: bool,
@@ -68,6 +68,13 @@ pub struct Guard {
     /// How far each history is known to have been committed.
     proofs: BTreeMap<MetadataLogId, Witness>,
     reported_at: BTreeMap<NodeId, Instant>,
+    /// When a broker first testified, and when one last could not yet.
+    first_testimony: Option<Instant>,
+    last_awaited: Option<Instant>,
+    /// The operator lets us go on with any witness, if the furthest log ends at this index.
+    accept_loss: Option<u64>,
+    /// The witnesses that the survey waits for, and the index with which an operator can end that.
+    pub unheard: Option<(Vec<NodeId>, u64)>,
 }
 
 enum Stage {
@@ -82,9 +89,18 @@ enum Stage {
 }
 
 impl Guard {
-    pub fn new(id: NodeId) -> Self {
-        let (proofs, reported_at) = Default::default();
-        Self { id, stage: Stage::fresh(), has_skipped_terms: false, proofs, reported_at }
+    pub fn new(id: NodeId, accept_loss: Option<u64>) -> Self {
+        Self {
+            id,
+            stage: Stage::fresh(),
+            has_skipped_terms: false,
+            proofs: BTreeMap::new(),
+            reported_at: BTreeMap::new(),
+            first_testimony: None,
+            last_awaited: None,
+            accept_loss,
+            unheard: None,
+        }
     }
 
     pub fn is_surveying(&self) -> bool {
@@ -98,9 +114,39 @@ impl Guard {
         }
     }
 
-    pub fn take_witness_report(&mut self, now: Instant, broker: NodeId, seen: Option<Witness>) {
-        self.prove(seen);
-        self.reported_at.insert(broker, now);
+    /// A broker of another cluster is no witness to ours.
+    pub fn take_testimony(
+        &mut self,
+        now: Instant,
+        broker: NodeId,
+        seen: &[Witness],
+        is_ours: bool,
+    ) {
+        seen.iter().for_each(|&witness| self.prove(Some(witness)));
+        if is_ours {
+            self.reported_at.insert(broker, now);
+            self.first_testimony.get_or_insert(now);
+        }
+    }
+
+    pub fn await_testimony(&mut self, now: Instant) {
+        self.last_awaited = Some(now);
+    }
+
+    /// Whether all the controllers are new, and wait only for a broker to found a cluster with.
+    pub fn awaits_first_broker(&self, members: &Membership) -> bool {
+        let Stage::Surveying { reports, .. } = &self.stage else { return false };
+        self.proofs.is_empty()
+            && members.contains(self.id)
+            && members.all().all(|member| member == self.id || reports.contains_key(&member))
+    }
+
+    /// A new cluster looks just like one whose controllers were all emptied, until its brokers have
+    /// opened their disks. One that is new itself may be the first of many that are not.
+    fn have_brokers_spoken(&self, now: Instant) -> bool {
+        let is_one_awaited = self.last_awaited.is_some_and(|at| now - at < EVIDENCE_LIFE);
+        let wait = if is_one_awaited { WAIT_FOR_ALL_WITNESSES } else { WAIT_FOR_ANY_TO_SPEAK };
+        self.first_testimony.is_some_and(|at| now - at >= wait)
     }
 
     pub fn prove(&mut self, witness: Option<Witness>) {
@@ -135,6 +181,8 @@ impl Guard {
     /// Ends the survey if enough is known. Returns the last term in which we must not vote.
     /// `own` must give the latest membership that is known.
     pub fn conclude(&mut self, now: Instant, own: &Report, rng: &mut impl Rng) -> Option<u64> {
+        self.unheard = None;
+        let have_brokers_spoken = self.have_brokers_spoken(now);
         let Stage::Surveying { reports, majority_since } = &mut self.stage else { return None };
         reports.retain(|_, (at, _)| now - *at < EVIDENCE_LIFE);
         let (id, members) = (self.id, &own.members);
@@ -152,17 +200,16 @@ impl Guard {
         let voters =
             || heard.iter().filter(|(from, _)| members.is_voter(**from)).map(|(_, &it)| it);
         let floor = voters().map(|report| report.last).max()?;
-        // A new cluster looks just like one whose disks were all emptied, until a broker speaks.
         let is_new = floor == Position::default();
         // One that is missing may lead, and still count on what we acknowledged in our last run.
         // By the end of this wait it has stepped down, or the others have what it counts.
-        let must_wait = !has_heard_all || (is_new && self.reported_at.is_empty());
+        let must_wait = !has_heard_all;
         // A log that went further than theirs may have added voters that none of them knows of.
         let is_outdated =
             own.last > Position::default() && own.committed.is_some_and(|it| it.position > floor);
         if has_lost_its_majority(members, &heard)
             || is_outdated
-            || (is_new && !has_heard_all)
+            || (is_new && !(has_heard_all && have_brokers_spoken))
             || (must_wait && waited < WAIT_FOR_ANY_TO_SPEAK)
         {
             return None;
@@ -178,7 +225,10 @@ impl Guard {
             let furthest = voters().filter(|report| report.last == floor);
             let witnesses: BTreeSet<_> = furthest.flat_map(|r| r.witnesses.clone()).collect();
             let is_too_soon = waited < WAIT_FOR_ANY_TO_SPEAK && witnesses.is_empty();
-            if is_too_soon || !self.has_enough_witnesses(now, waited, &Vec::from_iter(witnesses)) {
+            let witnesses = Vec::from_iter(witnesses);
+            if is_too_soon || !self.has_enough_witnesses(now, waited, &witnesses, floor) {
+                let unheard = witnesses.into_iter().filter(|&it| !self.has_heard(now, it));
+                self.unheard = Some((unheard.collect(), floor.index));
                 return None;
             }
             if !std::mem::replace(&mut self.has_skipped_terms, true) {
@@ -189,12 +239,19 @@ impl Guard {
         Some(term)
     }
 
-    fn has_enough_witnesses(&self, now: Instant, waited: Duration, known: &[NodeId]) -> bool {
+    fn has_enough_witnesses(
+        &self,
+        now: Instant,
+        waited: Duration,
+        known: &[NodeId],
+        floor: Position,
+    ) -> bool {
         let heard = self.count_heard(now, known);
         self.reported_at.values().any(|&at| now - at < EVIDENCE_LIFE)
             && (heard == known.len()
                 || (2 * heard > known.len() && waited >= WAIT_FOR_ALL_WITNESSES)
-                || waited >= WAIT_FOR_MOST_WITNESSES)
+                || (2 * heard == known.len() && waited >= WAIT_FOR_MOST_WITNESSES)
+                || self.accept_loss == Some(floor.index))
     }
 
     /// Called when no leader has emerged for a while. The voter whose log set the floor may have
@@ -236,13 +293,13 @@ mod tests {
 
     /// Hears from the same voters and brokers until it concludes. Returns the second and the term.
     fn survey(terms: &[u64], brokers: &[NodeId]) -> Option<(u64, u64)> {
-        let mut guard = Guard::new(NodeId::new(1000));
+        let mut guard = Guard::new(NodeId::new(1000), None);
         (0..100).find_map(|second| {
             let now = Instant::default() + Duration::from_secs(second);
             for (voter, &term) in (1001..).zip(terms) {
                 guard.report(now, NodeId::new(voter), report(term));
             }
-            brokers.iter().for_each(|&broker| guard.take_witness_report(now, broker, None));
+            brokers.iter().for_each(|&broker| guard.take_testimony(now, broker, &[], true));
             Some((second, guard.conclude(now, &report(1), &mut StdRng::seed_from_u64(0))?))
         })
     }
@@ -258,7 +315,7 @@ mod tests {
         assert!(TERMS_SKIPPED.contains(&(term - 4)));
         assert_eq!(survey(&[4], &BROKERS), Some((1, term)));
         assert_eq!(survey(&[4], &BROKERS[..2]), Some((5, term)));
-        assert_eq!(survey(&[4], &BROKERS[..1]), Some((30, term)));
+        assert_eq!(survey(&[4], &BROKERS[..1]), None);
         assert_eq!(survey(&[4], &[]), None);
     }
 
@@ -266,13 +323,13 @@ mod tests {
     /// reconsidered kept outrunning the only candidate.
     #[test]
     fn a_second_survey_skips_no_more_terms() {
-        let mut guard = Guard::new(NodeId::new(1000));
+        let mut guard = Guard::new(NodeId::new(1000), None);
         let ahead = Report { last: Position { term: 1, index: 2 }, ..report(4) };
         let conclude = |guard: &mut Guard, own: &Report| {
             (0..100).find_map(|second| {
                 let now = Instant::default() + Duration::from_secs(second);
                 guard.report(now, NodeId::new(1001), ahead.clone());
-                BROKERS.iter().for_each(|&broker| guard.take_witness_report(now, broker, None));
+                BROKERS.iter().for_each(|&broker| guard.take_testimony(now, broker, &[], true));
                 guard.conclude(now, own, &mut StdRng::seed_from_u64(0))
             })
         };
@@ -288,14 +345,14 @@ mod tests {
     /// vote of the one that has since gone missing, it may have won the next term.
     #[test]
     fn terms_are_skipped_in_a_second_survey_if_the_first_skipped_none() {
-        let mut guard = Guard::new(NodeId::new(1000));
+        let mut guard = Guard::new(NodeId::new(1000), None);
         let own = Report { members: Membership::of((1000..1005).map(NodeId::new)), ..report(4) };
         let ahead = Report { last: Position { term: 1, index: 2 }, ..own.clone() };
         let conclude = |guard: &mut Guard, voters: Range<u32>| {
             (0..100).find_map(|second| {
                 let now = Instant::default() + Duration::from_secs(second);
                 voters.clone().for_each(|id| guard.report(now, NodeId::new(id), ahead.clone()));
-                BROKERS.iter().for_each(|&broker| guard.take_witness_report(now, broker, None));
+                BROKERS.iter().for_each(|&broker| guard.take_testimony(now, broker, &[], true));
                 guard.conclude(now, &own, &mut StdRng::seed_from_u64(0))
             })
         };

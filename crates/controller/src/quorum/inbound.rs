@@ -38,6 +38,7 @@ impl Quorum {
             (Admission::Accepted, _) => tracing::debug!(%from, "ignoring a malformed message"),
             (admission, _) => {
                 if admission == Admission::Restarted {
+                    self.has_seen_a_start = true;
                     self.forget_progress(from);
                 }
                 out.push(self.seal(from, Body::Query));

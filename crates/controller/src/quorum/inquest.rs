@@ -15,6 +15,7 @@ use hawser_model::{Instant, MetadataLogId, NodeId, Nonce};
 use rand::Rng;
 
 use super::guard::{EVIDENCE_LIFE, Report, has_lost_its_majority};
+use crate::image::Testimony;
 use crate::membership::Membership;
 
 /// In this time every running broker speaks up several times.
@@ -26,18 +27,11 @@ const LONGEST_ROUND: Duration = Duration::from_secs(10);
 #[derive(Default)]
 pub struct Inquest {
     round: Option<Round>,
-    pub memories: BTreeMap<NodeId, Memory>,
-    /// The last of them that was sent to us.
-    pub recalled: Option<Arc<Cluster>>,
+    pub testimonies: BTreeMap<NodeId, (Instant, Testimony)>,
+    /// The versions of the metadata that brokers have sent.
+    pub recalled: Vec<Arc<Cluster>>,
     /// The controllers that the metadata to be salvaged lists. They must answer too.
     pub listed: BTreeSet<NodeId>,
-}
-
-/// The metadata that a running broker has.
-pub struct Memory {
-    pub told_at: Instant,
-    pub metadata_log_id: MetadataLogId,
-    pub held: Position,
 }
 
 struct Round {
@@ -95,15 +89,12 @@ impl Inquest {
         (is_lost && keeper == id).then_some(Loss { term, answered: needed })
     }
 
-    /// The running broker that has most of this history.
-    pub fn best_memory(
-        &self,
-        now: Instant,
-        metadata_log_id: MetadataLogId,
-    ) -> Option<(NodeId, Position)> {
-        let is_usable =
-            |it: &Memory| now - it.told_at < EVIDENCE_LIFE && it.metadata_log_id == metadata_log_id;
-        let usable = self.memories.iter().filter(|(_, memory)| is_usable(memory));
-        usable.map(|(&broker, memory)| (broker, memory.held)).max_by_key(|&(_, held)| held)
+    /// What brokers have lately said of this metadata log.
+    pub fn testimonies(&self, now: Instant, log: MetadataLogId) -> BTreeMap<NodeId, Testimony> {
+        let is_usable = |(at, said): &(Instant, Testimony)| {
+            now - *at < EVIDENCE_LIFE && said.seen.iter().all(|it| it.metadata_log_id == log)
+        };
+        let usable = self.testimonies.iter().filter(|(_, it)| is_usable(it));
+        usable.map(|(&broker, (_, said))| (broker, said.clone())).collect()
     }
 }

@@ -2,49 +2,63 @@
 //!
 //! # Invariant
 //!
-//! It is taken unasked only if the brokers show that nothing is missing from that state but
-//! failovers, which a comparison of the replicas makes good. Otherwise the log says what is at
+//! It is taken unasked only if the brokers' memories and disks show that nothing is missing from
+//! that state but failovers, which a comparison of the replicas makes good. Otherwise the log says what is at
 //! risk, and an operator must agree to that very loss.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use hawser_model::metadata::{BrokerState, Cluster, ControllerState, Position, Witness};
-use hawser_model::{Instant, MetadataLogId, NodeId};
+use hawser_model::{Instant, NodeId};
 use hawser_protocol::peer::control::FromController;
 use rand::Rng;
 
 use super::guard::TERMS_SKIPPED;
-use super::inquest::{Loss, Memory};
+use super::inquest::Loss;
 use super::message::Body;
 use super::voters::locate;
 use super::{Quorum, RECONSIDER_AFTER, WARNING_INTERVAL};
 use crate::Effect;
-use crate::image::MetadataImage;
+use crate::image::{Branches, MetadataImage, Testimony};
 use crate::item::Item;
 use crate::membership::Membership;
 use crate::store::{HardState, Stored};
 
 const RUNBOOK: &str = "see docs/runbooks/controller.md";
+/// More than the others can skip in the elections that they hold before they too have halted.
+const TERMS_OUT_OF_REACH: u64 = 16 * TERMS_SKIPPED.end;
 
 impl Quorum {
-    /// A running broker has the metadata in its memory, as far as `held`.
-    pub fn note_memory(
-        &mut self,
-        now: Instant,
-        broker: NodeId,
-        metadata_log_id: MetadataLogId,
-        held: Position,
-    ) {
+    pub fn take_testimony(&mut self, now: Instant, broker: NodeId, said: Testimony) {
+        let ours = self.image.cluster.metadata_log_id();
+        let is_ours = |it: &Witness| ours.is_none_or(|ours| ours == it.metadata_log_id);
+        self.guard.take_testimony(now, broker, &said.seen, said.seen.iter().all(is_ours));
         if let Some(inquest) = &mut self.inquest {
-            inquest.memories.insert(broker, Memory { told_at: now, metadata_log_id, held });
+            inquest.testimonies.insert(broker, (now, said));
         }
+    }
+
+    /// A broker is running, but cannot say yet what its disks have seen.
+    pub fn await_testimony(&mut self, now: Instant) {
+        self.guard.await_testimony(now);
     }
 
     pub fn take_broker_metadata(&mut self, cluster: Arc<Cluster>) {
         if let Some(inquest) = &mut self.inquest {
-            inquest.recalled = Some(cluster);
+            inquest.recalled.retain(|it| it.witness() != cluster.witness());
+            inquest.recalled.push(cluster);
         }
+    }
+
+    /// A broker has seen a branch of our log that we lack, although our own has gone further. No
+    /// controller may lead until a salvage has allowed for it, so the proof is restated in a term
+    /// that none has reached.
+    pub fn halt_for(&mut self, seen: Witness, out: &mut Vec<Effect>) {
+        let term = self.raft.term() + TERMS_OUT_OF_REACH;
+        self.guard.prove(Some(Witness { position: Position { term, ..seen.position }, ..seen }));
+        self.step_down();
+        out.extend(self.peers().map(|peer| self.seal(peer, Body::Report(self.report()))));
     }
 
     /// Called at each tick while there has long been no leader.
@@ -65,21 +79,24 @@ impl Quorum {
 
     fn recover(&mut self, now: Instant, loss: &Loss, seen: Witness, out: &mut Vec<Effect>) {
         let Some(inquest) = &self.inquest else { return };
-        let mut base = self.replay_for(seen);
-        let is_later = |it: &Arc<Cluster>| {
-            it.metadata_log_id() == Some(seen.metadata_log_id)
-                && it.position > base.cluster.position
+        let (own, log) = (self.replay_for(seen), seen.metadata_log_id);
+        let testimonies = inquest.testimonies(now, log);
+        let mut recalled = inquest.recalled.clone();
+        recalled.retain(|it| it.metadata_log_id() == Some(log));
+        let is_known = |offered: Witness| {
+            own.accounts_for(offered)
+                || recalled.iter().any(|it| it.descends_from(offered.position))
         };
-        if let Some(recalled) = inquest.recalled.clone().filter(is_later) {
-            base.replace_cluster(recalled);
-        }
-        if let Some((broker, held)) = inquest.best_memory(now, seen.metadata_log_id)
-            && held > base.cluster.position
-        {
+        let offers = testimonies.iter().filter_map(|(&broker, said)| Some((broker, said.offered?)));
+        let unknown = offers.filter(|&(_, offered)| !is_known(offered));
+        if let Some((broker, _)) = unknown.max_by_key(|(_, offered)| offered.position) {
             return out.push(Effect::tell(broker, FromController::RequestMetadata));
         }
+        let all_seen = testimonies.values().flat_map(|said| &said.seen).copied();
+        let all_seen: Vec<_> = all_seen.chain([seen]).collect();
+        let branches = Branches::choose(own, recalled, testimonies);
         // Voters that we had forgotten may have lost nothing, and be at work without us.
-        let (own, controllers) = (self.raft.id(), base.cluster.controllers());
+        let (own, controllers) = (self.raft.id(), branches.chosen.controllers());
         let listed: BTreeSet<_> = controllers.iter().map(|controller| controller.id).collect();
         let have_all_answered = listed.contains(&own) && listed.is_subset(&loss.answered);
         if !listed.is_empty() && !have_all_answered {
@@ -89,7 +106,7 @@ impl Quorum {
         // One that is joining has caught up if it has the furthest log.
         let voters = controllers.iter().filter(|it| it.state != ControllerState::Joining);
         let members = Some(Membership::of(voters.map(|it| it.id).chain([own])));
-        if let Some(objection) = self.objection(now, &base.cluster, seen) {
+        if let Some(objection) = self.objection(now, &branches, &all_seen) {
             // Early, and so in place of the vaguer warning that would be due.
             if now + RECONSIDER_AFTER >= self.next_warning {
                 self.next_warning = now + WARNING_INTERVAL;
@@ -98,11 +115,11 @@ impl Quorum {
             return;
         }
         tracing::warn!(
-            from = ?base.cluster.position, seen = ?seen.position,
+            from = ?branches.chosen.position, seen = ?seen.position,
             "the controllers have lost decisions; carrying on from the latest metadata that is left"
         );
         let term = loss.term.max(seen.position.term) + self.rng.random_range(TERMS_SKIPPED);
-        let snapshot = Item { members, ..base.salvaged(seen, term).snapshot() };
+        let snapshot = Item { members, ..branches.salvaged(&all_seen, term).snapshot() };
         let hard_state = HardState { term, vote: Some(own), commit: snapshot.position.index };
         self.start_from(Stored { snapshot, hard_state, entries: Vec::new() });
     }
@@ -130,28 +147,37 @@ impl Quorum {
         }
     }
 
-    /// Why we may not carry on from `base`, and what the operator can do.
-    fn objection(&self, now: Instant, base: &Cluster, seen: Witness) -> Option<String> {
-        let Some(kept) = base.witness() else {
+    /// Why we may not carry on from the chosen version, and what the operator can do.
+    fn objection(&self, now: Instant, branches: &Branches, seen: &[Witness]) -> Option<String> {
+        let Some(kept) = branches.chosen.witness() else {
             return Some("neither they nor a running broker have any metadata".to_owned());
         };
-        let unheard = self.unheard_witnesses(now, base);
-        let risk = if kept.last_structural < seen.last_structural {
+        let unheard = self.unheard_witnesses(now, &branches.chosen);
+        let lost = seen.iter().filter(|&&it| !branches.keeps(it)).map(|it| it.last_structural);
+        let risk = if branches.have_diverged() {
+            let is_astray = |said: &Testimony| said.seen.iter().any(|&it| !branches.keeps(it));
+            let astray = branches.testimonies.iter().filter(|(_, said)| is_astray(said));
+            let astray: Vec<_> = astray.map(|(broker, _)| broker.get()).collect();
+            format!(
+                "they have made others since, which the disks of brokers {astray:?} contradict. \
+                 Those disks would be left as they are, and refused"
+            )
+        } else if let Some(lost) = lost.max() {
             format!(
                 "what is left ends at entry {}, and topics, settings, users or the places of replicas \
-                 were changed as late as entry {}. Those changes would be undone, and the records \
-                 in any replica that they created would be deleted",
-                kept.position.index, seen.last_structural.index
+                 were changed as late as entry {}. Those changes would be undone, ACLs and quotas \
+                 among them, and any replica that they created would be kept but not served",
+                kept.position.index, lost.index
             )
         } else if !unheard.is_empty() {
             format!(
-                "brokers {unheard:?} may have seen more of them, so start those. Otherwise what \
-                 only they have seen would be undone, and they would then be refused"
+                "brokers {unheard:?} may have seen more of them, so start those, with their disks. \
+                 Otherwise what only they have seen may be undone, and they may then be refused"
             )
         } else {
             return None;
         };
-        let index = seen.position.index;
+        let index = seen.iter().max_by_key(|it| it.position)?.position.index;
         (self.accept_loss != Some(index)).then(|| {
             format!("{risk}. To accept that, restart this node with controller.accept_loss={index}")
         })

@@ -52,6 +52,7 @@ fn registration() -> Registration {
         witness_report: WitnessReport::Seen(None),
         clock: Default::default(),
         feature_levels: FeatureLevels::SUPPORTED,
+        metadata_copy: None,
     }
 }
 

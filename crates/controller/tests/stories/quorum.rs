@@ -4,8 +4,10 @@ use std::collections::BTreeMap;
 
 use hawser_controller::{Event, Settings};
 use hawser_model::NodeId;
-use hawser_model::metadata::BrokerState;
+use hawser_model::metadata::{BrokerState, Witness};
+use hawser_protocol::peer::Message;
 use hawser_protocol::peer::admin::{Layout, Reply, Request};
+use hawser_protocol::peer::control::{AskId, FromBroker};
 use hawser_storage::fs::{FileSystem, Image};
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -302,7 +304,10 @@ fn controllers_that_began_again_have_no_say_over_brokers_that_knew_the_old_ones(
     }
     world.run_for(seconds(1));
     world.controller_ids().into_iter().for_each(|id| world.start(id));
-    world.run_for(seconds(2));
+    world.history.clear();
+    world.wipe(B);
+    world.start(B);
+    world.run_for(seconds(3));
 
     world.start(A);
     world.run_for(seconds(1));
@@ -397,4 +402,19 @@ fn a_broker_that_dies_with_the_active_controller_is_replaced_without_waiting_for
     world.kill(A);
     let is_replaced = |world: &World| world.active().is_some() && world.leader(scans) != Some(A);
     world.wait_for(millis(600), is_replaced).unwrap();
+}
+
+#[test]
+fn a_request_of_another_clusters_broker_is_not_served() {
+    let mut world = three_controllers(0);
+    let (active, ours) = (world.active().unwrap(), world.cluster().witness().unwrap());
+    let theirs = Witness { metadata_log_id: Default::default(), ..ours };
+
+    for (serial, witness) in [(1, theirs), (2, ours)] {
+        let id = AskId { boot: Default::default(), serial };
+        let ask = FromBroker::Ask { id, request: Request::Barrier, witness: Some(witness.into()) };
+        world.tell(active, Event::Message { from: A, message: Message::ToController(ask) });
+        world.run_for(seconds(1));
+        assert_eq!(world.answers.contains_key(&id), witness == ours);
+    }
 }

@@ -1,6 +1,7 @@
 //! The whole of the metadata at one position of its log.
 
 mod config_bytes;
+mod history;
 mod snapshot;
 
 use std::collections::BTreeMap;
@@ -10,6 +11,7 @@ use rustc_hash::FxBuildHasher;
 use uuid::Uuid;
 
 use self::config_bytes::config_bytes_of;
+use self::history::History;
 use super::Controller;
 use super::{
     Access, Broker, BrokerState, DiskState, Partition, Position, Quotas, Record, Replica,
@@ -19,10 +21,6 @@ use crate::{
     BrokerEpoch, FeatureLevel, MetadataLogId, NodeId, PartitionId, Recreation, ReplicaId, TopicId,
     TopicSettings,
 };
-
-/// How many replica ids [`Cluster::skip_ids`] skips for each topic id. One decision can place a
-/// great many replicas, and 64-bit ids are plentiful.
-const REPLICAS_PER_SKIP: u64 = 1 << 12;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Cluster {
@@ -46,6 +44,7 @@ pub struct Cluster {
     last_replica: ReplicaId,
     catalog_version: u64,
     config_bytes: usize,
+    history: History,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -70,7 +69,7 @@ impl Cluster {
         self.config_bytes -= self.config_bytes_replaced_by(record);
         match record {
             Record::Genesis(metadata_log_id) => self.metadata_log_id = Some(*metadata_log_id),
-            Record::FeatureLevel(level) => self.feature_level = *level,
+            Record::FeatureLevel(level) => self.set_feature_level(*level),
             Record::Controllers(controllers) => self.controllers.clone_from(controllers),
             Record::Broker(broker) => {
                 self.last_broker_epoch = self.last_broker_epoch.max(broker.broker_epoch);
@@ -100,18 +99,9 @@ impl Cluster {
     /// Records that the change at `position` is complete. Call it after applying the change's
     /// records.
     pub fn reach(&mut self, position: Position) {
+        self.note_term_end(position);
         self.position = position;
         self.last_structural.get_or_insert(position);
-    }
-
-    /// Skips broker epochs, topic ids and replica ids that decisions may have assigned before the
-    /// end of the metadata log was lost.
-    pub fn skip_ids(&mut self, count: u32) {
-        self.last_broker_epoch = BrokerEpoch::new(self.last_broker_epoch.get() + count);
-        self.last_topic = TopicId::new(self.last_topic.get() + count);
-        self.last_replica =
-            ReplicaId::new(self.last_replica.get() + u64::from(count) * REPLICAS_PER_SKIP);
-        self.last_structural = None;
     }
 
     fn is_part_of_failover(&self, record: &Record) -> bool {

@@ -91,7 +91,7 @@ impl Reading {
     }
 
     fn encode_replicas(&self, out: &mut DescriptorEncoder) -> fmt::Result {
-        let BrokerMetrics { replicas, backfilling, offline, .. } = self.0;
+        let BrokerMetrics { replicas, backfilling, offline, set_aside, .. } = self.0;
         let BrokerMetrics { leading, under_replicated, under_min_isr, moving, .. } = self.0;
         for (name, help, count) in [
             (
@@ -110,6 +110,12 @@ impl Reading {
                 "replicas_without_leader",
                 "Replicas on this broker whose partition is offline, that is, has no leader.",
                 offline,
+            ),
+            (
+                "replicas_set_aside",
+                "Replicas on this broker that the metadata does not know, although they were never \
+                 deleted. They are kept and not served. Above 0, the controllers have lost decisions.",
+                set_aside,
             ),
             (
                 "partitions_led",

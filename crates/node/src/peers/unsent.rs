@@ -143,7 +143,9 @@ impl Broadcasts {
             Message::ToBroker(FromController::Snapshot(cluster)) => {
                 (0, Arc::downgrade(cluster) as _)
             }
-            Message::ToBroker(FromController::Changes { after, changes }) if changes.len() == 1 => {
+            Message::ToBroker(FromController::Changes { after, changes, .. })
+                if changes.len() == 1 =>
+            {
                 (*after, Arc::downgrade(&changes[0]) as _)
             }
             _ => return None,

@@ -10,7 +10,7 @@ use std::time::Duration;
 use hawser_model::metadata::{Address, Change, Cluster, Controller, DiskState, Position, Witness};
 use hawser_model::{
     AgeAdjustments, BrokerEpoch, DiskId, FeatureLevels, Instant, Interruption, LeaderEpoch,
-    LogPosition, Nonce, Offset, PartitionEpoch, PartitionId, ReplicaId, Timestamp,
+    LogPosition, MetadataLogId, Nonce, Offset, PartitionEpoch, PartitionId, ReplicaId, Timestamp,
 };
 
 use super::admin;
@@ -25,8 +25,10 @@ pub enum FromBroker {
     Ask {
         id: AskId,
         request: admin::Request,
+        /// The broker's metadata. A controller of another cluster or branch ignores the request.
+        witness: Option<Box<Witness>>,
     },
-    /// All the metadata that the broker has, in answer to [`FromController::RequestMetadata`].
+    /// The latest metadata in the broker's memory or on its disks, in answer to [`FromController::RequestMetadata`].
     Metadata(Arc<Cluster>),
 }
 
@@ -37,7 +39,7 @@ pub enum FromController {
     /// The controllers that a standby knows of, for a broker that may not know them all.
     Referral(Vec<Controller>),
     /// The active controller's answer to a heartbeat, and its greeting when it takes over.
-    Alive { committed: Position, time: Option<TimeReply> },
+    Alive { committed: Position, time: Option<TimeReply>, metadata_log_id: Option<MetadataLogId> },
     /// Asks the broker to register again, naming `latest` as the process that it replaces.
     Challenge { boot: Nonce, latest: Nonce },
     /// The registration cannot succeed, and the broker exits with this advice.
@@ -46,12 +48,31 @@ pub enum FromController {
     Snapshot(Arc<Cluster>),
     /// The committed changes that follow index `after`. Pushed as they commit. Their indexes may
     /// skip, since some entries of the log concern only the controllers.
-    Changes { after: u64, changes: Vec<Arc<Change>> },
+    Changes { after: u64, changes: Vec<Arc<Change>>, metadata_log_id: Option<MetadataLogId> },
     /// The answer to an admin request. It is true as of `position`, which was committed after the
     /// request arrived.
-    Answer { id: AskId, position: Position, reply: admin::Reply },
+    Answer {
+        id: AskId,
+        position: Position,
+        reply: admin::Reply,
+        metadata_log_id: Option<MetadataLogId>,
+    },
     /// The controllers have lost metadata that this broker still has, and ask it to send all of it.
     RequestMetadata,
+}
+
+impl FromController {
+    /// The cluster that the sender speaks for. `None` if the message is true of any, or is addressed
+    /// to one process by its nonce, or comes from a build of feature level 2.
+    pub fn metadata_log_id(&self) -> Option<MetadataLogId> {
+        match self {
+            Self::Alive { metadata_log_id, .. }
+            | Self::Changes { metadata_log_id, .. }
+            | Self::Answer { metadata_log_id, .. } => *metadata_log_id,
+            Self::Snapshot(cluster) => cluster.metadata_log_id(),
+            _ => None,
+        }
+    }
 }
 
 /// Matches an answer to its request: the process that asked, and a number that is unique within it.
@@ -76,6 +97,8 @@ pub struct Registration {
     pub witness_report: WitnessReport,
     pub clock: ClockReading,
     pub feature_levels: FeatureLevels,
+    /// The latest copy of the metadata on the broker's disks.
+    pub metadata_copy: Option<Witness>,
 }
 
 /// A reading of a broker's clocks, which asks the controller for the time.
@@ -117,9 +140,10 @@ pub struct Uptime {
 /// been committed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum WitnessReport {
-    /// The broker's disks are still being opened.
+    /// The broker's disks are still being opened, or none that has seen any metadata can be read.
     NotYet,
-    /// The furthest metadata position in the broker's memory or on its disks.
+    /// The furthest metadata position in the broker's memory or, until it has registered, on its
+    /// disks.
     Seen(Option<Witness>),
 }
 
@@ -155,6 +179,8 @@ pub struct Heartbeat {
     /// The replicas whose statistics have changed, about once a second. A new controller is sent
     /// all of them.
     pub replicas: Vec<ReplicaReport>,
+    /// A copy of the metadata on one of the `opened_disks`, if the broker's own does not include it.
+    pub metadata_copy: Option<Witness>,
 }
 
 /// A disk that a broker has opened and asks the controller to attach, with what recovery found.
@@ -176,6 +202,9 @@ pub struct OpenedDisk {
     pub without_state: Vec<ReplicaId>,
     /// The journal's end was damaged, so any of the replicas may have been longer than it is.
     pub damaged_end: bool,
+    /// The metadata that the disk was last written under. The disk is attached only if the
+    /// controllers' history accounts for it.
+    pub witness: Option<Witness>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -292,25 +321,37 @@ hawser_format::schema! {
     enum FromBroker {
         0 Register(registration: Box<Registration>),
         1 Heartbeat(heartbeat: Box<Heartbeat>),
-        2 Ask { 0 id: AskId, 1 request: admin::Request },
+        2 Ask {
+            0 id: AskId, 1 request: admin::Request,
+            5 witness: Option<Box<Witness>> [since 3, ignorable],
+        },
         3 Metadata(cluster: Arc<Cluster>),
     }
     enum FromController {
         0 Standby,
         1 Referral(list: Vec<Controller>),
-        2 Alive { 0 committed: Position, 1 time: Option<TimeReply> },
+        2 Alive {
+            0 committed: Position, 1 time: Option<TimeReply>,
+            5 metadata_log_id: Option<MetadataLogId> [since 3, ignorable],
+        },
         3 Challenge { 0 boot: Nonce, 1 latest: Nonce },
         4 Refused { 0 boot: Nonce, 1 reason: String },
         5 Snapshot(cluster: Arc<Cluster>),
-        6 Changes { 0 after: u64, 1 changes: Vec<Arc<Change>> },
-        7 Answer { 0 id: AskId, 1 position: Position, 2 reply: admin::Reply },
+        6 Changes {
+            0 after: u64, 1 changes: Vec<Arc<Change>>,
+            5 metadata_log_id: Option<MetadataLogId> [since 3, ignorable],
+        },
+        7 Answer {
+            0 id: AskId, 1 position: Position, 2 reply: admin::Reply,
+            5 metadata_log_id: Option<MetadataLogId> [since 3, ignorable],
+        },
         8 RequestMetadata,
     }
     fixed AskId { boot: Nonce, serial: u64 }
     struct Registration {
         0 boot: Nonce, 1 replaces: Option<Nonce>, 2 rack: Option<String>, 3 kafka: Address,
         4 peer: Address, 5 witness_report: WitnessReport, 6 clock: ClockReading,
-        7 feature_levels: FeatureLevels,
+        7 feature_levels: FeatureLevels, 8 metadata_copy: Option<Witness> [since 3, ignorable],
     }
     struct ClockReading {
         0 wall: Timestamp, 1 boot: Nonce, 2 taken_at: Instant,
@@ -331,11 +372,13 @@ hawser_format::schema! {
         7 opened_disks: Vec<OpenedDisk>, 8 disks: Vec<DiskReport>, 9 unreadable: Vec<String>,
         10 final_commits: Vec<FinalCommit>, 11 proposals: Vec<Proposal>,
         12 candidates: Vec<Candidate>, 13 replicas: Vec<ReplicaReport>,
+        14 metadata_copy: Option<Witness> [since 3, ignorable],
     }
     struct OpenedDisk {
         0 disk: DiskId, 1 path: String, 2 disk_session: Nonce, 3 position: u64,
         4 closed_by: Option<BrokerEpoch>, 5 lossy: bool, 6 corrupt: Vec<ReplicaId>,
         7 without_state: Vec<ReplicaId>, 8 damaged_end: bool [since 3, ignorable],
+        9 witness: Option<Witness> [since 3, ignorable],
     }
     struct DiskReport {
         0 disk: DiskId, 1 disk_session: Nonce, 2 state: DiskState, 3 position: u64,

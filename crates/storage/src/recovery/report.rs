@@ -7,6 +7,7 @@ use hawser_protocol::batch::BatchHeader;
 
 use super::verify::walk_past_gaps;
 use crate::catalog::{Catalog, Log};
+use crate::command::METADATA_COPY;
 use crate::files::Files;
 use crate::frame::Scanner;
 use crate::fs::Access;
@@ -41,13 +42,15 @@ pub fn report(
             uncommitted: log.tail().collect(),
             lost_tail: contents.lost_tails.contains(&replica_id),
         });
+    let (copy, replicas): (Vec<_>, _) = replicas.partition(|it| it.replica_id == METADATA_COPY);
     Ok(Recovered {
         disk: files.folder.label.disk,
         position: contents.position,
         closed_by: contents.closed_by,
         witness: contents.witness,
         lossy: contents.lossy,
-        replicas: replicas.collect(),
+        replicas,
+        metadata: copy.into_iter().filter_map(|it| it.state).flat_map(|it| it.saved).collect(),
     })
 }
 

@@ -36,6 +36,8 @@ pub struct Metadata {
     removed_brokers: Vec<NodeId>,
     /// Only a story sets this, having destroyed most of the controllers' disks.
     has_lost_decisions: bool,
+    /// The terms in which controllers went on from an older state, unaware of that.
+    stray_terms: Set<u64>,
 }
 
 impl Metadata {
@@ -96,6 +98,9 @@ impl Checks {
 
     pub(super) fn changes_published(&mut self, mut after: u64, changes: &[Arc<Change>]) {
         for change in changes {
+            if self.metadata.stray_terms.contains(&change.position.term) {
+                return;
+            }
             let index = change.position.index;
             let skipped = self.metadata.changes.range(after + 1..index).next();
             assert!(skipped.is_none(), "the metadata log forked: it no longer has {skipped:?}");
@@ -126,7 +131,13 @@ impl Checks {
     pub(super) fn snapshot_published(&mut self, snapshot: &Cluster) {
         self.coverage.count("metadata: snapshot sent");
         let index = snapshot.position.index;
-        if let Some(known) = self.metadata.states.get(&index) {
+        let (ours, is_salvage) =
+            (self.cluster(), index >= self.cluster().position.index + (1 << 20));
+        let is_apart =
+            !ours.descends_from(snapshot.position) && !snapshot.descends_from(ours.position);
+        if self.metadata.has_lost_decisions && is_apart && !is_salvage {
+            self.metadata.stray_terms.insert(snapshot.position.term);
+        } else if let Some(known) = self.metadata.states.get(&index) {
             assert!(known == snapshot, "the metadata forked: {known:?} or {snapshot:?}");
         } else if index > self.cluster().position.index {
             info!("metadata: {snapshot:?}");

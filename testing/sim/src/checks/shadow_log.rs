@@ -73,7 +73,7 @@ pub fn replica_of(change: &Change) -> Option<ReplicaId> {
         | Change::Mark { replica_id, .. }
         | Change::Forget { replica_id, .. }
         | Change::Delete { replica_id } => Some(replica_id),
-        Change::Close { .. } => None,
+        Change::SaveMetadata(_) | Change::Close { .. } => None,
     }
 }
 
@@ -110,7 +110,10 @@ pub fn apply(logs: &mut BTreeMap<ReplicaId, Log>, change: &Change) -> Vec<Entry>
         Change::Delete { .. } => drop(logs.remove(&replica_id)),
         Change::Forget { before, .. } => log.missing.push(log.start..before),
         Change::Adopt { epoch, .. } => log.adopted = Some(epoch),
-        Change::Create { .. } | Change::Mark { .. } | Change::Close { .. } => {}
+        Change::Create { .. }
+        | Change::Mark { .. }
+        | Change::SaveMetadata(_)
+        | Change::Close { .. } => {}
     }
     Vec::new()
 }

@@ -160,8 +160,15 @@ impl Rig {
     fn open_disk(&mut self, node: NodeId, replicas: Vec<RecoveredReplica>) {
         let (path, disk_session) = ("/disk".to_owned(), Nonce::new(self.dice.seed()));
         let disk = DiskId::new(node.get().into());
-        let recovered =
-            Recovered { disk, position: 0, closed_by: None, witness: None, lossy: false, replicas };
+        let recovered = Recovered {
+            disk,
+            position: 0,
+            closed_by: None,
+            witness: None,
+            lossy: false,
+            replicas,
+            metadata: Vec::new(),
+        };
         let found = Box::new(
             RecoveredDisk::new(recovered, &self.setup.broker).expect("it is of this build"),
         );

@@ -8,7 +8,9 @@ use hawser_model::metadata::{BrokerState, Replica, ReplicaState};
 use hawser_model::{DiskId, NodeId, Offset, PartitionId, ReplicaId};
 use hawser_protocol::batch::Batch;
 use hawser_storage::fs::MemoryFileSystem;
-use hawser_storage::{Command, Completion, Disk, Priority, ReadId, RecoveredReplica, WorkQueue};
+use hawser_storage::{
+    Command, Completion, Disk, METADATA_COPY, Priority, ReadId, RecoveredReplica, WorkQueue,
+};
 
 use super::{Bay, Sim};
 use crate::checks::{Entry, History, describe};
@@ -62,7 +64,8 @@ fn audit_disk(sim: &mut Sim, bay: Bay) -> Result<(), String> {
     let (disk, recovered) = opened.map_err(|error| format!("the disk would not open: {error}"))?;
 
     let mut replicas = recovered.replicas;
-    let held: Vec<ReplicaId> = replicas.iter().map(|found| found.replica_id).collect();
+    let held: Vec<ReplicaId> =
+        replicas.iter().map(|found| found.replica_id).chain([METADATA_COPY]).collect();
     for (id, partition) in sim.cluster().partitions() {
         let here = |replica: &&Replica| (replica.node, replica.disk) == (node, recovered.disk);
         for replica in partition.replicas.iter().filter(here) {
@@ -71,7 +74,8 @@ fn audit_disk(sim: &mut Sim, bay: Bay) -> Result<(), String> {
             compare(sim, id, node, &disk, &replicas.swap_remove(place))?;
         }
     }
-    if let Some(orphan) = replicas.first() {
+    // One that a lost decision placed is set aside.
+    if let Some(orphan) = replicas.iter().find(|it| sim.cluster().has_issued(it.replica_id)) {
         return Err(format!("replica {} is an orphan", orphan.replica_id));
     }
     // The files of a replica are named after it.

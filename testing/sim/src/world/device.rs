@@ -34,6 +34,8 @@ pub struct Drive {
     pub id: Option<DiskId>,
     /// It would not open when that was last tried, although it answered.
     pub is_unreadable: bool,
+    /// It opens without its copy of the metadata, like a disk of feature level 2.
+    pub lacks_metadata: bool,
     pub(super) is_beyond_repair: bool,
 }
 
@@ -83,6 +85,7 @@ impl Drive {
             shortage_ends: None,
             id: None,
             is_unreadable: false,
+            lacks_metadata: false,
             is_beyond_repair: false,
         }
     }

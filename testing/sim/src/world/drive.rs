@@ -104,7 +104,10 @@ impl Sim {
         }
         self.drive(bay).note_opening(result.is_ok());
         match result {
-            Ok((disk, recovered)) => {
+            Ok((disk, mut recovered)) => {
+                if self.drive(bay).lacks_metadata {
+                    recovered.metadata.clear();
+                }
                 info!(
                     "{} opens as {} at position {}",
                     bay.path(),

@@ -15,6 +15,7 @@ mod late_requests;
 mod moves;
 mod overload;
 mod producers;
+mod restored_controllers;
 mod retention;
 mod salvage;
 mod sequences;

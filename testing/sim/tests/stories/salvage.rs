@@ -4,11 +4,11 @@ use hawser_model::metadata::BrokerState;
 
 use crate::stage::*;
 
-const CONTROLLERS: [NodeId; 3] = [NodeId::new(1001), NodeId::new(1002), NodeId::new(1003)];
+pub const CONTROLLERS: [NodeId; 3] = [NodeId::new(1001), NodeId::new(1002), NodeId::new(1003)];
 
 /// Stops one controller, once even a slow one is up to date. Returns the two that then decide
 /// alone.
-fn leave_one_behind(sim: &mut Sim) -> [NodeId; 2] {
+pub fn leave_one_behind(sim: &mut Sim) -> [NodeId; 2] {
     let [first, second, behind] = CONTROLLERS;
     sim.run_for(seconds(3));
     sim.kill(behind, PowerLoss);
@@ -16,17 +16,23 @@ fn leave_one_behind(sim: &mut Sim) -> [NodeId; 2] {
     [first, second]
 }
 
-fn lose(sim: &mut Sim, controllers: &[NodeId]) {
+pub fn lose(sim: &mut Sim, controllers: &[NodeId]) {
     controllers.iter().for_each(|&node| sim.kill(node, PowerLoss));
     controllers.iter().for_each(|&node| sim.wipe(Bay::Store(node)));
     sim.checks.expect_lost_decisions();
 }
 
-fn black_out_brokers(sim: &mut Sim) {
+pub fn black_out_brokers(sim: &mut Sim) {
     [A, B, C].into_iter().for_each(|node| sim.kill(node, PowerLoss));
 }
 
-fn carries_on(sim: &mut Sim) -> bool {
+/// From now on the brokers' disks open without their copies of the metadata.
+pub fn drop_metadata_copies(sim: &mut Sim) {
+    let bays: Vec<_> = sim.nodes().flat_map(|node| sim.bays(node)).collect();
+    bays.into_iter().for_each(|bay| sim.drive(bay).lacks_metadata = true);
+}
+
+pub fn carries_on(sim: &mut Sim) -> bool {
     let term = sim.cluster().position.term;
     sim.run_at_most(seconds(60), |sim| sim.cluster().position.term > term)
 }
@@ -203,7 +209,9 @@ fn a_topic_that_nobody_remembers_is_given_up_only_if_an_operator_names_that_very
     sim.write(&truck.pack("kept"));
     let pair = leave_one_behind(&mut sim);
     let forgotten = sim.create_partition([A, B, C]);
-    let loss = sim.cluster().position.index;
+    sim.write(&Parcel::plain(forgotten, "set aside"));
+    let (loss, replica) = (sim.cluster().position.index, sim.replica_on(forgotten, A).unwrap());
+    drop_metadata_copies(&mut sim);
     black_out_brokers(&mut sim);
     lose(&mut sim, &pair);
 
@@ -219,6 +227,13 @@ fn a_topic_that_nobody_remembers_is_given_up_only_if_an_operator_names_that_very
     assert!(sim.cluster().partition(forgotten).is_none());
     assert!(sim.create_partition([A, B, C]).topic > forgotten.topic);
     sim.audit();
+
+    // Its records outlive a restart too, after which only the metadata tells what became of it.
+    sim.kill(A, Crash);
+    sim.start(A);
+    sim.run_for(seconds(3));
+    sim.run_until_settled();
+    assert_eq!(sim.checks.durable_end(replica.disk, replica.id).map(|end| end.get()), Some(1));
 }
 
 #[test]
@@ -235,6 +250,7 @@ fn a_backup_of_one_controllers_disk_is_good_for_its_very_last_decision() {
     sim.create_partition([A, B, C]);
     sim.controller_settings().accept_loss = Some(sim.cluster().position.index);
 
+    drop_metadata_copies(&mut sim);
     black_out_brokers(&mut sim);
     lose(&mut sim, &CONTROLLERS);
     sim.restore_image(Bay::Store(copied), &backup);

@@ -82,7 +82,7 @@ impl Broker {
             FromController::Snapshot(cluster) if cluster.position > applied => {
                 run.cluster = Cluster::clone(&cluster);
             }
-            FromController::Changes { after, changes } if after <= applied.index => {
+            FromController::Changes { after, changes, .. } if after <= applied.index => {
                 for change in changes.iter().filter(|it| it.position.index > applied.index) {
                     change.records.iter().for_each(|record| run.cluster.apply(record));
                     run.cluster.reach(change.position);
@@ -120,6 +120,7 @@ impl Broker {
                 witness_report,
                 clock,
                 feature_levels: FeatureLevels::SUPPORTED,
+                metadata_copy: None,
             };
             return (to, FromBroker::Register(Box::new(registration)));
         };
@@ -138,6 +139,7 @@ impl Broker {
             proposals: Vec::new(),
             candidates: Vec::new(),
             replicas: Vec::new(),
+            metadata_copy: None,
         };
         self.describe_replicas(&run.cluster, data, &mut heartbeat);
         self.describe_disks(&run.cluster, data, &mut heartbeat);
@@ -176,6 +178,7 @@ impl Broker {
                     corrupt,
                     without_state: Vec::new(),
                     damaged_end: false,
+                    witness: None,
                 };
                 heartbeat.opened_disks.push(opened);
             }

@@ -36,7 +36,7 @@ pub struct World {
     /// Every change that any broker has been sent, by index.
     pub history: BTreeMap<u64, Arc<Change>>,
     pub writes: u64,
-    answers: BTreeMap<AskId, Reply>,
+    pub answers: BTreeMap<AskId, Reply>,
     agenda: BTreeMap<(Instant, u64), (NodeId, Happening)>,
     /// When the last message between each pair arrives, so that they stay in order.
     opened_disks: BTreeMap<(NodeId, NodeId), Instant>,

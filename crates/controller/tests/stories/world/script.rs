@@ -60,6 +60,8 @@ impl World {
         world.controllers.values_mut().for_each(|voter| voter.contacts = founders.clone());
         world.controller_ids().into_iter().for_each(|id| world.start(id));
         (0..brokers).for_each(|_| world.add_broker(None));
+        // The controllers give any broker of an older cluster this long to speak up.
+        world.run_for(millis(800));
         world.run_for(seconds(2));
         world
     }
@@ -190,7 +192,7 @@ impl World {
         while self.now < end && !self.answers.contains_key(&id) {
             let via = self.brokers.values().rfind(|broker| broker.run.is_some())?.id;
             for controller in self.controller_ids() {
-                let ask = FromBroker::Ask { id, request: request.clone() };
+                let ask = FromBroker::Ask { id, request: request.clone(), witness: None };
                 self.send(via, controller, Message::ToController(ask));
             }
             self.wait_for(millis(200), |world| world.answers.contains_key(&id));

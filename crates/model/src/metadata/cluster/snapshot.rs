@@ -1,6 +1,6 @@
 //! A [`Cluster`] as it is stored and sent: without its indexes and sums, which the reader works out.
 
-use super::{Cluster, Topic};
+use super::{Cluster, History, Topic};
 use crate::metadata::{Access, Broker, Controller, Position, Quotas, ReusedNames, Throttles};
 use crate::{BrokerEpoch, FeatureLevel, MetadataLogId, ReplicaId, TopicId};
 
@@ -20,6 +20,7 @@ struct ClusterSnapshot {
     last_replica: ReplicaId,
     catalog_version: u64,
     feature_level: FeatureLevel,
+    history: History,
 }
 
 hawser_format::schema! {
@@ -31,6 +32,7 @@ hawser_format::schema! {
         7 throttles: Throttles, 8 access: Access, 9 quotas: Quotas,
         10 last_broker_epoch: BrokerEpoch, 11 last_topic: TopicId, 12 last_replica: ReplicaId,
         13 catalog_version: u64, 14 feature_level: FeatureLevel,
+        20 history: History [since 3],
     }
 }
 
@@ -52,6 +54,7 @@ impl From<&Cluster> for ClusterSnapshot {
             last_replica: cluster.last_replica,
             catalog_version: cluster.catalog_version,
             feature_level: cluster.feature_level,
+            history: cluster.history.clone(),
         }
     }
 }
@@ -75,6 +78,7 @@ impl From<ClusterSnapshot> for Cluster {
             last_replica: snapshot.last_replica,
             catalog_version: snapshot.catalog_version,
             feature_level: snapshot.feature_level,
+            history: snapshot.history,
             config_bytes: 0,
         };
         Self { config_bytes: cluster.count_config_bytes(), ..cluster }

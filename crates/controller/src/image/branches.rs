@@ -1,0 +1,167 @@
+//! Chooses the metadata to salvage, among the controllers' own and the versions that brokers have
+//! kept. These may lie on different branches (see [`Cluster::descends_from`]).
+//!
+//! # Invariant
+//!
+//! One version replaces another only if it includes that one's last structural change. What the
+//! other had beyond that was failovers, and the result allows for those: it reuses none of their
+//! ids and epochs, and trusts no replica that they may have left behind. No leader is kept: a lost
+//! decision may have released a holder, so every holder becomes doubtful and their logs are compared.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use hawser_model::metadata::{
+    Broker, Cluster, DiskState, Partition, Position, Record, ReplicaState, Witness, count_brokers,
+};
+use hawser_model::{LeaderEpoch, NodeId, Nonce, PartitionEpoch, PartitionId};
+
+use super::MetadataImage;
+use super::salvage::{Salvage, last_structural};
+use crate::notes::Note;
+
+/// Counters skip this many values, and one more for each entry that is known to be lost. The log's
+/// index skips as many, so a second salvage from the same old state skips past the first.
+const LEAST_LEAP: u64 = 1 << 20;
+
+/// What one broker has said of the metadata that it has acted on.
+#[derive(Clone, Debug)]
+pub struct Testimony {
+    pub boot: Nonce,
+    /// Of its memory, and of each disk that is not attached yet.
+    pub seen: Vec<Witness>,
+    /// The metadata that it would send if it were asked.
+    pub offered: Option<Witness>,
+}
+
+pub struct Branches {
+    /// The controllers' own.
+    pub own: MetadataImage,
+    /// The version to carry on from.
+    pub chosen: Arc<Cluster>,
+    pub others: Vec<Arc<Cluster>>,
+    pub testimonies: BTreeMap<NodeId, Testimony>,
+}
+
+impl Branches {
+    pub fn choose(
+        own: MetadataImage,
+        mut recalled: Vec<Arc<Cluster>>,
+        testimonies: BTreeMap<NodeId, Testimony>,
+    ) -> Self {
+        recalled.retain(|it| it.witness().is_some_and(|seen| !own.accounts_for(seen)));
+        recalled.sort_by_key(|it| it.position);
+        let (mut chosen, mut needed, mut others) =
+            (own.cluster.clone(), own.last_decided(), vec![]);
+        for mut version in recalled {
+            if version.descends_from(needed) {
+                needed = last_structural(&version);
+                std::mem::swap(&mut chosen, &mut version);
+            }
+            others.push(version);
+        }
+        Self { own, chosen, others, testimonies }
+    }
+
+    /// Whether the chosen version has every structural change that this witness has seen, or the
+    /// controllers had given them up before.
+    pub fn keeps(&self, seen: Witness) -> bool {
+        let is_own = Arc::ptr_eq(&self.chosen, &self.own.cluster);
+        self.own.has_settled(seen.last_structural)
+            || (!is_own && self.chosen.descends_from(seen.last_structural))
+    }
+
+    /// Whether another version has structural changes that the chosen one lacks. It lacks some of
+    /// the chosen one's too, or it would have been chosen.
+    pub fn have_diverged(&self) -> bool {
+        self.others.iter().filter_map(|it| it.witness()).any(|seen| !self.keeps(seen))
+    }
+
+    /// Resumes the log in a `term` that was never used, at an index beyond all that has been `seen`.
+    pub fn salvaged(&self, seen: &[Witness], term: u64) -> MetadataImage {
+        let Self { own, chosen, others, .. } = self;
+        let furthest = seen.iter().map(|it| it.position.index).fold(own.applied.index, u64::max);
+        let leap = LEAST_LEAP + furthest.saturating_sub(chosen.position.index);
+        let resumed = Position { term, index: chosen.position.index + leap };
+        let is_own = Arc::ptr_eq(chosen, &own.cluster);
+        let kept = if is_own { own.last_decided() } else { last_structural(chosen) };
+        let given_up = seen.iter().filter(|&&it| !self.keeps(it)).map(|it| it.last_structural);
+        // The disks of a branch that has diverged may have our ids for other replicas, and our
+        // epochs for other records. They are never accounted for.
+        let last_structural =
+            if self.have_diverged() { resumed } else { given_up.fold(kept, Position::max) };
+
+        let mut notes = own.notes.clone();
+        if kept != own.last_decided() {
+            // The other notes may name topics and brokers that are gone.
+            let time = Note::Time(std::mem::take(&mut notes).steady_time());
+            notes.apply(&time);
+        }
+        let leap = u32::try_from(leap).expect("fewer than four billion entries were lost");
+        let doubt = |(id, partition)| Record::Partition(id, self.doubted(id, partition, leap));
+        let brokers = self.registrations().into_iter().map(Box::new).map(Record::Broker);
+        let mut cluster = Arc::unwrap_or_clone(chosen.clone());
+        brokers.chain(chosen.partitions().map(doubt)).for_each(|record| cluster.apply(&record));
+        cluster.skip_ids(others.iter().map(Arc::as_ref), leap);
+        cluster.reach(resumed);
+        MetadataImage {
+            cluster: Arc::new(cluster),
+            notes,
+            event_log: own.event_log.clone(),
+            applied: resumed,
+            terms: vec![resumed],
+            salvage: Some(Salvage { resumed, last_structural }),
+            ..MetadataImage::default()
+        }
+    }
+
+    /// The partition without a leader, in epochs beyond those of every branch.
+    fn doubted(&self, id: PartitionId, old: &Partition, leap: u32) -> Partition {
+        let mut new = Partition { leader: None, ..old.clone() };
+        for (other, theirs) in self.others.iter().filter_map(|it| Some((it, it.partition(id)?))) {
+            (new.version, new.epoch) =
+                (new.version.max(theirs.version), new.epoch.max(theirs.epoch));
+            if self.may_have_committed(other, theirs) {
+                let is_holder = |id| theirs.replica(id).is_some_and(|it| it.state.is_holder());
+                let left_behind = new.replicas.iter_mut().filter(|it| !is_holder(it.id));
+                left_behind.for_each(|replica| replica.state = ReplicaState::Behind);
+            }
+        }
+        // A lost decision may have released the holders that gave these.
+        new.evidence.commit_bounds.clear();
+        new.version = PartitionEpoch::new(new.version.get() + leap);
+        new.epoch = LeaderEpoch::new(new.epoch.get() + leap);
+        let holders = new.replicas.iter_mut().filter(|replica| replica.state.is_holder());
+        holders.for_each(|replica| replica.state = ReplicaState::Doubtful);
+        new
+    }
+
+    /// The running brokers whose registration or disk sessions only another branch has. They would
+    /// take themselves for removed.
+    fn registrations(&self) -> Vec<Broker> {
+        let of_branch = |other: &Cluster, known: &Broker| {
+            let (theirs, said) = (other.broker(known.id)?, self.testimonies.get(&known.id)?);
+            let is_there = known.boot != said.boot || self.has_followed(known.id, other);
+            let mut broker = (theirs.boot == said.boot && is_there).then(|| theirs.clone())?;
+            for (&id, disk) in known.disks.iter().filter(|it| !theirs.disks.contains_key(it.0)) {
+                broker.disks.entry(id).or_insert_with(|| disk.clone()).state = DiskState::Absent;
+            }
+            Some(broker)
+        };
+        let find = |known| self.others.iter().rev().find_map(|other| of_branch(other, known));
+        self.chosen.brokers().filter_map(find).collect()
+    }
+
+    /// Whether enough of a partition's holders have followed `other` to commit records there.
+    fn may_have_committed(&self, other: &Cluster, partition: &Partition) -> bool {
+        let holders = partition.replicas.iter().filter(|it| it.state.is_holder());
+        count_brokers(holders.filter(|it| self.has_followed(it.node, other)))
+            >= usize::from(partition.min_isr)
+    }
+
+    /// Whether a broker has acted on a part of `other` that the chosen version lacks.
+    fn has_followed(&self, broker: NodeId, other: &Cluster) -> bool {
+        let mut seen = self.testimonies.get(&broker).into_iter().flat_map(|it| &it.seen);
+        seen.any(|it| other.descends_from(it.position) && !self.chosen.descends_from(it.position))
+    }
+}

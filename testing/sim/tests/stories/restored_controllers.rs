@@ -1,0 +1,214 @@
+//! Controllers whose metadata goes back while the brokers are down, or before they can object. The
+//! brokers' disks are all that remembers.
+
+use hawser_protocol::peer::admin::{Reply, Request};
+use hawser_protocol::peer::control::FromController;
+use hawser_sim::world::Backup;
+
+use crate::salvage::*;
+use crate::stage::*;
+
+fn back_up_controllers(sim: &mut Sim) -> [Backup; 3] {
+    sim.run_for(seconds(3));
+    CONTROLLERS.map(|node| sim.back_up(Bay::Store(node)))
+}
+
+fn restore_controllers(sim: &mut Sim, backups: &[Backup; 3]) {
+    for (node, backup) in CONTROLLERS.into_iter().zip(backups) {
+        sim.kill(node, PowerLoss);
+        sim.restore_image(Bay::Store(node), backup);
+    }
+    sim.checks.expect_lost_decisions();
+}
+
+fn start(sim: &mut Sim, nodes: &[NodeId]) {
+    nodes.iter().for_each(|&node| sim.start(node));
+}
+
+fn create_billing(sim: &mut Sim) -> PartitionId {
+    let billing = sim.create_partition_with([A, B, C], &[("retention.ms", "-1")]);
+    sim.write(&Parcel::plain(billing, "scan"));
+    billing
+}
+
+fn assert_served_again(sim: &mut Sim, billing: PartitionId) {
+    assert!(carries_on(sim));
+    sim.run_until_settled();
+    sim.write(&Parcel::plain(billing, "next"));
+    assert_eq!(sim.consume(billing), ["scan", "next"]);
+    assert_eq!(sim.cluster().topic(billing.topic).unwrap().settings.retention.age, None);
+    sim.audit();
+}
+
+/// Starts the brokers with disks that cannot be opened. Returns those.
+fn start_without_disks(sim: &mut Sim) -> Vec<Bay> {
+    let bays: Vec<_> = [A, B, C].into_iter().flat_map(|node| sim.bays(node)).collect();
+    bays.iter().for_each(|&bay| sim.break_disk(bay, Fault::Eio));
+    start_all(sim);
+    sim.run_for(seconds(40));
+    bays
+}
+
+fn mount(sim: &mut Sim, bays: Vec<Bay>) {
+    for bay in bays {
+        sim.heal_disk(bay);
+        sim.reopen(bay);
+    }
+}
+
+#[test]
+fn a_disk_that_opens_after_its_broker_has_registered_brings_back_the_topic_that_was_forgotten() {
+    let mut sim = Sim::with_brokers(3);
+    let backups = back_up_controllers(&mut sim);
+    let billing = create_billing(&mut sim);
+    black_out_brokers(&mut sim);
+    restore_controllers(&mut sim, &backups);
+
+    let bays = start_without_disks(&mut sim);
+    mount(&mut sim, bays);
+
+    assert_served_again(&mut sim, billing);
+}
+
+#[test]
+fn a_salvage_does_not_take_brokers_without_their_disks_for_witnesses() {
+    let mut sim = Sim::with_brokers(3);
+    let [backup, ..] = back_up_controllers(&mut sim);
+    let billing = create_billing(&mut sim);
+    black_out_brokers(&mut sim);
+    lose(&mut sim, &CONTROLLERS);
+    sim.restore_image(Bay::Store(CONTROLLERS[0]), &backup);
+
+    let bays = start_without_disks(&mut sim);
+    assert!(sim.cluster().partition(billing).is_some(), "the backup was salvaged unasked");
+    mount(&mut sim, bays);
+
+    assert_served_again(&mut sim, billing);
+}
+
+#[test]
+fn the_brokers_disks_alone_bring_back_a_cluster_whose_controllers_are_empty_and_start_first() {
+    let mut sim = Sim::with_brokers(3);
+    let billing = create_billing(&mut sim);
+    black_out_brokers(&mut sim);
+    lose(&mut sim, &CONTROLLERS);
+
+    start(&mut sim, &CONTROLLERS);
+    sim.run_for(seconds(20));
+    start_all(&mut sim);
+
+    assert_served_again(&mut sim, billing);
+}
+
+#[test]
+fn a_change_that_concerns_no_replica_is_kept_on_idle_disks_too() {
+    let (mut sim, scans, _) = three_replicas();
+    sim.run_for(seconds(3));
+    configure(&mut sim, A, scans, "max.message.bytes", "5000");
+    sim.run_for(millis(200));
+    black_out_brokers(&mut sim);
+    lose(&mut sim, &CONTROLLERS);
+
+    start_all(&mut sim);
+
+    assert!(carries_on(&mut sim));
+    assert_eq!(sim.cluster().topic(scans.topic).unwrap().settings.max_batch_bytes, 5000);
+}
+
+#[test]
+fn restored_controllers_that_elect_a_leader_before_a_running_broker_speaks_still_salvage() {
+    let mut sim = Sim::with_brokers(3);
+    let backups = back_up_controllers(&mut sim);
+    let billing = create_billing(&mut sim);
+    restore_controllers(&mut sim, &backups);
+
+    let apart = sim.lose(|packet| (packet.from.get() < 1000) != (packet.to.get() < 1000));
+    start_all(&mut sim);
+    sim.run_for(seconds(5));
+    sim.clear(apart);
+
+    assert_served_again(&mut sim, billing);
+}
+
+/// [`D`] was down when the controllers were backed up, and still is when `billing` is created.
+fn with_an_old_witness() -> (Sim, PartitionId, [Backup; 3]) {
+    let mut sim = Sim::with_brokers(4);
+    sim.kill(D, Crash);
+    let backups = back_up_controllers(&mut sim);
+    let billing = create_billing(&mut sim);
+    black_out_brokers(&mut sim);
+    (sim, billing, backups)
+}
+
+#[test]
+fn restored_controllers_that_have_gone_on_with_an_old_broker_give_way_to_the_later_metadata() {
+    let (mut sim, billing, backups) = with_an_old_witness();
+    restore_controllers(&mut sim, &backups);
+    start(&mut sim, &CONTROLLERS);
+    sim.start(D);
+    sim.run_for(seconds(40));
+    assert!(sim.is_ready(D));
+
+    start_all(&mut sim);
+
+    assert_served_again(&mut sim, billing);
+}
+
+#[test]
+fn a_restored_controller_and_one_that_was_away_do_not_go_on_with_a_broker_that_was_away_too() {
+    let [intact, restored, away] = CONTROLLERS;
+    let mut sim = Sim::with_brokers(4);
+    [away, D].into_iter().for_each(|node| sim.kill(node, Crash));
+    sim.run_for(seconds(3));
+    let backup = sim.back_up(Bay::Store(restored));
+    let billing = create_billing(&mut sim);
+    sim.kill(intact, Blackout);
+    sim.restore_image(Bay::Store(restored), &backup);
+
+    start(&mut sim, &[restored, away, D]);
+    sim.run_for(seconds(90));
+    assert!(!sim.is_ready(D));
+    start_all(&mut sim);
+
+    assert_served_again(&mut sim, billing);
+}
+
+#[test]
+fn a_topic_that_was_deleted_while_a_broker_was_away_goes_from_it_even_after_a_salvage() {
+    let (mut sim, scans, mut truck) = three_replicas();
+    sim.write(&truck.pack("deleted"));
+    let replica = sim.replica_on(scans, C).unwrap();
+    lose_follower(&mut sim, scans, C);
+    let namesake = sim.recreate_partition(scans, [A, B]);
+    black_out_brokers(&mut sim);
+    lose(&mut sim, &CONTROLLERS);
+
+    start_all(&mut sim);
+    assert!(carries_on(&mut sim));
+    sim.run_until_settled();
+
+    assert_eq!(sim.checks.durable_end(replica.disk, replica.id), None);
+    assert!(sim.consume(namesake).is_empty());
+}
+
+#[test]
+fn a_broker_passes_on_no_answer_of_another_clusters_controller() {
+    let mut sim = Sim::with_brokers(3);
+    let is_answer = |packet: &Packet| {
+        matches!(packet.message, Some(Message::ToBroker(FromController::Answer { .. })))
+    };
+    let answers = sim.hold(is_answer);
+    let id = sim.ask(A, Request::Barrier);
+    sim.run_until(|sim| !sim.held(answers).is_empty());
+    let mut packet = sim.take_held(answers).remove(0);
+    if let Some(Message::ToBroker(FromController::Answer { metadata_log_id, .. })) =
+        &mut packet.message
+    {
+        *metadata_log_id = Some(Default::default());
+    }
+
+    sim.deliver(packet);
+    sim.run_for(millis(500));
+
+    assert_ne!(sim.answer_to(id), Some(&Some(Reply::Done)));
+}
