@@ -72,6 +72,7 @@ rot for corruption, round for group commit, and ledger for producer state.
 - [Getting to 1.5 GB/s on separate machines](full-rate.md)
 - [Twenty-four million producer entries](many-producers.md)
 - [What a sequence number proves](producer-sequences.md)
+- [Which batch is a retry, and whose producer it is](retries.md)
 - [One admission queue, and one rule for slow or dead](admission.md)
 - [Pushing back on clients](pushing-back.md)
 - [A retry storm, and taking turns on the link](retry-storm.md)

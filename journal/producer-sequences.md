@@ -1,6 +1,6 @@
 # What a sequence number proves
 
-Date: 2027-01-04. Status: current.
+Date: 2027-01-04. Status: superseded in part by [which batch is a retry](retries.md).
 
 Three defects had one root: the leader believed a batch's producer id and sequence number.
 

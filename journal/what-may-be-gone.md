@@ -94,6 +94,8 @@ Each was switched on in a build of the mended code, and seeds were run in order 
 | expire-producers-early | 268 | a producer's batches out of order after too short a silence |
 | unfence-an-expired-producer | 3 | a batch that skipped sequences after its producer had expired |
 
+The last two went when expiry stopped costing a producer anything. `forget-an-expired-producer` has taken their place.
+
 ## What it costs
 
 About one seed in a thousand then took minutes, and two were stopped unfinished after ten. Their time went to the simulated file system,

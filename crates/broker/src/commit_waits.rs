@@ -25,7 +25,7 @@ use crate::waiter::{InDoubt, Outcome, Waiter};
 const GRACE: Duration = Duration::from_millis(250);
 
 struct Wait {
-    /// The last offset of the batch. `epoch` is the leader epoch that the batch was written in.
+    /// An offset of the batch, which commits whole. `epoch` is the leader epoch that the batch was written in.
     last: Offset,
     epoch: Option<LeaderEpoch>,
     since: Instant,
@@ -68,7 +68,7 @@ impl CommitWaits {
         }
     }
 
-    /// Waits for the batch of `log` that ends at offset `last`, which is not committed yet.
+    /// Waits for the batch of `log` that has offset `last`, which is not committed yet.
     pub fn add(
         &mut self,
         log: &Log,
@@ -79,7 +79,7 @@ impl CommitWaits {
     ) {
         assert!(
             (log.committed()..log.end()).contains(&last),
-            "no uncommitted batch ends at {last}"
+            "no uncommitted batch has offset {last}"
         );
         let epoch = log.epochs().at(last);
         let wait = Wait { last, epoch, since: now, deadline: now + timeout, waiter };

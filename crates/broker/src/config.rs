@@ -59,8 +59,10 @@ pub struct Settings {
     pub stall_timeout: Duration,
     /// How much committed data is kept in memory for followers and consumers.
     pub tail_bytes: usize,
-    /// How long the state of an idle producer is kept.
+    /// How long a producer may be silent in a partition before it counts as expired there.
     pub producer_expiry: Duration,
+    /// How many expired producers keep their whole state in each partition. Only tests change it.
+    pub expired_producers: usize,
     /// How many bytes a replica may append before its producer state is saved again. This bounds
     /// the replay during recovery.
     pub replay_bytes: u64,
@@ -76,6 +78,7 @@ impl Settings {
         Limits {
             replay_bytes: self.replay_bytes,
             producer_expiry: self.producer_expiry,
+            expired_producers: self.expired_producers,
             piece_entries: self.piece_entries,
         }
     }
@@ -89,6 +92,7 @@ impl Default for Settings {
             stall_timeout: Duration::from_millis(1200),
             tail_bytes: 64 << 20,
             producer_expiry: Duration::from_secs(24 * 3600),
+            expired_producers: 1 << 17,
             replay_bytes: 1 << 20,
             backfill_chunk_bytes: 8 << 20,
             piece_entries: 8192,

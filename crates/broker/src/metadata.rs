@@ -40,6 +40,7 @@ impl Affected {
         match record {
             Record::Genesis(_)
             | Record::FeatureLevel(_)
+            | Record::Secret(_)
             | Record::Access(_)
             | Record::Throttle(_) => {}
             Record::Controllers(_) => self.controllers = true,

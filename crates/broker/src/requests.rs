@@ -90,7 +90,7 @@ impl Requests {
         match request.body {
             RequestBody::Produce(request) => self.purgatory.begin(cx, id, |cx| {
                 self.producers
-                    .handle(cx, sender.source, &rights, version, request)
+                    .handle(cx, sender.source, (&sender.user, &rights), version, request)
                     .map(Waiting::Produce)
             }),
             RequestBody::Fetch(request) => {

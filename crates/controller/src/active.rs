@@ -10,6 +10,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use hawser_model::metadata::ClusterSecret;
 use hawser_model::metadata::Controller;
 use hawser_model::{Instant, MetadataLogId, NodeId, Nonce, Now, TopicId};
 use hawser_protocol::peer::admin::{Reply, Request, Status};
@@ -88,6 +89,11 @@ impl Active {
             decided: Vec::new(),
             held: VecDeque::new(),
         }
+    }
+
+    /// See [`StateMachine::offer_secret`].
+    pub fn offer_secret(&mut self, secret: ClusterSecret) {
+        self.state_machine.offer_secret(secret);
     }
 
     /// Lists the controllers that have founded the cluster, if none are listed yet.

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use hawser_model::metadata::ClusterSecret;
 use hawser_model::metadata::{self, Cluster};
 use hawser_model::{Instant, MetadataLogId, NodeId, Now, TopicId};
 use hawser_protocol::peer::Message;
@@ -270,6 +271,7 @@ impl Controller {
             let clocks = Clocks::new(self.id, image.notes.steady_time(), outside);
             let mut active =
                 Active::take_over(self.id, pending, clocks, image, metadata_log_id, out);
+            active.offer_secret(ClusterSecret::new(self.rng.random()));
             active.record_founders(&self.contacts);
             for (node, at) in std::mem::take(&mut self.ended) {
                 if now - at < ENDS_REMEMBERED {

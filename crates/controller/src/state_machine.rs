@@ -49,6 +49,7 @@ mod unclean;
 
 use std::time::Duration;
 
+use hawser_model::metadata::ClusterSecret;
 use hawser_model::metadata::{Controller, Record};
 use hawser_model::{FeatureLevel, Instant, MetadataLogId, NodeId, Now};
 use hawser_protocol::peer::admin::{Reply, Request, Status};
@@ -94,6 +95,7 @@ pub struct StateMachine {
     repair_pass: PeriodicTask,
     leadership_pass: PeriodicTask,
     balance_pass: PeriodicTask,
+    offered_secret: Option<ClusterSecret>,
 }
 
 /// A task that runs at a fixed interval.
@@ -135,8 +137,14 @@ impl StateMachine {
             repair_pass: PeriodicTask { interval: REPAIR_INTERVAL, due: now + REPORTS_WAIT },
             leadership_pass: PeriodicTask { interval: LEADERSHIP_INTERVAL, due: now },
             balance_pass: PeriodicTask { interval: BALANCE_INTERVAL, due: now + REPORTS_WAIT },
+            offered_secret: None,
             pending,
         }
+    }
+
+    /// Gives a random secret, to be recorded as soon as the cluster may have one and has none.
+    pub fn offer_secret(&mut self, secret: ClusterSecret) {
+        self.offered_secret = Some(secret).filter(|_| self.pending.cluster().secret().is_none());
     }
 
     /// Begins a step. Unlike every other time here, `now` includes the controller's pauses.
@@ -188,6 +196,10 @@ impl StateMachine {
     pub fn finish_step(&mut self, Now { instant: now, wall }: Now) -> Decisions {
         let pending = &mut self.pending;
         pending.advance(now);
+        let level = pending.cluster().feature_level();
+        if let Some(secret) = self.offered_secret.take_if(|_| level >= ClusterSecret::SINCE) {
+            pending.record(Record::Secret(secret));
+        }
         if self.liveness_check.is_due(now) {
             self.sessions.fence_timed_out_brokers(pending);
         }

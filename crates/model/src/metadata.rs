@@ -15,6 +15,7 @@ mod partition;
 mod quotas;
 mod record;
 mod reused_names;
+mod secret;
 mod throttles;
 
 pub use access::{Access, AccessChange, AccessVersion, Account, Credential, ScramHash};
@@ -30,4 +31,5 @@ pub use partition::{
 pub use quotas::{Entity, EntityName, Quota, QuotaKind, Quotas, Rates};
 pub use record::{Change, Position, Record, Witness};
 pub use reused_names::ReusedNames;
+pub use secret::ClusterSecret;
 pub use throttles::{Flow, Throttle, Throttles};

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::metadata::ClusterSecret;
 use crate::{BrokerEpoch, number, signed_on_the_wire};
 
 number! {
@@ -37,6 +38,7 @@ impl ProducerId {
     /// This is not a power of two because recovering lost metadata skips 2^20 broker epochs, and
     /// the epochs after the skip must not map to the same ranges as those before it.
     const RANGES: u32 = 1_000_000;
+    const BOUND: u64 = 1 << 61;
     const RECREATIONS: u32 = 1 << 10;
 
     /// Each run of each broker owns a range of ids, so issuing one needs no controller.
@@ -45,6 +47,19 @@ impl ProducerId {
         let last = if last.get() < Self::RECREATIONS { last.get() } else { Self::RECREATIONS - 1 };
         let high = range * Self::RECREATIONS + last;
         Self(Self::ISSUED_HERE | (high as u64) << 32 | serial as u64)
+    }
+
+    /// The id under which partitions know this producer when `user` writes with it. For another
+    /// user the same id stands for another producer, and nobody without the secret can find an id
+    /// that stands for a given one. The highest bits are 001, as in no id that is issued.
+    pub fn bound_to(self, user: &str, secret: &ClusterSecret) -> Self {
+        let hash = secret.hash("producer id", &[user.as_bytes(), &self.0.to_le_bytes()]);
+        Self(Self::BOUND | (u128::from_le_bytes(hash) as u64 % Self::BOUND))
+    }
+
+    /// Whether this id may have come from [`Self::bound_to`].
+    pub fn is_bound(self) -> bool {
+        self.0 / Self::BOUND == 1
     }
 
     /// Whether this id may have been issued before that re-creation of a topic. An id can count

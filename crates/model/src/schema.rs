@@ -58,6 +58,7 @@ schema! {
         9 LogStart(id: PartitionId, start: LogStart),
         10 Access(change: Box<AccessChange>),
         11 FeatureLevel(level: FeatureLevel),
+        12 Secret(secret: ClusterSecret) [since 3],
     }
 }
 

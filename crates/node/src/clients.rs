@@ -128,14 +128,7 @@ impl Clients {
         self.pipelines.write().insert(id, Arc::clone(&pipeline));
 
         let pool_entry = Mutex::new(Some(pool_entry));
-        let connection = Connection {
-            id,
-            client,
-            pipeline: &pipeline,
-            clients: &self,
-            pool_entry,
-            software: Default::default(),
-        };
+        let connection = Connection { id, client, pipeline: &pipeline, clients: &self, pool_entry };
         let serving = Box::pin(async move {
             let _permit = permit;
             connection.serve(stream).await;

@@ -54,7 +54,8 @@ pub struct BatchHeader {
     pub fingerprint: Fingerprint,
 }
 
-/// What a batch's body says about itself: always equal to [`Contents::of`] that body.
+/// What a batch's body says about itself. It equals [`Contents::of`] that body, except that the
+/// leader may have bound the producer id to a user with [`ProducerId::bound_to`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Contents {
     /// The number of offsets that the batch covers, at least 1. After compaction it may hold fewer

@@ -5,7 +5,6 @@
 
 mod api;
 pub mod client;
-mod client_software;
 mod codec;
 pub mod consumer;
 pub mod fetch;
@@ -18,7 +17,6 @@ mod versions;
 pub mod wire;
 
 pub use api::{RequestBody, Response, SERVED, must_await};
-pub use client_software::ClientSoftware;
 pub use codec::{Header, MAX_STRING_BYTES, Malformed, Unencodable};
 pub use frame::{
     Request, WRITE_HEADING_BYTES, request_heading, request_size, split_request, write_timeout,

@@ -26,6 +26,6 @@ pub use compaction::{CompactionStep, TombstoneRetention};
 pub use exchange::Exchange;
 pub use follower::Follower;
 pub use leader::{Leader, Peer, Pending};
-pub use log::{Limits, Log};
+pub use log::{Limits, Log, RetrySearch};
 pub use producer_state::{Producer, ProducerState, Verdict};
 pub use replica::{LocalReplica, Role};

@@ -11,6 +11,7 @@ mod compacting;
 mod disk;
 mod jumping;
 mod producers;
+mod retry_search;
 mod saving;
 mod scanning;
 mod start;
@@ -24,6 +25,7 @@ use hawser_protocol::batch::Batch;
 use hawser_protocol::kafka::fetch::Bounds;
 use hawser_storage::{Change, RecoveredReplica};
 
+pub use self::retry_search::RetrySearch;
 use crate::compaction::Compaction;
 use crate::durability::{Durability, Extent};
 use crate::gaps::Gaps;
@@ -40,6 +42,8 @@ pub struct Limits {
     /// recovery replays.
     pub replay_bytes: u64,
     pub producer_expiry: Duration,
+    /// How many expired producers keep their whole state.
+    pub expired_producers: usize,
     /// The most producers, and the most aborted transactions, in one piece of a jump's producer
     /// state.
     pub piece_entries: usize,

@@ -19,6 +19,7 @@ mod rebuild;
 mod transactions;
 mod transfer;
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -56,7 +57,7 @@ pub struct ProducerState {
     pub transactions: Transactions,
     pub(crate) expired: Expired,
     pub(crate) overtaken: Overtaken,
-    /// No producer that wrote at or after this offset has expired.
+    /// No producer that wrote at or after this offset has been dropped from `producers`.
     remembers_from: Offset,
     /// When the last batch was appended.
     log_time: Timestamp,
@@ -125,14 +126,24 @@ impl ProducerState {
         self.producers.count() * SEARCH_COST_BYTES
     }
 
-    /// Expires the producers that have not written for `expiry` and have no open transaction.
-    pub fn sweep(&mut self, expiry: Duration, now: ClusterNow, committed: Offset) {
+    /// A producer has expired once it has not written for `expiry`, unless it has a transaction
+    /// open. It may still come back with a retry, so only the longest silent ones are dropped from
+    /// the table, until `kept` are left.
+    pub fn sweep(&mut self, expiry: Duration, kept: usize, now: ClusterNow, committed: Offset) {
         self.swept_at = self.known_until(now);
         let has_expired = |producer: &Producer| {
             (self.swept_at - producer.last_seen).min(now.age_of(producer.last_seen)) > expiry
                 && self.transactions.open_since(producer.id).is_none()
         };
-        if self.producers.remove_where(has_expired, |producer| self.expired.add(producer)) {
+        let rank = |producer: &Producer| Reverse((producer.last_seen, producer.id));
+        let mut ranks: Vec<_> =
+            self.producers.all().filter(|it| has_expired(it)).map(rank).collect();
+        if ranks.len() <= kept {
+            return;
+        }
+        let first_dropped = *ranks.select_nth_unstable(kept).1;
+        let is_dropped = |it: &Producer| has_expired(it) && rank(it) >= first_dropped;
+        if self.producers.remove_where(is_dropped, |producer| self.expired.add(producer)) {
             self.remembers_from = committed;
             self.forget_saves();
         }

@@ -33,7 +33,7 @@ const RARE_EVENTS: &[&str] = &[
     "disk: reopened with damage",
     "disk: reported full",
     "expiry: a group's offset was forgotten",
-    "expiry: a producer was forgotten",
+    "expiry: a producer came back",
     "expiry: a transaction timed out",
     "expiry: a transactional id was forgotten",
     "fault: all clocks at once",

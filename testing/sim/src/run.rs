@@ -62,6 +62,10 @@ pub fn run(seed: u64) -> Outcome {
 fn add_clients(sim: &mut Sim, workload: Workload) {
     let Workload { churns_topics, reconfigures_topics, .. } = workload;
     sim.clients.keys = Keys { count: workload.keys, in_every_topic: reconfigures_topics };
+    if sim.dice.chance(0.3) {
+        let forgetful = clients::forgetful_producer(&mut sim.dice);
+        sim.add_client(forgetful);
+    }
     if workload.recreates_a_topic {
         let resequencer = clients::resequencer(&workload.topics[0], &mut sim.dice);
         sim.add_client(resequencer);

@@ -85,9 +85,10 @@ pub struct Load {
     /// request
     #[arg(long, value_name = "SEED")]
     pub topic_seed: Option<u64>,
-    /// Leaves out every client that retries, since the brokers forget producers within seconds.
+    /// Producers and group offsets expire within seconds. It leaves out the stock clients, whose
+    /// groups would lose their place.
     #[arg(skip)]
-    pub never_retries: bool,
+    pub expires_quickly: bool,
     /// The compacted topic keeps everything until [`Recorder::begin_compaction`].
     #[arg(skip)]
     pub compacts_late: bool,
@@ -106,7 +107,7 @@ impl Default for Load {
             churns: false,
             idles: false,
             topic_seed: None,
-            never_retries: false,
+            expires_quickly: false,
             compacts_late: false,
         }
     }
@@ -151,7 +152,7 @@ impl Recorder {
         runtime.block_on(topics::create(&site))?;
         let mut recorder = Self { site, runtime, writers: Vec::new(), stock: Vec::new() };
         recorder.start_own_clients(load)?;
-        if !load.never_retries {
+        if !load.expires_quickly {
             recorder.stock = clients.start(recorder.survey(), load, &recorder.site.pen, dir)?;
         }
         if load.idles {
@@ -181,14 +182,15 @@ impl Recorder {
             topics::all(load).filter(|it| load.retries_everywhere && topics::has_transactions(it));
         let drawn = topics::all(load).filter(topics::is_drawn).map(|it| (it, DRAWN_PAUSE));
         let producers = usual.chain(others).map(|it| (it, pause)).chain(drawn);
-        for (number, (partition, pause)) in producers.enumerate().filter(|_| !load.never_retries) {
+        for (number, (partition, pause)) in producers.enumerate() {
             let producer = producer::run(site.clone(), number, partition, pause);
             self.writers.push(self.runtime.spawn(producer));
         }
         // A gambler's keys are never overwritten, so compaction could never empty a stretch of log.
         let gambled = topics::all(load).filter(|it| !topics::is_drawn(it));
         self.writers.extend(gambled.map(|it| self.runtime.spawn(gambler::run(site.clone(), it))));
-        let naps = topics::kept_whole().filter(|_| load.topic_seed.is_some() || load.never_retries);
+        let naps =
+            topics::kept_whole().filter(|_| load.topic_seed.is_some() || load.expires_quickly);
         self.writers.extend(naps.map(|it| self.runtime.spawn(napper::run(site.clone(), it))));
         let stewards = steward::Steward::all(load);
         self.writers.extend(stewards.map(|it| self.runtime.spawn(it.run(site.clone()))));

@@ -6,7 +6,7 @@
 
 use hawser_access::Operation::Read;
 use hawser_access::Rights;
-use hawser_model::{ClusterNow, Offset, ReplicaId, TransactionSerial};
+use hawser_model::{Offset, ReplicaId, TransactionSerial};
 use hawser_protocol::kafka::messages::describe_producers_response::{
     PartitionResponse, ProducerState, TopicResponse,
 };
@@ -71,7 +71,7 @@ fn describe(
         }
     }
     let log = cx.replicas().log(replica_id).ok_or(ErrorCode::KafkaStorageError)?;
-    producers(log, cx.view.clock.cluster_now(), remaining)
+    producers(cx.view, log, remaining)
 }
 
 /// This broker's replica of the partition. If it has two, the leader is preferred.
@@ -82,16 +82,21 @@ fn own_replica(view: &View, topic: &TopicRef, index: i32) -> Result<ReplicaId, E
     own.map(|replica| replica.id).ok_or(ErrorCode::NotLeaderOrFollower)
 }
 
-/// The producer state as of the replica's high watermark.
+/// The producers that have not expired, as of the replica's high watermark.
 fn producers(
+    view: &View,
     log: &Log,
-    now: ClusterNow,
     remaining: &mut usize,
 ) -> Result<Vec<ProducerState>, ErrorCode> {
     let producer_state = log.producer_state();
+    let (now, expiry) = (view.clock.cluster_now(), view.config.settings.producer_expiry);
     *remaining = remaining
         .checked_sub(producer_state.producers.count())
         .ok_or(ErrorCode::PolicyViolation)?;
+    let is_active = |producer: &&Producer| {
+        now.age_of(producer.last_seen) <= expiry
+            || producer_state.transactions.open_since(producer.id).is_some()
+    };
     let describe = |producer: &Producer| {
         let open_since = producer_state.transactions.open_since(producer.id);
         ProducerState::default()
@@ -102,5 +107,5 @@ fn producers(
             .with_coordinator_epoch(producer.last_marker().map_or(-1, TransactionSerial::to_wire))
             .with_current_txn_start_offset(open_since.map_or(-1, Offset::to_wire))
     };
-    Ok(producer_state.producers.all().map(describe).collect())
+    Ok(producer_state.producers.all().filter(is_active).map(describe).collect())
 }

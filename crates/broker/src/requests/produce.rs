@@ -5,25 +5,32 @@
 //! after the leader is confirmed.
 
 mod decision;
+mod failed_sends;
+mod generations;
+mod ownership;
 mod refusals;
 mod resume_points;
 mod retriable_errors;
+mod retries;
 
 use std::time::Duration;
 
 use hawser_access::Operation::Write;
-use hawser_access::{Resource, Rights};
+use hawser_access::{Resource, Rights, User};
 use hawser_coordinator::transactions::{MAY_BE_LATE, Source};
-use hawser_model::{Offset, ProducerIdentity, ReplicaId, Timestamp, TimestampKind};
+use hawser_model::{Instant, Offset, ProducerIdentity, ReplicaId, Timestamp, TimestampKind};
 use hawser_protocol::batch::{Kind, Stamp, Submitted};
 use hawser_protocol::kafka::produce::{self, PartitionData, PartitionResult, Refusal, Written};
 use hawser_protocol::kafka::{ErrorCode, Response, StrBytes};
 use hawser_protocol::peer::transaction::Protocol;
+use hawser_replication::RetrySearch;
 
-use self::decision::{Decision, check_against_topic, decide};
+use self::decision::{Decision, decide, refuse_internal};
+use self::failed_sends::Attempt;
 use self::refusals::{Origin, Refusals};
 use super::context::{Context, Progress};
 use crate::coordinators::{Contents, Writer};
+use crate::disks::Query;
 use crate::event::ConnectionId;
 use crate::metrics::Counters;
 use crate::waiter::Outcome;
@@ -50,6 +57,8 @@ pub struct Produce {
     acks: i16,
     version: i16,
     timeout: Duration,
+    /// When searches of the log are given up.
+    deadline: Instant,
     batches: Vec<(Origin, Stage)>,
 }
 
@@ -58,7 +67,9 @@ enum Stage {
     /// Waits for the partition to be added to the producer's transaction.
     Joining(Submitted),
     /// Waits for the leader to be confirmed, in order to return this final error.
-    Rejecting(ErrorCode),
+    Rejecting(ErrorCode, Option<Attempt>),
+    /// May be a retry, and waits for the disk to read batch headers.
+    Searching(Submitted, Box<RetrySearch>),
     /// Is in the log, and waits for the high watermark to pass it.
     Committing {
         replica_id: ReplicaId,
@@ -85,15 +96,20 @@ impl Producers {
         &mut self,
         cx: &mut Context,
         source: Source,
-        rights: &Rights,
+        (user, rights): (&User, &Rights),
         version: i16,
         request: produce::Request,
     ) -> Progress<Produce> {
         let produce::Request { acks, timeout, partitions, transactional_id } = request;
         let (connection, timeout) = (ConnectionId(source.connection), timeout.max(MIN_TIMEOUT));
-        let begin = |(place, PartitionData { topic, index, batch })| {
-            let stamp = batch.as_ref().ok().and_then(|batch: &Submitted| batch.contents.producer);
-            let origin = Origin { connection, topic, index, stamp };
+        let begin = |(place, PartitionData { topic, index, mut batch })| {
+            let stamp_of = |it: &Result<Submitted, _>| it.as_ref().ok()?.contents.producer;
+            let sent_id = stamp_of(&batch).map(|stamp| stamp.id);
+            if let Ok(batch) = &mut batch {
+                ownership::seal(cx, batch, user, &topic, index);
+            }
+            let stamp = stamp_of(&batch);
+            let origin = Origin { connection, topic, index, stamp, sent_id, version };
             let permitted = (transactional_id.iter())
                 .try_for_each(|it| rights.check(Write, Resource::TransactionalId(it)))
                 .and_then(|()| cx.view.check_topic(rights, Write, &origin.topic));
@@ -101,7 +117,7 @@ impl Producers {
                 _ if let Err(code) = permitted => Ok(self.fail(code.into())),
                 _ if !(-1..=1).contains(&acks) => Err(ErrorCode::InvalidRequiredAcks),
                 Ok(batch) if batch.contents.kind == Kind::Plain => {
-                    self.write(cx, place, &origin, batch, timeout)
+                    self.write(cx, place, &origin, batch, None, timeout)
                 }
                 Ok(batch) => {
                     join_transaction(cx, place, &origin, batch, transactional_id.as_ref(), version)
@@ -112,7 +128,11 @@ impl Producers {
             (origin, stage)
         };
         let batches = partitions.into_iter().enumerate().map(begin).collect();
-        cx.complete(Produce { source, acks, version, timeout, batches }, Produce::into_response)
+        let deadline = cx.view.now() + timeout;
+        cx.complete(
+            Produce { source, acks, version, timeout, deadline, batches },
+            Produce::into_response,
+        )
     }
 
     pub fn resume(
@@ -124,15 +144,32 @@ impl Producers {
     ) -> Progress<Produce> {
         let (origin, stage) = &mut request.batches[place];
         let next = match (
-            std::mem::replace(stage, Stage::Rejecting(ErrorCode::UnknownServerError)),
+            std::mem::replace(stage, Stage::Rejecting(ErrorCode::UnknownServerError, None)),
             outcome,
         ) {
             (Stage::Joining(batch), Outcome::Admitted(admission)) => admission
                 .and_then(|()| refuse_if_late(cx, request.source, origin, request.version))
                 .map_err(|code| fit_for_producer(code, request.version))
-                .and_then(|()| self.write(cx, place, origin, batch, request.timeout)),
-            (Stage::Rejecting(code), Outcome::Confirmed(true)) => Err(code),
-            (Stage::Rejecting(_), Outcome::Confirmed(false)) => Err(ErrorCode::NotLeaderOrFollower),
+                .and_then(|()| self.write(cx, place, origin, batch, None, request.timeout)),
+            (Stage::Searching(batch, mut search), Outcome::ReadHeaders(read)) => {
+                search.take(read.headers.iter(), read.end);
+                if cx.view.now() <= request.deadline {
+                    self.write(cx, place, origin, batch, Some(search), request.timeout)
+                } else {
+                    if let Ok(named) = cx.view.find(&origin.topic, origin.index) {
+                        self.refusals.unfinished_searches.keep(named.id, search);
+                    }
+                    Err(ErrorCode::RequestTimedOut)
+                }
+            }
+            (Stage::Searching(..), Outcome::ReadFailed(_)) => Err(ErrorCode::RequestTimedOut),
+            (Stage::Rejecting(code, attempt), Outcome::Confirmed(true)) => {
+                attempt.into_iter().for_each(|it| self.refusals.failed_sends.rejected(it));
+                Err(code)
+            }
+            (Stage::Rejecting(..), Outcome::Confirmed(false)) => {
+                Err(ErrorCode::NotLeaderOrFollower)
+            }
             (
                 Stage::Committing { replica_id, base, log_append_time },
                 Outcome::Committed(Ok(())),
@@ -157,36 +194,41 @@ impl Producers {
         place: usize,
         origin: &Origin,
         batch: Submitted,
+        search: Option<Box<RetrySearch>>,
         timeout: Duration,
     ) -> Result<Stage, ErrorCode> {
         let span = u64::from(batch.contents.span);
-        let (replica_id, base, log_append_time) =
-            match decide(cx, &mut self.refusals, &batch, origin)? {
-                Decision::Append { replica_id, timestamps } => {
-                    let now = cx.view.clock.cluster_now();
-                    let time = (timestamps == TimestampKind::LogAppendTime).then_some(now.wall);
-                    let batch =
-                        if time.is_some() { batch.with_log_append_time(now.wall) } else { batch };
-                    self.counters.records_appended += span;
-                    self.counters.bytes_appended += batch.size() as u64;
-                    (replica_id, cx.append(replica_id, batch, now.latest), time)
-                }
-                Decision::Duplicate { replica_id, base } => {
-                    self.counters.batches_duplicate += 1;
-                    (replica_id, base, None)
-                }
-                Decision::Reject { replica_id, code } => {
-                    self.counters.batches_fenced +=
-                        u64::from(code == ErrorCode::InvalidProducerEpoch);
-                    cx.confirm_leader(place, replica_id);
-                    return Ok(Stage::Rejecting(code));
-                }
-                Decision::TryAgain(code) => {
-                    self.refusals.record_inherited(origin);
-                    return Ok(self.fail(code.into()));
-                }
-            };
-        cx.await_commit(place, replica_id, base + (span - 1), timeout);
+        let (replica_id, decision) = decide(cx, &mut self.refusals, &batch, origin, search)?;
+        let (base, log_append_time) = match decision {
+            Decision::Append(timestamps) => {
+                let now = cx.view.clock.cluster_now();
+                let time = (timestamps == TimestampKind::LogAppendTime).then_some(now.wall);
+                let batch =
+                    if time.is_some() { batch.with_log_append_time(now.wall) } else { batch };
+                self.counters.records_appended += span;
+                self.counters.bytes_appended += batch.size() as u64;
+                (cx.append(replica_id, batch, now.latest), time)
+            }
+            Decision::Duplicate { base, log_append_time } => {
+                self.counters.batches_duplicate += 1;
+                (base, log_append_time)
+            }
+            Decision::Read(range, search) => {
+                cx.read(place, replica_id, range, Query::Headers);
+                return Ok(Stage::Searching(batch, search));
+            }
+            Decision::Reject(code, attempt) => {
+                self.counters.batches_fenced += u64::from(code == ErrorCode::InvalidProducerEpoch);
+                cx.confirm_leader(place, replica_id);
+                return Ok(Stage::Rejecting(code, attempt));
+            }
+            Decision::TryAgain(code) => {
+                self.refusals.record_inherited(origin);
+                return Ok(self.fail(code.into()));
+            }
+        };
+        // A batch commits whole, so the wait rests on nothing that a retry says about itself.
+        cx.await_commit(place, replica_id, base, timeout);
         Ok(Stage::Committing { replica_id, base, log_append_time })
     }
 
@@ -214,7 +256,7 @@ fn join_transaction(
     let (transactional_id, Stamp { id, epoch, .. }) =
         transactional_id.zip(origin.stamp).ok_or(ErrorCode::TransactionalIdAuthorizationFailed)?;
     let named = cx.view.find(&origin.topic, origin.index)?;
-    check_against_topic(&batch, named)?;
+    refuse_internal(named)?;
     let writer = Writer {
         transactional_id: transactional_id.as_str().into(),
         producer: ProducerIdentity { id, epoch },

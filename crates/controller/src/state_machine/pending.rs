@@ -313,6 +313,7 @@ impl PendingImage {
             Record::Broker(_) | Record::RemoveBroker(_) => self.brokers_changed_at = self.now,
             Record::Genesis(_)
             | Record::FeatureLevel(_)
+            | Record::Secret(_)
             | Record::Controllers(_)
             | Record::Access(_)
             | Record::Topic { .. }

@@ -4,6 +4,7 @@ mod changes;
 mod every_request;
 mod http;
 mod listings;
+mod producers;
 mod secrecy;
 mod stock_clients;
 mod walk;

@@ -14,8 +14,8 @@ use self::config_bytes::config_bytes_of;
 use self::history::History;
 use super::Controller;
 use super::{
-    Access, Broker, BrokerState, DiskState, Partition, Position, Quotas, Record, Replica,
-    ReusedNames, Throttles, Witness,
+    Access, Broker, BrokerState, ClusterSecret, DiskState, Partition, Position, Quotas, Record,
+    Replica, ReusedNames, Throttles, Witness,
 };
 use crate::{
     BrokerEpoch, FeatureLevel, MetadataLogId, NodeId, PartitionId, Recreation, ReplicaId, TopicId,
@@ -30,6 +30,7 @@ pub struct Cluster {
     last_structural: Option<Position>,
     metadata_log_id: Option<MetadataLogId>,
     feature_level: FeatureLevel,
+    secret: Option<ClusterSecret>,
     controllers: Vec<Controller>,
     /// In the order of their ids. Nearly every decision looks brokers up, so they are hashed too.
     brokers: IndexMap<NodeId, Broker, FxBuildHasher>,
@@ -70,6 +71,7 @@ impl Cluster {
         match record {
             Record::Genesis(metadata_log_id) => self.metadata_log_id = Some(*metadata_log_id),
             Record::FeatureLevel(level) => self.set_feature_level(*level),
+            Record::Secret(secret) => self.secret = Some(*secret),
             Record::Controllers(controllers) => self.controllers.clone_from(controllers),
             Record::Broker(broker) => {
                 self.last_broker_epoch = self.last_broker_epoch.max(broker.broker_epoch);
@@ -147,6 +149,11 @@ impl Cluster {
     /// The newest formats that nodes may store. Every node supports this level.
     pub fn feature_level(&self) -> FeatureLevel {
         self.feature_level
+    }
+
+    /// `None` before [`ClusterSecret::SINCE`].
+    pub fn secret(&self) -> Option<&ClusterSecret> {
+        self.secret.as_ref()
     }
 
     pub fn witness(&self) -> Option<Witness> {

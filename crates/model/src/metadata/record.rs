@@ -2,7 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{AccessChange, Broker, Controller, LogStart, Partition, Quota, Throttle};
+use super::{
+    AccessChange, Broker, ClusterSecret, Controller, LogStart, Partition, Quota, Throttle,
+};
 use crate::{FeatureLevel, MetadataLogId, NodeId, PartitionId, TopicId, TopicSettings};
 
 /// A committed entry's Raft term and index in the metadata log.
@@ -57,4 +59,5 @@ pub enum Record {
     Access(Box<AccessChange>),
     /// Raises the cluster's feature level. This record is itself written at the new level.
     FeatureLevel(FeatureLevel),
+    Secret(ClusterSecret),
 }

@@ -8,7 +8,6 @@ use std::net::IpAddr;
 use bytes::BytesMut;
 use hawser_access::User;
 use hawser_broker::{ConnectionId, Event, RequestId};
-use hawser_protocol::kafka::ClientSoftware;
 use hawser_protocol::kafka::{Header, Response};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
@@ -38,7 +37,6 @@ pub struct Connection<'a> {
     /// Makes the connection evictable until the client has logged in or, without authentication,
     /// has sent a whole request.
     pub pool_entry: Mutex<Option<PoolEntry>>,
-    pub software: ClientSoftware,
 }
 
 impl Connection<'_> {
@@ -78,8 +76,7 @@ impl Connection<'_> {
         let Some(authenticator) = &self.clients.authenticator else {
             return Some(User::anonymous());
         };
-        let outcome =
-            login::identify(stream, certificate, authenticator, self.client, &self.software).await;
+        let outcome = login::identify(stream, certificate, authenticator, self.client).await;
         match &outcome {
             Ok(_) | Err(Failure::Closed(_) | Failure::Refused) => {}
             Err(failure) => {
@@ -152,7 +149,6 @@ impl Connection<'_> {
             if !new_producers.admit(self.client, &request, &mut usual_producer) {
                 return Err(End::TooManyProducers);
             }
-            self.software.take_in(&mut request);
             unread.restrain(&mut request);
             if meter.is_on() {
                 meter.charge_request(&mut request, frame_bytes);

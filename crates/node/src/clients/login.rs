@@ -14,9 +14,7 @@ use bytes::{Bytes, BytesMut};
 use hawser_access::User;
 use hawser_access::sasl::{Mechanism, Step};
 use hawser_protocol::kafka::messages::{ApiKey, SaslAuthenticateResponse, SaslHandshakeResponse};
-use hawser_protocol::kafka::{
-    ClientSoftware, ErrorCode, Header, Request, RequestBody, Response, api_versions,
-};
+use hawser_protocol::kafka::{ErrorCode, Header, Request, RequestBody, Response, api_versions};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::timeout;
 
@@ -50,12 +48,11 @@ pub async fn identify(
     certificate: Option<Vec<u8>>,
     authenticator: &Arc<Authenticator>,
     client: IpAddr,
-    software: &ClientSoftware,
 ) -> Result<User, Failure> {
     if let Some(certificate) = certificate {
         return authenticator.certified(&certificate).ok_or(Failure::Nameless);
     }
-    let login = Login { stream, authenticator, client, software, is_bare: false };
+    let login = Login { stream, authenticator, client, is_bare: false };
     Box::pin(timeout(TIMEOUT, login.run())).await.unwrap_or(Err(Failure::TooSlow))
 }
 
@@ -63,7 +60,6 @@ struct Login<'a, S> {
     stream: &'a mut S,
     authenticator: &'a Arc<Authenticator>,
     client: IpAddr,
-    software: &'a ClientSoftware,
     /// After a SaslHandshake of version 0, messages have a length and no header.
     is_bare: bool,
 }
@@ -99,9 +95,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Login<'_, S> {
 
     async fn agree_on_mechanism(&mut self) -> Result<Mechanism, Failure> {
         loop {
-            let mut request = self.read_request().await?;
-            self.software.take_in(&mut request);
-            let Request { header, body } = request;
+            let Request { header, body } = self.read_request().await?;
             let asked = match body {
                 RequestBody::SaslHandshake(asked) => asked,
                 RequestBody::ApiVersions(_) => {

@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
 use kafka_protocol::messages::{ApiKey, ApiVersionsRequest};
-use kafka_protocol::protocol::StrBytes;
 
 use super::api::is_served;
 use super::codec::LENGTH_BYTES;
@@ -116,10 +115,7 @@ impl Request {
 
         if !is_served(key, version) {
             // A client must send ApiVersions before it can know which versions we serve.
-            let name = software_name(reader).unwrap_or_default();
-            let body = RequestBody::ApiVersions(
-                ApiVersionsRequest::default().with_client_software_name(name),
-            );
+            let body = RequestBody::ApiVersions(ApiVersionsRequest::default());
             return (key == ApiKey::ApiVersions)
                 .then_some(Self { header, body })
                 .ok_or_else(unsupported);
@@ -140,13 +136,4 @@ impl Request {
         limits::check(&body)?;
         Ok(Self { header, body })
     }
-}
-
-/// The first field of an ApiVersions request that is too new to be decoded as a whole. Clients
-/// that find all that they need in the answer do not ask again in an older version.
-fn software_name(mut from_client_id: Reader) -> Option<StrBytes> {
-    from_client_id.nullable_string()?;
-    from_client_id.flexible = true;
-    from_client_id.skip_tags()?;
-    from_client_id.nullable_string()?
 }

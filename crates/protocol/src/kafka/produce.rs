@@ -70,6 +70,11 @@ impl From<Invalid> for Refusal {
     }
 }
 
+/// From this version on, every stock client sends a retry as it sent the original, and takes a new
+/// epoch after a send has failed. KafkaJS, which stops at version 7, reads its clock again for a
+/// retry, and gives a failed batch's sequence to the next batch.
+pub const UNCHANGED_RETRIES_VERSION: i16 = 8;
+
 /// The first version with each feature.
 mod since {
     pub const LOG_START: i16 = 5;
@@ -124,7 +129,10 @@ fn check_batch(
     version: i16,
     allowance: &mut Allowance,
 ) -> Result<Submitted, Invalid> {
-    let batch = Submitted::check(records, allowance)?;
+    let mut batch = Submitted::check(records, allowance)?;
+    if version >= UNCHANGED_RETRIES_VERSION {
+        batch.fingerprints.count_timestamps();
+    }
     let too_new = version < since::ZSTD && batch.compression() == Compression::Zstd;
     if too_new { Err(Invalid::Codec) } else { Ok(batch) }
 }

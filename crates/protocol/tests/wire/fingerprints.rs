@@ -1,36 +1,37 @@
 //! What a retry may change, and what makes it another batch.
 
+use hawser_model::metadata::ClusterSecret;
 use hawser_model::{ProducerEpoch, ProducerId, Sequence, Timestamp};
 use hawser_protocol::batch::{Builder, Compression, Fingerprints, RecordHeader, Stamp};
-use hawser_protocol::kafka::messages::ApiVersionsRequest;
-use hawser_protocol::kafka::{ClientSoftware, Request, RequestBody, client};
+use hawser_protocol::kafka::{Request, RequestBody, client};
 
 use crate::samples::frame;
 
-const FRANZ_GO: &str = "kgo";
-const OTHER: &str = "any-other-client";
+const SECRET: ClusterSecret = ClusterSecret::new([7; 16]);
+const KAFKAJS: i16 = 7;
+const RECENT: i16 = 12;
 
 fn at(sequence: u32) -> Builder {
     let (id, epoch) = (ProducerId::new(7), ProducerEpoch::new(0));
     Builder::new().producer(Stamp { id, epoch, sequence: Some(Sequence::new(sequence)) })
 }
 
-/// As a broker finds them in a Produce request from a client library of this name.
-fn received(batch: Builder, name: &'static str) -> Fingerprints {
-    let hello = ApiVersionsRequest::default().with_client_software_name(name.into());
+/// As a broker finds them in a Produce request of this version.
+fn decoded(batch: Builder, version: i16) -> Fingerprints {
     let produce = client::produce_request("scans", [(0, &batch.finish())]);
-    let software = ClientSoftware::default();
-    let [_, request] = [frame(&hello, 3), frame(&produce, 12)].map(|frame| {
-        let mut request = Request::decode(frame).unwrap();
-        software.take_in(&mut request);
-        request
-    });
+    let request = Request::decode(frame(&produce, version)).unwrap();
     let RequestBody::Produce(mut produce) = request.body else { panic!() };
     produce.partitions.remove(0).batch.unwrap().fingerprints
 }
 
-fn is_retry(original: Builder, second: Builder, name: &'static str) -> bool {
-    received(second, name).matches(received(original, name).stored())
+fn received(batch: Builder, version: i16) -> Fingerprints {
+    let mut fingerprints = decoded(batch, version);
+    fingerprints.key_with(&SECRET);
+    fingerprints
+}
+
+fn is_retry(original: Builder, second: Builder, version: i16) -> bool {
+    received(second, version).matches(received(original, version).stored())
 }
 
 fn scan(sequence: u32, time: i64) -> Builder {
@@ -39,9 +40,9 @@ fn scan(sequence: u32, time: i64) -> Builder {
 }
 
 #[test]
-fn a_retry_may_be_compressed_differently_and_sent_under_another_name() {
+fn a_retry_may_be_compressed_differently_and_sent_in_another_version() {
     for codec in Compression::ALL {
-        for (first, second) in [(OTHER, FRANZ_GO), (FRANZ_GO, OTHER), (FRANZ_GO, FRANZ_GO)] {
+        for (first, second) in [(KAFKAJS, RECENT), (RECENT, KAFKAJS), (RECENT, RECENT)] {
             let retry = received(scan(0, 1).compression(codec), second);
             assert!(retry.matches(received(scan(0, 1), first).stored()));
         }
@@ -50,9 +51,9 @@ fn a_retry_may_be_compressed_differently_and_sent_under_another_name() {
 
 #[test]
 fn new_timestamps_make_another_batch_only_where_a_sequence_may_have_restarted() {
-    assert!(is_retry(scan(5, 1), scan(5, 2), FRANZ_GO));
-    assert!(!is_retry(scan(0, 1), scan(0, 2), FRANZ_GO));
-    assert!(is_retry(scan(0, 1), scan(0, 2), OTHER), "a first batch may be stamped anew too");
+    assert!(is_retry(scan(5, 1), scan(5, 2), RECENT));
+    assert!(!is_retry(scan(0, 1), scan(0, 2), RECENT));
+    assert!(is_retry(scan(0, 1), scan(0, 2), KAFKAJS), "a first batch may be stamped anew too");
 }
 
 #[test]
@@ -76,7 +77,28 @@ fn any_change_to_a_key_a_value_or_a_header_makes_another_batch() {
     ];
     for (one, original) in batches.iter().enumerate() {
         for (other, second) in batches.iter().enumerate() {
-            assert_eq!(is_retry(original.clone(), second.clone(), OTHER), one == other);
+            assert_eq!(is_retry(original.clone(), second.clone(), KAFKAJS), one == other);
         }
+    }
+}
+
+/// A birthday search found this pair in seconds.
+#[test]
+fn batches_that_were_made_to_collide_are_told_apart_under_the_secret() {
+    let (id, epoch) = (ProducerId::new(4242), ProducerEpoch::new(0));
+    let batch = |values: &[&[u8]]| {
+        let empty = Builder::new().producer(Stamp { id, epoch, sequence: Some(Sequence::ZERO) });
+        values.iter().fold(empty, |it, value| it.record(Timestamp::new(0), None, Some(value)))
+    };
+    let (one, two) = (batch(&[b"a1894931"]), batch(&[b"b148336", b"x"]));
+    assert!(decoded(two.clone(), KAFKAJS).matches(decoded(one.clone(), KAFKAJS).stored()));
+    assert!(!is_retry(one, two, KAFKAJS));
+}
+
+#[test]
+fn a_batch_from_before_the_cluster_had_a_secret_is_still_recognised() {
+    for (sequence, version) in [(0, KAFKAJS), (0, RECENT), (5, RECENT)] {
+        let stored = decoded(scan(sequence, 1), version).stored();
+        assert!(received(scan(sequence, 1), version).matches(stored));
     }
 }

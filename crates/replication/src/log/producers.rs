@@ -13,6 +13,12 @@ use crate::uncommitted::Uncommitted;
 /// last five.
 const MOST_SEARCHED: usize = 1024;
 
+pub(super) fn is_original(header: &BatchHeader, retry: &Submitted) -> bool {
+    (header.contents.producer, header.contents.span)
+        == (retry.contents.producer, retry.contents.span)
+        && retry.fingerprints.matches(header.fingerprint)
+}
+
 impl Log {
     /// Checks a batch's producer epoch and sequence against the whole log, committed or not.
     pub fn judge(&self, batch: &Submitted) -> Verdict {
@@ -21,31 +27,40 @@ impl Log {
             Some(producer) => producer.judge(stamp),
             None => self.producer_state.expired.judge(stamp),
         };
-        let verdict = match verdict {
-            Verdict::UnknownProducer
-                if self.producer_state.expired.may_have_forgotten(stamp.id) =>
+        match verdict {
+            Verdict::UnknownProducer => self.producer_state.expired.judge_unknown(stamp.id),
+            // No retry crosses a marker, and a producer expires only after its transaction's marker.
+            Verdict::SequenceUsed
+                if batch.contents.kind != Kind::Plain && self.producer(stamp.id).is_none() =>
             {
-                Verdict::Unverifiable
+                Verdict::OutOfOrder
             }
+            Verdict::SequenceUsed => self.find(stamp, batch).map_or(verdict, Verdict::Duplicate),
             verdict => verdict,
-        };
-        // No retry crosses a marker, and a producer expires only after its transaction's marker.
-        let may_be_retry = verdict == Verdict::SequenceUsed
-            || verdict == Verdict::Unverifiable && batch.contents.kind == Kind::Plain;
-        may_be_retry.then(|| self.find(stamp, batch)).flatten().map_or(verdict, Verdict::Duplicate)
+        }
     }
 
     /// The offset at which this batch is already in the log, if that can be found in memory.
     fn find(&self, stamp: Stamp, batch: &Submitted) -> Option<Offset> {
-        let fingerprints = batch.fingerprints;
-        let is_same = |header: &BatchHeader| {
-            header.contents.producer == Some(stamp) && fingerprints.matches(header.fingerprint)
-        };
+        // A fingerprint that is not keyed can be made to match a batch of any length.
+        let (fingerprints, span) = (&batch.fingerprints, batch.contents.span);
+        let last = Stamp { sequence: stamp.sequence.map(|it| it.plus(span - 1)), ..stamp };
         let states = [self.producer(stamp.id), self.producer_state.producers.get(stamp.id)];
         let mut latest = self.tail.newest_first().take(MOST_SEARCHED).map(|it| &it.header);
         (states.into_iter().flatten().find_map(|producer| producer.find(fingerprints)))
-            .or_else(|| latest.find(|header| is_same(header)).map(|header| header.base))
+            .or_else(|| latest.find(|it| is_original(it, batch)).map(|header| header.base))
             .or_else(|| self.producer_state.overtaken.find(fingerprints))
+            .filter(|&base| self.has_passed(last) && base + u64::from(span) <= self.end())
+    }
+
+    /// Whether the stamp is of its producer's epoch, and before the sequence that is expected.
+    pub fn has_passed(&self, stamp: Stamp) -> bool {
+        self.last_state(stamp.id).is_some_and(|producer| producer.has_passed(stamp))
+    }
+
+    /// All that is known of a producer, which may have expired long ago.
+    pub fn last_state(&self, id: ProducerId) -> Option<Producer> {
+        self.producer(id).copied().or_else(|| self.producer_state.expired.recall(id))
     }
 
     /// A producer's state, including its uncommitted batches.
@@ -68,9 +83,7 @@ impl Log {
 
     /// Whether the marker of this transaction is still to come, going by the whole log.
     pub fn awaits_marker(&self, id: ProducerId, serial: TransactionSerial) -> bool {
-        let producer =
-            self.producer(id).copied().or_else(|| self.producer_state.expired.recall(id));
-        producer.and_then(|it| it.last_marker()).is_none_or(|last| serial.is_after(last))
+        self.last_state(id).and_then(|it| it.last_marker()).is_none_or(|last| serial.is_after(last))
     }
 
     pub fn producer_state(&self) -> &ProducerState {

@@ -52,7 +52,7 @@ impl Log {
         }
     }
 
-    /// Expires the producers that have not written for `producer_expiry`, if a sweep is due.
+    /// Drops the state of the expired producers that exceed the limit, if a sweep is due.
     /// Returns the CPU cost, in the unit of [`Self::save`].
     pub fn expire_producers(&mut self, now: ClusterNow) -> usize {
         let expiry = self.limits.producer_expiry;
@@ -60,7 +60,7 @@ impl Log {
             return 0;
         }
         let cost = self.producer_state.search_cost();
-        self.producer_state.sweep(expiry, now, self.committed);
+        self.producer_state.sweep(expiry, self.limits.expired_producers, now, self.committed);
         cost
     }
 

@@ -1,10 +1,10 @@
-//! What a partition remembers of the producers whose state has expired.
+//! What a partition remembers of the expired producers that its table no longer has room for.
 //!
 //! # Invariant
 //!
-//! An expired producer is never mistaken for one that has never written here. Until there are too
-//! many, each is listed with its epoch, its sequence and its last marker. So one producer's expiry
-//! changes nothing for any other, and one that comes back continues exactly where it left off.
+//! Such a producer is never mistaken for one that has never written here. Until there are too many,
+//! each is listed with its epoch, its sequence and its last marker, and continues exactly where it
+//! left off. No batch is accepted below a known sequence, or at one that is no longer known.
 
 use std::collections::BTreeMap;
 
@@ -61,22 +61,19 @@ impl Expired {
     /// Checks the stamp of a producer that has no live state in this partition.
     pub fn judge(&self, stamp: Stamp) -> Verdict {
         let producer = self.first_state(stamp);
-        let is_behind = stamp.sequence.is_some_and(|it| producer.next_sequence.is_after(it));
         match producer.judge(stamp) {
             // A retry from before the expiry, or a client that has restarted its sequence.
-            Verdict::OutOfOrder if stamp.epoch == producer.epoch && is_behind => {
-                Verdict::Unverifiable
-            }
+            Verdict::OutOfOrder if producer.has_passed(stamp) => Verdict::SequenceUsed,
             verdict => verdict,
         }
     }
 
-    /// Whether the producer may have expired here without being listed.
-    pub fn may_have_forgotten(&self, id: ProducerId) -> bool {
+    /// The verdict on a sequence other than 0 from a producer of which no batch is known.
+    pub fn judge_unknown(&self, id: ProducerId) -> Verdict {
         match self {
-            Self::Listed(_) => false,
-            Self::Filtered(filter) => filter.may_contain(id),
-            Self::Unknown => true,
+            Self::Filtered(filter) if filter.may_contain(id) => Verdict::Forgotten,
+            Self::Listed(_) | Self::Filtered(_) => Verdict::UnknownProducer,
+            Self::Unknown => Verdict::Unverifiable,
         }
     }
 }
@@ -106,7 +103,8 @@ mod tests {
         let mut expired = Expired::default();
         (0..EXPIRED).for_each(|id| expired.add(&Producer::new(stamp(id, 0))));
 
-        let is_in_doubt = |id: &usize| expired.may_have_forgotten(stamp(*id, 9).id);
+        let is_in_doubt =
+            |id: &usize| expired.judge_unknown(stamp(*id, 9).id) == Verdict::Forgotten;
         assert_eq!((0..EXPIRED).filter(is_in_doubt).count(), EXPIRED);
         let mistaken = (EXPIRED..2 * EXPIRED).filter(is_in_doubt).count();
         assert!(mistaken < EXPIRED / 50, "{mistaken} newcomers were taken for expired producers");

@@ -7,7 +7,8 @@
 //! # Invariant
 //!
 //! A batch is *overtaken* when a batch of a later leader epoch pushes it out of its producer's last
-//! five. The overtaken batches with the highest offsets are kept.
+//! five. The overtaken batches with the highest offsets are kept. Any other is searched for in the
+//! log, which takes longer, and finds nothing that retention has deleted.
 
 use std::collections::VecDeque;
 
@@ -47,7 +48,7 @@ impl Overtaken {
         self.0.iter().filter(|it| it.by >= offset).copied().collect()
     }
 
-    pub fn find(&self, batch: Fingerprints) -> Option<Offset> {
+    pub fn find(&self, batch: &Fingerprints) -> Option<Offset> {
         self.0.iter().rev().find(|it| batch.matches(it.fingerprint)).map(|it| it.base)
     }
 }

@@ -56,8 +56,11 @@ pub struct FinalState {
 pub enum Verdict {
     /// The batch has the expected sequence, or needs none, and may be appended.
     Next,
-    /// The producer's state may have expired or been lost, so the expected sequence is not known.
+    /// The producer's state may have been lost, so the expected sequence is not known.
     Unverifiable,
+    /// The sequence is not 0, and so many producers have expired here that this one's state may
+    /// have been dropped.
+    Forgotten,
     /// The sequence is not 0, and the producer has never written a record to this log.
     UnknownProducer,
     /// The batch is already in the log at this offset, though perhaps not yet committed.
@@ -102,7 +105,7 @@ impl Producer {
     }
 
     pub fn latest_batch(&self) -> Option<Offset> {
-        (self.unbroken > 0).then_some(self.bases[0])
+        self.bases.into_iter().max().filter(|_| self.unbroken > 0)
     }
 
     /// Checks the epoch and sequence only, so a retry gets [`Verdict::SequenceUsed`] too.
@@ -117,14 +120,25 @@ impl Producer {
         }
     }
 
+    /// Whether the stamp is of this epoch, and its sequence is before the expected one.
+    pub fn has_passed(&self, stamp: Stamp) -> bool {
+        stamp.epoch == self.epoch
+            && stamp.sequence.is_some_and(|it| self.next_sequence.is_after(it))
+    }
+
     /// Whether some batch in the log has this sequence, and no transaction marker after it.
     fn has_used(&self, sequence: Sequence) -> bool {
         self.next_sequence.minus(sequence.get()).get() <= self.unbroken
     }
 
     /// The offset of the remembered batch that has these records.
-    pub fn find(&self, batch: Fingerprints) -> Option<Offset> {
+    pub fn find(&self, batch: &Fingerprints) -> Option<Offset> {
         self.fingerprints.iter().position(|it| batch.matches(*it)).map(|place| self.bases[place])
+    }
+
+    /// Whether the batch at `base` is remembered, under just this fingerprint.
+    pub fn remembers(&self, base: Offset, fingerprint: Fingerprint) -> bool {
+        self.bases.iter().zip(&self.fingerprints).any(|it| it == (&base, &fingerprint))
     }
 
     /// Applies a batch of the log without checking it, since the leader has done that. Returns the
@@ -138,9 +152,13 @@ impl Producer {
             self.last_marker = serial;
         }
         self.last_seen = batch.appended_at;
+        if let Some(place) = self.place_of_replaced(stamp, batch) {
+            self.bases[place] = batch.base;
+            return None;
+        }
         let is_marker = matches!(batch.contents.kind, Kind::Marker { .. });
         if is_marker || stamp.sequence.is_some_and(|sequence| sequence != self.next_sequence) {
-            (self.fingerprints, self.unbroken) = Default::default();
+            (self.bases, self.fingerprints, self.unbroken) = Default::default();
         }
         self.next_sequence = stamp.sequence?.plus(batch.contents.span);
         self.is_sequence_known = true;
@@ -151,6 +169,13 @@ impl Producer {
         let oldest = (self.bases[0], self.fingerprints[0]);
         (self.bases[0], self.fingerprints[0]) = (batch.base, batch.fingerprint);
         (oldest.1 != Fingerprint::default()).then_some(oldest)
+    }
+
+    /// A remembered batch is appended again if an unclean election has given it up. It then takes
+    /// its own place among the last five, and the sequence stays where it is.
+    fn place_of_replaced(&self, stamp: Stamp, batch: &BatchHeader) -> Option<usize> {
+        let is_same = |it: &Fingerprint| *it == batch.fingerprint && *it != Fingerprint::default();
+        self.fingerprints.iter().position(is_same).filter(|_| self.has_passed(stamp))
     }
 }
 

@@ -20,7 +20,8 @@ const B: usize = 1;
 const C: usize = 2;
 const SCANS: PartitionId = PartitionId { topic: TopicId::new(1), index: 0 };
 const DAY: Duration = Duration::from_secs(24 * 3600);
-const LIMITS: Limits = Limits { replay_bytes: 1000, producer_expiry: DAY, piece_entries: 1000 };
+const LIMITS: Limits =
+    Limits { replay_bytes: 1000, producer_expiry: DAY, expired_producers: 0, piece_entries: 1000 };
 
 struct Trio {
     partition: Partition,
@@ -477,6 +478,19 @@ fn an_old_sequence_is_a_duplicate_only_back_to_where_the_producer_was_first_seen
 
     assert_eq!(trio.judge(&scan(100)), Verdict::Duplicate(at(0)));
     assert_eq!(trio.judge(&scan(99)), Verdict::OutOfOrder);
+}
+
+/// Without the cluster's secret, these two batches have the same fingerprint.
+#[test]
+fn a_longer_batch_with_the_same_fingerprint_is_no_duplicate() {
+    let stamp = batch(4242, 0, 0).contents.producer.unwrap();
+    let batch_of = |values: &[&[u8]]| {
+        let record = |it: Builder, value: &&[u8]| it.record(Timestamp::new(0), None, Some(value));
+        values.iter().fold(Builder::new().producer(stamp), record).finish()
+    };
+    let mut trio = Trio::led_by_a();
+    trio.commit(batch_of(&[b"a1894931"]));
+    assert_eq!(trio.judge(&batch_of(&[b"b148336", b"x"])), Verdict::SequenceUsed);
 }
 
 #[test]

@@ -63,6 +63,12 @@ impl Lane {
         Some(self.retry_at.unwrap_or(if is_full { oldest } else { oldest + batching.linger }))
     }
 
+    /// The time on the batch at sequence 0, until that is acknowledged. With another timestamp, its
+    /// retry would look like a restart of the sequence.
+    pub fn first_batch_time(&self) -> Option<Micros> {
+        self.due.front().copied().filter(|_| self.first_sequence == 0)
+    }
+
     pub fn is_backing_off(&self, now: Micros) -> bool {
         self.retry_at.is_some_and(|at| at > now)
     }

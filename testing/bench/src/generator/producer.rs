@@ -171,7 +171,6 @@ impl Producer {
         context: &mut Context,
     ) -> Vec<PartitionProduceData> {
         let (shared, Identity { number, id, epoch }) = (context.shared, self.identity);
-        let sender = Sender { id, epoch, unix_millis: shared.clock.unix_millis(context.now) };
         let queue = &mut self.links.get_mut(&broker).expect("it had an alarm").queue;
         let (mut batches, mut room, mut turns) = (Vec::new(), shared.batching.max_events, 0);
         for &partition in queue.iter() {
@@ -186,6 +185,8 @@ impl Producer {
                 lane.ready_at(shared.batching).is_some() && !lane.is_backing_off(context.now);
             if may_send && destination == broker {
                 room -= size;
+                let time = lane.first_batch_time().unwrap_or(context.now);
+                let sender = Sender { id, epoch, unix_millis: shared.clock.unix_millis(time) };
                 let events = lane.send(number, broker, shared.batching);
                 let bytes =
                     records::encode(&sender, events, shared.load.event_bytes, &mut context.batches);

@@ -129,7 +129,8 @@ impl Checks {
             let body = &bytes[PREFIX_BYTES..];
             let fate = self.fates.entry(Fingerprint::of(body)).or_default();
             fate.chances += 1;
-            fate.timestamp = Contents::of(body).map(|it| it.max_timestamp).unwrap_or_default();
+            fate.timestamps.extend(Contents::of(body).map(|it| it.max_timestamp));
+            fate.timestamps.dedup();
             Fingerprint::of(body)
         });
         Subject::Produce(batches.collect())

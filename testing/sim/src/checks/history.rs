@@ -12,7 +12,7 @@ use hawser_model::{
     LeaderEpoch, Map, NodeId, Offset, PartitionId, ProducerEpoch, ProducerId, ReplicaId, Sequence,
     Timestamp,
 };
-use hawser_protocol::batch::{Batch, BatchHeader};
+use hawser_protocol::batch::{Batch, BatchHeader, Stamp};
 
 use super::Checks;
 use super::entry::{Entry, Written, records_of};
@@ -60,7 +60,8 @@ pub struct Fate {
     /// The requests that carried it and have not been answered with "not written".
     pub chances: u32,
     /// Its greatest timestamp, as the client sent it.
-    pub timestamp: Timestamp,
+    /// A client may stamp each attempt anew.
+    pub timestamps: Vec<Timestamp>,
     /// Each place at which a leader has appended it.
     pub places: Vec<(PartitionId, Offset)>,
     pub committed_at: Option<(PartitionId, Offset)>,
@@ -73,8 +74,10 @@ pub struct Writer {
     pub due: Sequence,
     /// When its last batch was appended.
     pub seen_at: Option<Time>,
-    /// The last batch that followed a silence long enough to be forgotten in, and its epoch.
-    pub returned: Option<(Offset, ProducerEpoch)>,
+    /// The stamps that its client has sent out of turn on purpose.
+    pub out_of_turn: Vec<Stamp>,
+    /// The stamps of its batches that were given up, and so may commit once more.
+    pub given_up: Vec<Stamp>,
 }
 
 impl Appended {
@@ -193,7 +196,7 @@ impl Checks {
             assert!(fate.chances > 0, "{entry:?} was appended after being refused as not written");
             fate.places.push((partition, entry.base));
             fate.places.dedup();
-            let is_restamped = fate.timestamp != entry.contents.max_timestamp;
+            let is_restamped = !fate.timestamps.contains(&entry.contents.max_timestamp);
             let may_be = self.policies(partition.topic).any(|(policy, _)| policy.stamps_records);
             assert!(!is_restamped || may_be, "{entry:?} lost the timestamps that it was sent with");
         } else {

@@ -1,11 +1,10 @@
-//! The order of each producer's batches in a partition, and when a producer may be forgotten there.
+//! The order of each producer's batches in a partition.
 //!
 //! # Invariant
 //!
-//! A producer's batches commit once and in order, and none commits after a later epoch has. A
-//! producer that has truly been silent in the partition for `producer_expiry` may have an earlier
-//! batch stored twice. Even then it skips no sequence, and an older epoch stays fenced: no run has
-//! so many producers that a partition may forget those.
+//! A producer's batches commit once and in order, and none commits after a later epoch has, however
+//! long the producer has been silent. The sequence moves out of turn only where a client that keeps
+//! its epoch after a failed send has said that it will move it.
 
 use hawser_model::{Offset, PartitionId, ProducerId, Sequence};
 use hawser_protocol::batch::Stamp;
@@ -15,12 +14,16 @@ use super::{Checks, Entry};
 use crate::agenda::Time;
 
 impl Checks {
-    /// Whether a partition may have forgotten what came before a batch with this stamp.
-    pub fn may_have_forgotten(&self, partition: PartitionId, stamp: Stamp) -> bool {
-        self.writer(partition, stamp.id).is_some_and(|writer| {
-            writer.returned.is_some_and(|(_, epoch)| epoch >= stamp.epoch)
-                || self.has_expired(writer, self.time.now())
-        })
+    /// A client is about to send this stamp out of turn, since a send has failed.
+    pub fn expect_out_of_turn(&mut self, partition: PartitionId, stamp: Stamp) {
+        let writers = &mut self.histories.entry(partition).or_default().writers;
+        writers.entry(stamp.id).or_default().out_of_turn.push(stamp);
+    }
+
+    /// A client is about to retry a batch that an unclean election has given up.
+    pub fn expect_again(&mut self, partition: PartitionId, stamp: Stamp) {
+        let writers = &mut self.histories.entry(partition).or_default().writers;
+        writers.entry(stamp.id).or_default().given_up.push(stamp);
     }
 
     /// A producer is about to go on from this stamp in a re-created topic.
@@ -59,19 +62,19 @@ impl Checks {
         let has_expired =
             self.writer(id, stamp.id).is_some_and(|it| self.has_expired(it, appended_at));
         let writer = self.histories.entry(id).or_default().writers.entry(stamp.id).or_default();
+        if let Some(place) = writer.given_up.iter().position(|it| *it == stamp) {
+            writer.given_up.remove(place);
+            return;
+        }
         let Writer { epoch, due, .. } = *writer;
         let due = if stamp.epoch == epoch { due } else { Sequence::ZERO };
         assert!(stamp.epoch >= epoch, "{entry:?} committed after epoch {epoch} had fenced it");
-        let is_due = stamp.sequence.is_none_or(|it| it == due || has_expired && due.is_after(it));
-        assert!(is_due, "{entry:?} committed where sequence {due} was due");
-        if has_expired {
-            writer.returned = Some((entry.base, stamp.epoch));
-        }
-        if let Some(earlier) = earlier {
-            let is_excused = writer.returned.is_some_and(|(returned, _)| returned > earlier);
-            assert!(is_excused, "{entry:?} of {id} had already committed at {earlier}");
-            self.coverage.count("expiry: a producer was forgotten");
-        }
+        let is_due = stamp.sequence.is_none_or(|it| it == due);
+        let is_expected = is_due || writer.out_of_turn.contains(&stamp);
+        assert!(is_expected, "{entry:?} committed where sequence {due} was due");
+        assert!(earlier.is_none(), "{entry:?} of {id} had already committed at {earlier:?}");
+        self.coverage.count_if(!is_due, "produce: went on out of turn after a failed send");
+        self.coverage.count_if(has_expired, "expiry: a producer came back");
         writer.epoch = stamp.epoch;
         writer.due = stamp.sequence.map_or(due, |sequence| sequence.plus(entry.contents.span));
         writer.seen_at = Some(appended_at);

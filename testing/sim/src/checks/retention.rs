@@ -68,8 +68,8 @@ impl Checks {
         let wall = |time: Duration| i128::from(FIRST_WALL_MILLIS) + time.as_millis() as i128;
         let appended_at = history.appended_at(entry);
         // A timestamp that a broker gave is only as right as that broker's clock.
-        let sent = self.fates.get(&entry.fingerprint).map(|fate| fate.timestamp);
-        let dated = match sent.filter(|sent| *sent == entry.contents.max_timestamp) {
+        let sent = self.fates.get(&entry.fingerprint).into_iter().flat_map(|it| &it.timestamps);
+        let dated = match sent.copied().find(|sent| *sent == entry.contents.max_timestamp) {
             Some(sent) if sent.get() >= 0 => {
                 wall(appended_at + MOST_TIMESTAMP_LEAD).min(sent.get().into())
             }

@@ -4,8 +4,7 @@
 //!
 //! An idempotent one has at most five batches of a partition unsettled, and after any failure
 //! sends them again from the oldest. So its batches are always correct, and any refusal that a
-//! stock client would not simply retry is a broken promise, unless it has been silent for so long
-//! that it may be forgotten.
+//! stock client would not simply retry is a broken promise, however long it has been silent.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -15,6 +14,7 @@ use hawser_protocol::batch::{Builder, Compression, Stamp, Submitted};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::messages::produce_response::PartitionProduceResponse;
 use hawser_protocol::kafka::messages::{InitProducerIdRequest, ProduceRequest};
+use hawser_protocol::kafka::produce::UNCHANGED_RETRIES_VERSION;
 
 use super::{Client, Port, Routes, Target, requests};
 use crate::agenda::{Time, millis, seconds};
@@ -32,10 +32,6 @@ const RETRIABLE: [ErrorCode; 7] = [
     ErrorCode::UnknownTopicOrPartition,
     ErrorCode::UnknownTopicId,
 ];
-
-/// What a producer may be told by a partition that has forgotten it.
-pub(super) const FORGOTTEN: [ErrorCode; 2] =
-    [ErrorCode::OutOfOrderSequenceNumber, ErrorCode::UnknownProducerId];
 
 const YEAR_MILLIS: u64 = 365 * 24 * 3_600_000;
 
@@ -214,6 +210,10 @@ impl Producer {
         if port.sim.dice.chance(self.habits.miscounts) {
             port.sim.coverage().count("client: reused a sequence for other records");
             batch = self.make_records(port, &target, batch.contents.producer, batch.contents.span);
+            // A second try would move the sequence, which the forgetful producer covers.
+            if self.habits.version < UNCHANGED_RETRIES_VERSION {
+                self.queues.entry(target.clone()).or_default().last_settled = None;
+            }
         }
         let request = requests::produce(&[(&target, &batch)], self.habits.timeouts.1);
         self.calls.insert(port.call(node, &request, self.habits.version), Purpose::Repeat);
@@ -286,19 +286,13 @@ impl Producer {
             code.filter(|code| *code != ErrorCode::DuplicateSequenceNumber)
         });
         let pending = &mut queue.batches[place];
-        if let Some(code) = code.filter(|code| FORGOTTEN.contains(code))
-            && let (Some(id), Some(stamp)) =
-                (port.sim.id_of(target), pending.batch.contents.producer)
-        {
-            port.check_forgotten(id, stamp, code);
-            return self.bump_epoch(port);
-        }
         let retries = code.is_some() && self.habits.idempotent;
         pending.state = if retries { State::Unsent } else { State::Settled };
         if let Some(code) = code {
             assert!(
                 RETRIABLE.contains(&code)
-                    || FORGOTTEN.contains(&code) && port.sim.id_of(target).is_none(),
+                    || code == ErrorCode::OutOfOrderSequenceNumber
+                        && port.sim.id_of(target).is_none(),
                 "a correct batch for {target:?} was refused with {code:?}: {:?}",
                 pending.batch.contents
             );

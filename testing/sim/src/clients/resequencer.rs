@@ -4,7 +4,7 @@
 //!
 //! # Invariant
 //!
-//! A batch is refused for good only if its sequence was used, or its producer may have expired.
+//! A batch is refused for good only if its sequence was used.
 //! The checks see to it that whatever is acknowledged is in the log, once and in order.
 
 use std::collections::VecDeque;
@@ -68,7 +68,7 @@ pub fn resequencer(model: &TopicPlan, dice: &mut Dice) -> Script {
     })
 }
 
-async fn first_stamp(actor: &mut Actor) -> Stamp {
+pub(super) async fn first_stamp(actor: &mut Actor) -> Stamp {
     loop {
         let broker = Role::Broker(actor.with(|port| port.any_broker()).await);
         let granted = actor.attempt(&broker, &requests::new_producer(), 5).await;
@@ -152,7 +152,7 @@ impl Resequencer {
         if let Some(Err(code)) = self.send(broker, target, &batch).await
             && !code.is_retriable()
         {
-            self.check_forgotten(id, &batch, code).await;
+            panic!("a retry for {id} was refused with {code:?}: {:?}", batch.contents);
         }
     }
 
@@ -169,9 +169,8 @@ impl Resequencer {
                     self.acknowledged.extend(self.unacknowledged.pop_front().zip(Some(broker)));
                 }
                 Some(Err(code)) if !code.is_retriable() => {
-                    if !self.may_collide {
-                        self.check_forgotten(id, &batch, code).await;
-                    }
+                    let contents = batch.contents;
+                    assert!(self.may_collide, "{id} refused {contents:?} with {code:?}");
                     return self.take_new_epoch();
                 }
                 Some(_) => place += 1,
@@ -214,11 +213,6 @@ impl Resequencer {
         let response = self.actor.attempt(&Role::Broker(broker), &request, PRODUCE_VERSION).await?;
         let code = response.responses[0].partition_responses[0].error_code;
         Some(ErrorCode::try_from_code(code).map_or(Ok(()), Err))
-    }
-
-    async fn check_forgotten(&self, id: PartitionId, batch: &Submitted, code: ErrorCode) {
-        let stamp = batch.contents.producer.expect("all its batches are stamped");
-        self.actor.with(move |port| port.check_forgotten(id, stamp, code)).await;
     }
 
     async fn count(&self, event: &'static str) {

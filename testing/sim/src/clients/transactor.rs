@@ -25,7 +25,6 @@ use hawser_protocol::kafka::messages::{
 use hawser_protocol::kafka::{ErrorCode, StrBytes};
 use hawser_protocol::peer::transaction::Protocol;
 
-use super::producer::FORGOTTEN;
 use super::script::{Actor, Role, Script};
 use super::{Port, Target, requests};
 use crate::agenda::{Time, millis, seconds};
@@ -286,9 +285,8 @@ impl Transactor {
             Err(ErrorCode::OutOfOrderSequenceNumber) if self.reused.contains(&partition) => {
                 Err(Stop::Crashed)
             }
-            Err(code) if FORGOTTEN.contains(&code) => {
-                self.actor.with(move |port| port.check_forgotten(partition, stamp, code)).await;
-                Err(Stop::Crashed)
+            Err(code @ (ErrorCode::OutOfOrderSequenceNumber | ErrorCode::UnknownProducerId)) => {
+                panic!("a correct batch for {partition} was refused with {code:?}: {stamp:?}")
             }
             Err(code) => Err(stopped_by(code)),
         }

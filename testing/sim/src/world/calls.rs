@@ -36,6 +36,8 @@ pub struct Connection {
 pub struct Parcel {
     pub partition: PartitionId,
     pub batch: Submitted,
+    /// The version of Produce that carries it.
+    pub version: i16,
 }
 
 /// An idempotent producer's identity and sequence, for one partition.
@@ -78,10 +80,20 @@ impl Parcel {
         value: Option<&str>,
     ) -> Self {
         let time = Timestamp::new(FIRST_WALL_MILLIS - RECORD_AGE_MILLIS);
-        Self {
-            partition,
-            batch: builder.record(time, key.map(str::as_bytes), value.map(str::as_bytes)).finish(),
-        }
+        let builder = builder.record(time, key.map(str::as_bytes), value.map(str::as_bytes));
+        Self::of(partition, builder.finish())
+    }
+
+    pub fn of(partition: PartitionId, batch: Submitted) -> Self {
+        Self { partition, batch, version: 13 }
+    }
+
+    pub fn in_version(self, version: i16) -> Self {
+        Self { version, ..self }
+    }
+
+    pub fn stamp(&self) -> Stamp {
+        self.batch.contents.producer.expect("it is from an idempotent producer")
     }
 }
 
@@ -94,6 +106,13 @@ impl Sender {
     /// Without a value it is a tombstone.
     pub fn pack_keyed(&mut self, key: &str, value: Option<&str>) -> Parcel {
         self.pack_record(Some(key), value)
+    }
+
+    /// With the timestamp that the story chooses.
+    pub fn pack_dated(&mut self, value: &str, millis: i64) -> Parcel {
+        let (builder, time) = (Builder::new().producer(self.stamp), Timestamp::new(millis));
+        let batch = builder.record(time, None, Some(value.as_bytes())).finish();
+        Parcel { batch, ..self.pack(value) }
     }
 
     fn pack_record(&mut self, key: Option<&str>, value: Option<&str>) -> Parcel {
@@ -183,7 +202,11 @@ impl Sim {
 
     pub fn send(&mut self, node: NodeId, parcel: &Parcel) -> Pending {
         let target = self.target(parcel.partition);
-        self.begin(node, &requests::produce(&[(&target, &parcel.batch)], WRITE_TIMEOUT), 13)
+        self.begin(
+            node,
+            &requests::produce(&[(&target, &parcel.batch)], WRITE_TIMEOUT),
+            parcel.version,
+        )
     }
 
     /// Waits for the answer to a [`Self::send`], which is the batch's offset.
@@ -208,7 +231,7 @@ impl Sim {
         move |sim, parcel| {
             let target = sim.target(parcel.partition);
             let request = requests::produce(&[(&target, &parcel.batch)], WRITE_TIMEOUT);
-            let pending = sim.begin_on(&connection, &request, 13);
+            let pending = sim.begin_on(&connection, &request, parcel.version);
             sim.receipt(&pending)
         }
     }

@@ -3,8 +3,6 @@
 use std::time::Duration;
 
 use hawser_model::{NodeId, PartitionId};
-use hawser_protocol::batch::Stamp;
-use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::client::Call;
 
 use super::{CallId, ClientId, Reply, Sim};
@@ -71,13 +69,6 @@ impl Port<'_> {
         let Keys { count, in_every_topic } = self.sim.clients.keys;
         let needs_key = in_every_topic || self.sim.checks.is_compacted(id);
         needs_key.then(|| self.sim.dice.size(1..=count).to_string().into_bytes())
-    }
-
-    /// A correct batch was refused as if its producer had no past in the partition.
-    pub fn check_forgotten(&mut self, id: PartitionId, stamp: Stamp, code: ErrorCode) {
-        let is_excused = self.sim.checks.may_have_forgotten(id, stamp);
-        assert!(is_excused, "a correct batch for {id} was refused with {code:?}: {stamp:?}");
-        self.sim.coverage().count("expiry: a producer was forgotten");
     }
 
     /// Up or not.

@@ -25,7 +25,7 @@ fn skew(sim: &mut Sim, nodes: &[NodeId], millis: i64) {
 
 fn stamped_now(sim: &Sim, partition: PartitionId, value: &str) -> Parcel {
     let batch = Builder::new().record(sim.true_wall_time(), None, Some(value.as_bytes())).finish();
-    Parcel { partition, batch }
+    Parcel::of(partition, batch)
 }
 
 #[test]
@@ -237,7 +237,7 @@ fn a_record_that_is_dated_long_ago_is_kept_for_its_whole_retention() {
     let scans = sim.create_partition_with([A, B, C], &[("retention.ms", "10000")]);
     let long_ago = sim.true_wall_time() - seconds(1_000_000);
     let batch = Builder::new().record(long_ago, None, Some(b"parcel-17")).finish();
-    sim.write(&Parcel { partition: scans, batch });
+    sim.write(&Parcel::of(scans, batch));
 
     expires_after(&mut sim, scans, seconds(9), seconds(4));
 }

@@ -17,6 +17,7 @@ mod overload;
 mod producers;
 mod restored_controllers;
 mod retention;
+mod retries;
 mod salvage;
 mod sequences;
 mod slow_reads;

@@ -37,7 +37,7 @@ fn a_replica_that_lacks_its_history_does_not_take_it_for_expired() {
     let mut sim = Sim::with(short_memory(4));
     let scans = sim.create_partition_with([A, B, C], &[("retention.ms", "86400000")]);
     let batch = Builder::new().record(sim.true_wall_time(), None, Some(b"of today")).finish();
-    sim.write(&Parcel { partition: scans, batch });
+    sim.write(&Parcel::of(scans, batch));
     sim.run_for(seconds(1));
 
     let delay = sim.hold(is_backfill);

@@ -91,7 +91,7 @@ fn a_flipped_bit_in_the_last_writes_before_a_crash_costs_the_last_replica_nothin
 }
 
 #[test]
-fn the_retry_of_a_batch_that_was_given_up_is_not_told_that_it_is_stored() {
+fn the_retry_of_a_batch_that_was_given_up_is_stored_anew_and_once() {
     let mut sim = stage();
     let scans = sim.create_partition([A, B, C]);
     let mut truck = sim.sender(scans);
@@ -102,8 +102,12 @@ fn the_retry_of_a_batch_that_was_given_up_is_not_told_that_it_is_stored() {
     give_up(&mut sim, scans, &batches[0], &[0]);
     give_up(&mut sim, scans, &batches[2], &[0]);
 
-    let refused = Err(ErrorCode::OutOfOrderSequenceNumber);
-    assert_eq!([first, kept, second].map(|it| sim.write_at(A, &it)), [refused, Ok(1), refused]);
+    [&first, &second].into_iter().for_each(|it| sim.checks.expect_again(scans, it.stamp()));
+    for _ in 0..2 {
+        assert_eq!([&first, &kept, &second].map(|it| sim.write_at(A, it)), [Ok(3), Ok(1), Ok(4)]);
+    }
+    assert_eq!(sim.write_at(A, &truck.pack("third")), Ok(5));
+    assert_eq!(sim.consume(scans), ["kept", "first", "second", "third"]);
 }
 
 #[test]

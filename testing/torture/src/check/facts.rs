@@ -29,7 +29,6 @@ pub struct Facts<'a> {
     pub other_replicas: BTreeMap<Partition, Vec<FinalReplica<'a>>>,
     pub deleted_topics: BTreeSet<&'a str>,
     pub lifetimes: BTreeMap<&'a Partition, Vec<Lifetime<'a>>>,
-    pub producer_expiry: Duration,
     pub offset_retention: Duration,
     /// How far the cluster's time may have run ahead of the true time.
     clock_gain: Duration,
@@ -78,7 +77,6 @@ impl<'a> Facts<'a> {
     pub fn gather(entries: &'a [Entry]) -> Self {
         let mut facts = Self {
             entries,
-            producer_expiry: DAY,
             offset_retention: 7 * DAY,
             clock_gain: CLOCK_PRECISION,
             ..Self::default()
@@ -118,9 +116,7 @@ impl<'a> Facts<'a> {
             Event::ConfigsReplaced { topic, serial } => {
                 self.policies.entry(topic).or_default()[*serial].replaced = Some(entry.at);
             }
-            Event::Expiries { producer, offset } => {
-                (self.producer_expiry, self.offset_retention) = (*producer, *offset);
-            }
+            Event::Expiries { offset, .. } => self.offset_retention = *offset,
             Event::MostClocksWrong { since } => {
                 self.clock_gain += entry.at.since(*since) / GAIN_RATIO;
             }

@@ -97,21 +97,14 @@ pub fn invented(facts: &Facts) -> Vec<String> {
     evidence
 }
 
-/// Nothing that a writer sends once it is fenced can ever be read, unless its producer had been
-/// silent for long enough to be forgotten.
+/// Nothing that a writer sends once it is fenced can ever be read, however long its producer has
+/// been silent.
 pub fn by_zombies(facts: &Facts) -> Vec<String> {
     let fence = |entry| match entry {
         &Entry { at, event: Event::Fenced { ref writer } } => Some((writer, at)),
         _ => None,
     };
     let fenced: HashMap<_, _> = facts.entries.iter().filter_map(fence).collect();
-    let silence = |entry| match entry {
-        &Entry { event: Event::FellSilent { ref writer, since }, .. } => {
-            Some((writer, facts.may_seem_to_pass(since, facts.producer_expiry)))
-        }
-        _ => None,
-    };
-    let forgettable: HashMap<_, _> = facts.entries.iter().filter_map(silence).collect();
     let logs = facts.served.values();
     let visible: HashSet<_> =
         logs.flat_map(|it| it.log.visible()).filter_map(Stored::tag).collect();
@@ -119,11 +112,7 @@ pub fn by_zombies(facts: &Facts) -> Vec<String> {
         let since = fenced.get(&record.owner).filter(|&&since| since < write.sent)?;
         // A partition may hear of a transaction's fence late, but then the write is aborted.
         let is_accepted = write.transaction.is_none() && !write.acks.is_empty();
-        // One that got no answer may have arrived at any time until its log was read.
-        let read = || facts.served.get(write.partition).map(|served| served.read);
-        let arrived_by = write.acks.first().map(|&(at, _)| at).or_else(read);
-        let is_excused = forgettable.get(&record.owner).is_some_and(|&at| Some(at) <= arrived_by);
-        ((is_accepted || visible.contains(record)) && !is_excused)
+        (is_accepted || visible.contains(record))
             .then(|| format!("{record} got in, though fenced since {}", facts.clock(*since)))
     };
     facts.writes.iter().filter_map(judge).collect()

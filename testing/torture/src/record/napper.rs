@@ -1,14 +1,12 @@
-//! A producer that writes once and falls silent, and whose older epoch then tries to write.
-//!
-//! A partition that still has the producer's state refuses that write. So one that takes it has
-//! forgotten the producer, and the history shows after how long a silence.
+//! A producer that writes once and falls silent, perhaps until it has expired. Then it retries that
+//! write, and its older epoch tries to write.
 
 use std::time::Duration;
 
 use kafka_protocol::ResponseError::InvalidProducerEpoch;
 
 use super::Site;
-use super::produce::{Answer, Channel};
+use super::produce::{Answer, Batch, Channel};
 use super::producer::{ALL_IN_SYNC, first_stamp, rest};
 use crate::history::{Event, Moment, Partition};
 use crate::wire::records::Stamp;
@@ -21,7 +19,8 @@ pub(super) async fn run(site: Site, partition: Partition) {
         let old = first_stamp(&site).await;
         let [old_self, new_self] = [0, 1].map(|it| format!("napper-{partition}-{life}.{it}"));
         let since = Moment::now();
-        let is_fenced = write(&mut channel, &new_self, Stamp { epoch: old.epoch + 1, ..old }).await;
+        let batch = channel.make_batch(&new_self, Stamp { epoch: old.epoch + 1, ..old });
+        let is_fenced = write(&mut channel, &new_self, &batch).await;
         if is_fenced {
             site.pen.write(Event::Fenced { writer: old_self.clone() });
             site.pen.write(Event::FellSilent { writer: old_self.clone(), since });
@@ -29,16 +28,16 @@ pub(super) async fn run(site: Site, partition: Partition) {
         if !rest(&site, MEAN_NAP).await {
             return;
         }
+        write(&mut channel, &new_self, &batch).await;
         if is_fenced {
-            write(&mut channel, &old_self, old).await;
+            let zombie = channel.make_batch(&old_self, old);
+            write(&mut channel, &old_self, &zombie).await;
         }
     }
 }
 
-/// It never retries, since a retry that comes after the producer's expiry may be stored twice.
-async fn write(channel: &mut Channel, writer: &str, stamp: Stamp) -> bool {
-    let batch = channel.make_batch(writer, stamp);
-    let answer = channel.send(std::slice::from_ref(&batch)).await[0];
+async fn write(channel: &mut Channel, writer: &str, batch: &Batch) -> bool {
+    let answer = channel.send(std::slice::from_ref(batch)).await[0];
     let pen = &channel.site.pen;
     match answer {
         Answer::Written { base } => batch.note_acked(pen, base),

@@ -94,9 +94,7 @@ impl Setup {
     }
 
     pub fn varied(self, variety: Variety) -> Self {
-        let load = variety.load();
-        // Each partition of a drawn topic has a producer that retries.
-        let topic_seed = self.load.topic_seed.filter(|_| !load.never_retries);
+        let (load, topic_seed) = (variety.load(), self.load.topic_seed);
         let varied = Self { variety, load: Load { topic_seed, ..load }, ..self };
         match variety {
             Variety::Heavy => {

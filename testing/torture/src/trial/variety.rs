@@ -44,7 +44,7 @@ pub enum Variety {
     Changing,
     /// TLS on every link, and clients that need a password and ACLs
     Secure,
-    /// Producers and group offsets expire within seconds. No client retries
+    /// Producers and group offsets expire within seconds
     Expiring,
     /// Default settings, and enough bytes that journal files fill up. Takes gigabytes
     Heavy,
@@ -95,7 +95,7 @@ impl Variety {
             Self::Compacting => Load { compresses: true, idles: true, keeps_tables: true, ..load },
             Self::Changing => Load { compresses: true, idles: true, churns: true, ..load },
             Self::Secure => Load { compresses: true, idles: true, ..load },
-            Self::Expiring => Load { never_retries: true, ..load },
+            Self::Expiring => Load { expires_quickly: true, ..load },
             _ => load,
         }
     }

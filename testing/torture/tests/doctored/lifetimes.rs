@@ -205,7 +205,7 @@ fn a_partitions_last_record_stays_even_if_it_is_an_old_tombstone() {
 }
 
 #[test]
-fn producers_and_group_offsets_may_be_forgotten_only_after_their_expiry() {
+fn group_offsets_may_be_forgotten_only_after_their_expiry_and_fences_never() {
     let after = |seconds, sign: fn(&mut Story)| {
         move |story: &mut Story| {
             let age = Duration::from_secs(AGE_SECONDS);
@@ -218,7 +218,7 @@ fn producers_and_group_offsets_may_be_forgotten_only_after_their_expiry() {
     };
     let zombie_writes = |story: &mut Story| _ = story.write(RECENT, "van#2", None, DIGEST, None);
     let offset_is_gone = |story: &mut Story| story.group_offset(None);
-    allows(after(AGE_SECONDS, zombie_writes));
+    catches(FencedWritersAreRefused, after(AGE_SECONDS, zombie_writes));
     allows(after(AGE_SECONDS, offset_is_gone));
     catches(FencedWritersAreRefused, after(AGE_SECONDS - 10, zombie_writes));
     catches(GroupOffsetsNeverGoBack, after(AGE_SECONDS - 10, offset_is_gone));

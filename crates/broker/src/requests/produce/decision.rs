@@ -1,16 +1,22 @@
 //! Decides whether a leader appends a batch, treats it as a duplicate, or refuses it.
 //!
 //! The check for duplicates comes first. So a retry of a batch that is already in the log is
-//! answered even while the partition is under min ISR or the disk is full.
+//! answered even while the partition is under min ISR, the disk is full, or the topic's settings
+//! have come to forbid such a batch.
 
+use std::ops::Range;
 use std::time::Duration;
 
-use hawser_model::{Instant, LeaderEpoch, Offset, ReplicaId, TimestampKind};
-use hawser_protocol::batch::{Kind, Submitted};
+use hawser_model::metadata::ClusterSecret;
+use hawser_model::{Instant, LeaderEpoch, Offset, ReplicaId, Sequence, Timestamp, TimestampKind};
+use hawser_protocol::batch::{Kind, Stamp, Submitted};
 use hawser_protocol::kafka::ErrorCode;
-use hawser_replication::Verdict;
+use hawser_protocol::kafka::produce::UNCHANGED_RETRIES_VERSION;
+use hawser_replication::{Log, RetrySearch, Verdict};
 
+use super::failed_sends::Attempt;
 use super::refusals::{Origin, Refusals};
+use super::retries::{Original, find_original};
 use crate::replicas::Leading;
 use crate::requests::context::Context;
 use crate::view::Named;
@@ -20,78 +26,174 @@ const CHANGEOVER: Duration = Duration::from_secs(10);
 
 /// What the leader does with a batch.
 pub enum Decision {
-    Append {
-        replica_id: ReplicaId,
-        timestamps: TimestampKind,
-    },
+    Append(TimestampKind),
     /// The batch is a retry of the one that is in the log at `base`.
     Duplicate {
-        replica_id: ReplicaId,
         base: Offset,
+        log_append_time: Option<Timestamp>,
     },
-    /// A final error, which is returned only if this replica is confirmed as the leader.
-    Reject {
-        replica_id: ReplicaId,
-        code: ErrorCode,
-    },
+    /// The decision waits for the headers of this range.
+    Read(Range<Offset>, Box<RetrySearch>),
+    /// A final error, which is returned only if this replica is confirmed as the leader. It comes
+    /// with the attempt if the client may go on to use the same sequence again.
+    Reject(ErrorCode, Option<Attempt>),
     /// The retriable error that an earlier batch of this producer got on the same connection.
     TryAgain(ErrorCode),
 }
 
+/// `search` is that of an earlier [`Decision::Read`] about this batch.
 pub fn decide(
     cx: &mut Context,
     refusals: &mut Refusals,
     batch: &Submitted,
     origin: &Origin,
-) -> Result<Decision, ErrorCode> {
-    let now = cx.view.now();
+    search: Option<Box<RetrySearch>>,
+) -> Result<(ReplicaId, Decision), ErrorCode> {
     let named = cx.view.find(&origin.topic, origin.index)?;
-    check_against_topic(batch, named)?;
-    let leading = cx.leading(named.partition)?;
-    let (replica_id, partition, timestamps) =
-        (leading.replica_id, named.id, named.topic.settings.timestamps);
-    let verdict = match leading.log.judge(batch) {
-        Verdict::UnknownProducer if may_have_lost_state(origin, named) => Verdict::Unverifiable,
-        Verdict::Duplicate(base) if named.partition.has_written_off(base) => Verdict::SequenceUsed,
+    refuse_internal(named)?;
+    let Some(stamp) = origin.stamp else {
+        check_against_topic(batch, named)?;
+        let replica_id = cx.leading(named.partition)?.replica_id;
+        check_writable(cx, named)?;
+        return Ok((replica_id, Decision::Append(named.topic.settings.timestamps)));
+    };
+    let Leading { replica_id, log, .. } = cx.leading(named.partition)?;
+    let mut verdict = match log.judge(batch) {
+        Verdict::UnknownProducer | Verdict::Forgotten if may_have_lost_state(origin, named) => {
+            Verdict::Unverifiable
+        }
         verdict => verdict,
     };
-    if matches!(verdict, Verdict::OutOfOrder | Verdict::UnknownProducer)
-        && let Some(code) = refusals.inherited(origin, now)
-    {
+    let may_reuse = origin.version < UNCHANGED_RETRIES_VERSION
+        && (verdict == Verdict::Forgotten || log.has_passed(stamp));
+    let attempt = may_reuse.then(|| Attempt::of(batch, named.id, origin.connection)).flatten();
+    let is_reused = attempt.is_some_and(|it| refusals.failed_sends.is_reused(it));
+
+    let base = if let Verdict::Duplicate(base) = verdict { Some(base) } else { None };
+    if let Some(base) = base.filter(|&base| named.partition.has_written_off(base)) {
+        verdict = judge_given_up(cx, log, (batch, stamp), base);
+    } else if base.is_some() || verdict == Verdict::SequenceUsed && !is_reused {
+        let unfinished = || refusals.unfinished_searches.take(named.id, stamp);
+        let search = if base.is_none() { search.or_else(unfinished) } else { search };
+        match find_original(log, named, (batch, stamp), base, search)? {
+            Original::Unread(range, it) => return Ok((replica_id, Decision::Read(range, it))),
+            Original::At { base, log_append_time } if !named.partition.has_written_off(base) => {
+                return Ok((replica_id, Decision::Duplicate { base, log_append_time }));
+            }
+            Original::At { .. } | Original::Absent => verdict = Verdict::SequenceUsed,
+        }
+    }
+    if is_reused {
+        verdict = Verdict::Next;
+    }
+    let decision = match decide_on_new(cx, refusals, (batch, stamp), origin, named, verdict)? {
+        Decision::Reject(code, _) => Decision::Reject(code, attempt.filter(|_| !is_reused)),
+        decision @ Decision::Append(_) if is_reused => {
+            refusals.failed_sends.moved(named.id, stamp);
+            decision
+        }
+        decision => decision,
+    };
+    Ok((replica_id, decision))
+}
+
+/// Decides on a batch that has a producer id, and is not in the log.
+fn decide_on_new(
+    cx: &mut Context,
+    refusals: &mut Refusals,
+    (batch, stamp): (&Submitted, Stamp),
+    origin: &Origin,
+    named: Named,
+    verdict: Verdict,
+) -> Result<Decision, ErrorCode> {
+    let now = cx.view.now();
+    let is_early =
+        matches!(verdict, Verdict::OutOfOrder | Verdict::UnknownProducer | Verdict::Forgotten);
+    if verdict == Verdict::Fenced {
+        return Ok(Decision::Reject(ErrorCode::InvalidProducerEpoch, None));
+    } else if is_early && let Some(code) = refusals.inherited(origin, now) {
         return Ok(Decision::TryAgain(code));
     }
+    check_writable(cx, named)?;
+    let leading = cx.leading(named.partition)?;
+    let failed_sends = &mut refusals.failed_sends;
+    let due = || due_sequence(leading.log, stamp);
+    let follows_unfit = is_early && failed_sends.follows_unfit(named.id, stamp, due());
+    if let Err(code) = check_against_topic(batch, named) {
+        if verdict == Verdict::Next || follows_unfit {
+            failed_sends.unfit(named.id, stamp, batch.contents.span, due());
+        }
+        return Ok(Decision::Reject(code, None));
+    }
+    let append = Decision::Append(named.topic.settings.timestamps);
     Ok(match verdict {
-        Verdict::Duplicate(base) => Decision::Duplicate { replica_id, base },
-        Verdict::Fenced => Decision::Reject { replica_id, code: ErrorCode::InvalidProducerEpoch },
-        _ if leading.leader.is_cut_off() => {
-            cx.note_unconfirmed_leader();
+        _ if is_early && !follows_unfit && may_have_overtaken(leading, now) => {
             return Err(ErrorCode::NotLeaderOrFollower);
         }
-        _ if !leading.leader.meets_min_isr() => return Err(ErrorCode::NotEnoughReplicas),
-        _ if let Err(code) = cx.takes_records(leading) => return Err(code),
-        Verdict::OutOfOrder | Verdict::UnknownProducer if may_have_overtaken(leading, now) => {
+        Verdict::Forgotten if !follows_unfit => {
+            Decision::Reject(ErrorCode::UnknownProducerId, None)
+        }
+        _ if is_early && !follows_unfit || verdict == Verdict::SequenceUsed => {
+            Decision::Reject(ErrorCode::OutOfOrderSequenceNumber, None)
+        }
+        _ if batch.contents.kind == Kind::Plain && leading.log.in_transaction(stamp.id) => {
+            Decision::Reject(ErrorCode::InvalidTxnState, None)
+        }
+        _ if follows_unfit && !failed_sends.confirms_skip(named.id, stamp) => {
             return Err(ErrorCode::NotLeaderOrFollower);
         }
-        Verdict::OutOfOrder | Verdict::UnknownProducer | Verdict::SequenceUsed => {
-            Decision::Reject { replica_id, code: ErrorCode::OutOfOrderSequenceNumber }
+        _ if follows_unfit => {
+            failed_sends.moved(named.id, stamp);
+            append
         }
-        _ if batch.contents.kind == Kind::Plain
-            && origin.stamp.is_some_and(|stamp| leading.log.in_transaction(stamp.id)) =>
-        {
-            Decision::Reject { replica_id, code: ErrorCode::InvalidTxnState }
-        }
-        Verdict::Unverifiable if !refusals.begins_retry(origin, partition) => {
+        Verdict::Unverifiable if !refusals.begins_retry(origin, named.id) => {
             return Err(ErrorCode::NotLeaderOrFollower);
         }
-        Verdict::Next | Verdict::Unverifiable => Decision::Append { replica_id, timestamps },
+        _ => append,
     })
+}
+
+/// Fails unless the partition's leader is here, and can take new records.
+fn check_writable(cx: &mut Context, named: Named) -> Result<(), ErrorCode> {
+    let leading = cx.leading(named.partition)?;
+    if leading.leader.is_cut_off() {
+        cx.note_unconfirmed_leader();
+        Err(ErrorCode::NotLeaderOrFollower)
+    } else if !leading.leader.meets_min_isr() {
+        Err(ErrorCode::NotEnoughReplicas)
+    } else {
+        cx.takes_records(leading)
+    }
+}
+
+/// A retry of a batch that an unclean election has given up is appended again, if it is among its
+/// producer's last five. Builds from before the cluster had a secret would take it for a restart of
+/// the sequence.
+fn judge_given_up(
+    cx: &Context,
+    log: &Log,
+    (batch, stamp): (&Submitted, Stamp),
+    base: Offset,
+) -> Verdict {
+    let is_remembered =
+        log.producer(stamp.id).is_some_and(|it| it.remembers(base, batch.fingerprints.stored()));
+    if is_remembered && cx.view.cluster.feature_level() >= ClusterSecret::SINCE {
+        Verdict::Next
+    } else {
+        Verdict::SequenceUsed
+    }
+}
+
+fn due_sequence(log: &Log, stamp: Stamp) -> Sequence {
+    let producer = log.last_state(stamp.id).filter(|it| it.epoch == stamp.epoch);
+    producer.map_or(Sequence::ZERO, |it| it.next_sequence)
 }
 
 /// Whether the producer may have begun its sequence in records that have been lost together with
 /// their producer state: in a deleted topic of the same name, or in an unclean election.
 fn may_have_lost_state(origin: &Origin, Named { topic, partition, .. }: Named) -> bool {
     partition.written_off.is_some()
-        || topic.recreation.zip(origin.stamp).is_some_and(|(it, stamp)| stamp.id.may_predate(it))
+        || topic.recreation.zip(origin.sent_id).is_some_and(|(it, id)| id.may_predate(it))
 }
 
 /// Whether the producer may still have to resend earlier batches that it had sent to the previous
@@ -100,10 +202,12 @@ fn may_have_overtaken(Leading { hosted, leader, .. }: Leading, now: Instant) -> 
     leader.epoch() > LeaderEpoch::default() && now - hosted.leading_since < CHANGEOVER
 }
 
-pub fn check_against_topic(batch: &Submitted, Named { topic, .. }: Named) -> Result<(), ErrorCode> {
-    if topic.is_internal() {
-        Err(ErrorCode::InvalidTopicException)
-    } else if batch.size() > topic.settings.max_batch_bytes as usize {
+pub fn refuse_internal(Named { topic, .. }: Named) -> Result<(), ErrorCode> {
+    if topic.is_internal() { Err(ErrorCode::InvalidTopicException) } else { Ok(()) }
+}
+
+fn check_against_topic(batch: &Submitted, Named { topic, .. }: Named) -> Result<(), ErrorCode> {
+    if batch.size() > topic.settings.max_batch_bytes as usize {
         Err(ErrorCode::MessageTooLarge)
     } else if topic.settings.cleanup.compact && !batch.all_keyed {
         Err(ErrorCode::InvalidRecord)

@@ -1,12 +1,14 @@
 //! Remembers the retriable errors that producers were given, for the sake of the batches that are
 //! pipelined behind the refused ones, and of the retries.
 
-use hawser_model::{Instant, Map, PartitionId, Sequence};
+use hawser_model::{Instant, Map, PartitionId, ProducerId, Sequence};
 use hawser_protocol::batch::Stamp;
 use hawser_protocol::kafka::{ErrorCode, TopicRef};
 
+use super::failed_sends::FailedSends;
 use super::resume_points::ResumePoints;
 use super::retriable_errors::{RetriableErrors, Writer};
+use super::retries::UnfinishedSearches;
 use crate::event::ConnectionId;
 
 /// Who sent a batch, and to which partition.
@@ -15,13 +17,19 @@ pub struct Origin {
     pub connection: ConnectionId,
     pub topic: TopicRef,
     pub index: i32,
+    /// With the id under which the partition knows the producer.
     pub stamp: Option<Stamp>,
+    /// The producer id as the client sent it.
+    pub sent_id: Option<ProducerId>,
+    pub version: i16,
 }
 
 #[derive(Default)]
 pub struct Refusals {
     by_connection: Map<ConnectionId, RetriableErrors>,
     resume_points: ResumePoints,
+    pub failed_sends: FailedSends,
+    pub unfinished_searches: UnfinishedSearches,
 }
 
 impl Origin {

@@ -11,24 +11,15 @@
 //! is not after that of the last refused batch is the start of such a retry, and only such a batch
 //! is accepted.
 
-use std::collections::BTreeMap;
-
-use hawser_model::{PartitionId, ProducerEpoch, ProducerId, Sequence};
+use hawser_model::{PartitionId, Sequence};
 use hawser_protocol::batch::Stamp;
 
+use super::generations::Generations;
 use crate::event::ConnectionId;
 
-/// At least this many producers are remembered, and at most twice as many. A producer that has been
-/// forgotten is refused once more.
-const GENERATION: usize = 100_000;
-
-type Writer = (PartitionId, ProducerId, ProducerEpoch);
-
+/// A producer that has been forgotten is refused once more.
 #[derive(Default)]
-pub struct ResumePoints {
-    recent: BTreeMap<Writer, Refused>,
-    older: BTreeMap<Writer, Refused>,
-}
+pub struct ResumePoints(Generations<Refused>);
 
 #[derive(Clone, Copy)]
 struct Refused {
@@ -47,35 +38,28 @@ impl ResumePoints {
         let (writer, Some(sequence)) = ((partition, stamp.id, stamp.epoch), stamp.sequence) else {
             return true;
         };
-        if let Some(last) = self.get(writer) {
+        if let Some(last) = self.0.get(writer) {
             // A late batch on a connection that the client has since replaced is not a retry.
             return connection >= last.connection && !sequence.is_after(last.sequence);
         }
-        if self.recent.len() == GENERATION {
-            self.older = std::mem::take(&mut self.recent);
-        }
-        self.recent.insert(writer, Refused { sequence, connection });
+        self.0.insert(writer, Refused { sequence, connection });
         false
     }
 
     /// Records a retriable error. It must be called for every one, whatever its cause.
     pub fn refused(&mut self, partition: PartitionId, stamp: Stamp, connection: ConnectionId) {
-        if let Some(last) = self.get((partition, stamp.id, stamp.epoch))
+        if let Some(last) = self.0.get((partition, stamp.id, stamp.epoch))
             && let Some(sequence) = stamp.sequence
             && connection >= last.connection
         {
             *last = Refused { sequence, connection };
         }
     }
-
-    fn get(&mut self, writer: Writer) -> Option<&mut Refused> {
-        self.recent.get_mut(&writer).or_else(|| self.older.get_mut(&writer))
-    }
 }
 
 #[cfg(test)]
 mod tests {
-    use hawser_model::TopicId;
+    use hawser_model::{ProducerEpoch, ProducerId, TopicId};
 
     use super::*;
 

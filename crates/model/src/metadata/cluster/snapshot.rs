@@ -1,7 +1,9 @@
 //! A [`Cluster`] as it is stored and sent: without its indexes and sums, which the reader works out.
 
 use super::{Cluster, History, Topic};
-use crate::metadata::{Access, Broker, Controller, Position, Quotas, ReusedNames, Throttles};
+use crate::metadata::{
+    Access, Broker, ClusterSecret, Controller, Position, Quotas, ReusedNames, Throttles,
+};
 use crate::{BrokerEpoch, FeatureLevel, MetadataLogId, ReplicaId, TopicId};
 
 struct ClusterSnapshot {
@@ -20,6 +22,7 @@ struct ClusterSnapshot {
     last_replica: ReplicaId,
     catalog_version: u64,
     feature_level: FeatureLevel,
+    secret: Option<ClusterSecret>,
     history: History,
 }
 
@@ -32,6 +35,7 @@ hawser_format::schema! {
         7 throttles: Throttles, 8 access: Access, 9 quotas: Quotas,
         10 last_broker_epoch: BrokerEpoch, 11 last_topic: TopicId, 12 last_replica: ReplicaId,
         13 catalog_version: u64, 14 feature_level: FeatureLevel,
+        15 secret: Option<ClusterSecret> [since 3],
         20 history: History [since 3],
     }
 }
@@ -54,6 +58,7 @@ impl From<&Cluster> for ClusterSnapshot {
             last_replica: cluster.last_replica,
             catalog_version: cluster.catalog_version,
             feature_level: cluster.feature_level,
+            secret: cluster.secret,
             history: cluster.history.clone(),
         }
     }
@@ -78,6 +83,7 @@ impl From<ClusterSnapshot> for Cluster {
             last_replica: snapshot.last_replica,
             catalog_version: snapshot.catalog_version,
             feature_level: snapshot.feature_level,
+            secret: snapshot.secret,
             history: snapshot.history,
             config_bytes: 0,
         };

@@ -284,7 +284,6 @@ async fn a_slow_reader_that_keeps_reading_outlasts_one_that_has_stopped() {
                 pipeline: &pipeline,
                 clients: &clients,
                 pool_entry: None.into(),
-                software: Default::default(),
             };
             connection.converse(User::anonymous(), input, output).await;
         });

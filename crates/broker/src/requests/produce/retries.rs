@@ -1,0 +1,86 @@
+//! Finds the batch that a retry repeats, reading the log if the producer state does not suffice.
+//!
+//! # Invariant
+//!
+//! A batch is called absent only once all of the log that could have it has been read. While a part
+//! cannot be read, the answer is the error that means "maybe written".
+
+use std::ops::Range;
+
+use hawser_model::{Offset, PartitionId, Timestamp, TimestampKind};
+use hawser_protocol::batch::{Stamp, Submitted};
+use hawser_protocol::kafka::ErrorCode;
+use hawser_replication::{Log, RetrySearch};
+
+use super::generations::Generations;
+use crate::view::Named;
+
+pub enum Original {
+    At {
+        base: Offset,
+        log_append_time: Option<Timestamp>,
+    },
+    Absent,
+    /// The search needs the headers of this range.
+    Unread(Range<Offset>, Box<RetrySearch>),
+}
+
+/// The searches that outlasted their requests. The next retry goes on with its search, so that
+/// even a long one ends.
+#[derive(Default)]
+pub struct UnfinishedSearches(Generations<Option<Box<RetrySearch>>>);
+
+impl UnfinishedSearches {
+    /// Keeps one search for each producer: that for its oldest batch, which it retries first.
+    pub fn keep(&mut self, partition: PartitionId, search: Box<RetrySearch>) {
+        let Stamp { id, epoch, sequence } = search.stamp();
+        let kept = self.0.get((partition, id, epoch)).and_then(|it| it.as_ref()?.stamp().sequence);
+        if sequence.zip(kept).is_none_or(|(new, kept)| !new.is_after(kept)) {
+            self.0.insert((partition, id, epoch), Some(search));
+        }
+    }
+
+    pub fn take(&mut self, partition: PartitionId, stamp: Stamp) -> Option<Box<RetrySearch>> {
+        self.0.get((partition, stamp.id, stamp.epoch))?.take_if(|it| it.stamp() == stamp)
+    }
+}
+
+/// `base` is where the producer state has a batch with the same fingerprint. `search` is what an
+/// earlier call returned, and has been given the headers that it needed.
+pub fn find_original(
+    log: &Log,
+    Named { topic, partition, .. }: Named,
+    (batch, stamp): (&Submitted, Stamp),
+    base: Option<Offset>,
+    search: Option<Box<RetrySearch>>,
+) -> Result<Original, ErrorCode> {
+    let is_stamped = topic.settings.timestamps == TimestampKind::LogAppendTime;
+    // A client that stamps a retry anew has one batch in flight. So once another has followed, other
+    // timestamps at sequence 0 mean that the sequence has been restarted.
+    let must_match_time = |base| {
+        !is_stamped
+            && batch.fingerprints.ignores_first_timestamps()
+            && log.producer(stamp.id).and_then(|it| it.latest_batch()) != Some(base)
+    };
+    let without_header = |base| Original::At { base, log_append_time: None };
+    if let Some(base) = base.filter(|&base| !is_stamped && !must_match_time(base)) {
+        return Ok(without_header(base));
+    }
+    let mut search = search.unwrap_or_else(|| log.begin_retry_search(stamp, base).into());
+    if let Some(range) = search.advance(log) {
+        return Ok(Original::Unread(range, search));
+    }
+    let is_being_repaired = || log.gaps().iter().any(|gap| !partition.has_written_off(gap.start));
+    match (search.original(batch), base) {
+        (Some(found), _) => {
+            let time = found.contents.max_timestamp;
+            if must_match_time(found.base) && time != batch.contents.max_timestamp {
+                return Ok(Original::Absent);
+            }
+            Ok(Original::At { base: found.base, log_append_time: is_stamped.then_some(time) })
+        }
+        (None, Some(base)) => Ok(without_header(base)),
+        (None, None) if is_being_repaired() => Err(ErrorCode::RequestTimedOut),
+        (None, None) => Ok(Original::Absent),
+    }
+}

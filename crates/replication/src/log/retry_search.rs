@@ -1,0 +1,84 @@
+//! Searches a log for the original of a retry that the producer state no longer remembers.
+//!
+//! # Invariant
+//!
+//! A producer's epochs and sequences rise with its offsets. So the original, if the log has it, is
+//! that producer's newest batch whose stamp is not after the retry's. The search goes back from the
+//! producer's latest batch, in windows that double, and ends at that batch or at the log's start.
+//! It reads one bounded piece at a time, and keeps one header.
+
+use std::ops::Range;
+
+use hawser_model::Offset;
+use hawser_protocol::batch::{BatchHeader, Stamp, Submitted};
+
+use super::Log;
+use super::producers::is_original;
+
+/// How many offsets the first window has.
+const FIRST_WINDOW: u64 = 1024;
+
+#[derive(Debug)]
+pub struct RetrySearch {
+    stamp: Stamp,
+    /// The search goes back no further.
+    floor: Offset,
+    window: Range<Offset>,
+    /// The window has been read up to here.
+    next: Offset,
+    newest: Option<BatchHeader>,
+}
+
+impl Log {
+    /// `base` is the original's offset, if that is known and only its header is wanted.
+    pub fn begin_retry_search(&self, stamp: Stamp, base: Option<Offset>) -> RetrySearch {
+        let latest = base.or_else(|| self.producer(stamp.id)?.latest_batch());
+        let (floor, end) = (base.unwrap_or_default(), latest.map_or(self.end(), |it| it + 1));
+        let window = before(end, FIRST_WINDOW).max(floor)..end;
+        let mut search = RetrySearch { stamp, floor, next: window.start, window, newest: None };
+        if let Some(batches) = self.in_memory(search.window.clone()) {
+            search.take(batches.map(|batch| &batch.header), end);
+        }
+        search
+    }
+}
+
+impl RetrySearch {
+    pub fn stamp(&self) -> Stamp {
+        self.stamp
+    }
+
+    /// The offsets whose headers are wanted next. `None` once the search is over.
+    pub fn advance(&mut self, log: &Log) -> Option<Range<Offset>> {
+        let floor = self.floor.max(log.start());
+        self.next = self.next.max(floor);
+        if self.next >= self.window.end && self.newest.is_none() && self.window.start > floor {
+            let Range { start, end } = self.window;
+            self.window = before(start, (end - start).saturating_mul(2)).max(floor)..start;
+            self.next = self.window.start;
+        }
+        Some(self.next..self.window.end).filter(|rest| !rest.is_empty())
+    }
+
+    /// Takes all the headers from the start of the range that was wanted up to `end`.
+    pub fn take<'a>(&mut self, headers: impl Iterator<Item = &'a BatchHeader>, end: Offset) {
+        let is_no_later = |other: Stamp| {
+            let sequences = other.sequence.zip(self.stamp.sequence);
+            other.id == self.stamp.id
+                && (other.epoch < self.stamp.epoch
+                    || sequences.is_some_and(|(other, own)| !other.is_after(own)))
+        };
+        let candidates = headers.filter(|it| it.contents.producer.is_some_and(is_no_later));
+        self.newest = candidates.last().copied().or(self.newest);
+        self.next = self.next.max(end);
+    }
+
+    /// What the finished search has found.
+    pub fn original(&self, retry: &Submitted) -> Option<BatchHeader> {
+        self.newest.filter(|header| is_original(header, retry))
+    }
+}
+
+fn before(offset: Offset, distance: u64) -> Offset {
+    Offset::new(offset.get().saturating_sub(distance))
+}

@@ -1,0 +1,13 @@
+# A user could fence another's producer, or have its record acknowledged and dropped
+
+Fixed. Lost data. The review's K10.
+
+**How it showed.** A user wrote under an id that it had read in the topic. With a high epoch it stopped the producer. With bytes that collided, the producer was told that its record was stored.
+
+**Cause.** The fingerprint was XXH64, seeded with the public id. Nothing tied an id to a user.
+
+**Fix.** The fingerprint is keyed with a secret in the metadata, and a partition knows an idempotent producer by a keyed hash of its id and user. See [the design](../retries.md).
+
+**Cost.** A metadata record at level 3, and no protection below it. Every idempotent batch is also hashed with SHA-256, which was not measured. With logins, `DescribeProducers` lists the hashed ids.
+
+**Tests.** `a_user_can_neither_fence_anothers_producer_nor_use_up_its_sequence` and `batches_that_were_made_to_collide_are_told_apart_under_the_secret`. Both fail with the binding and the key taken out.

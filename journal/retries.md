@@ -1,0 +1,35 @@
+# Which batch is a retry, and whose producer it is
+
+Date: 2027-01-05. Status: current. It replaces the parts of [what a sequence number proves](producer-sequences.md) about timestamps,
+old retries and expired producers.
+
+## A keyed fingerprint
+
+Requests are decoded on threads that have no metadata, so the key cannot be used there. The records are hashed with SHA-256 instead, and the
+broker's thread keys those 16 bytes with SipHash. The key is the cluster's secret, a metadata record, so it lasts as long as the topics do.
+Deriving it from the node secret was rejected: that is optional, and may be replaced. The old XXH64 hash is still computed, since a
+cluster below level 3 must store it, and retries of such batches must be recognised afterwards.
+
+## Binding an id to a user
+
+We first wanted a keyed tag in the id. An id has 62 bits, of which uniqueness takes 52. With a tag of ten bits, a user could still fence
+60 of 60,000 trucks. Recording the first writer as the owner fails too: an id that is seen in one partition can be claimed in another.
+So nothing is verified. The leader replaces the id in the batch's header with a keyed hash of id and user, and a thief merely becomes another
+producer. The body keeps the client's id, so no checksum is computed again. Transactional batches keep theirs in both places, because markers
+and consumers go by it.
+
+## Timestamps
+
+The same records at sequence 0 with other timestamps are a retry from KafkaJS, and new records from franz-go after a purge. Both can come on the
+same connection, after a success has been sent. A false acknowledgement loses records and a refusal does not, so the doubt goes to the
+refusal, with one exception: the producer's only batch, in a version of Produce that KafkaJS can send.
+
+## Old retries
+
+We had rejected searching the log, since any client can ask for it. But no list in memory is long enough for every crowd, and a client that may
+read can ask for as much work. The search reads at the priority of backfill, a few megabytes at a time. The list stays, as the quick path.
+
+## Clients that keep their epoch
+
+Appending any other batch under a used sequence would let KafkaJS go on at once. It would also double records for sarama, which can pack a retry into
+a batch of another size. So the first such batch is refused, which makes sarama take a new epoch, and only a second one is believed.

@@ -1,0 +1,152 @@
+//! What counts as a retry, and how a producer goes on after a send has failed.
+
+use hawser_protocol::kafka::messages::ProduceRequest;
+
+use crate::stage::*;
+
+const OUT_OF_ORDER: Result<u64, ErrorCode> = Err(ErrorCode::OutOfOrderSequenceNumber);
+/// The newest version of Produce that KafkaJS and aiokafka send.
+const OLD: i16 = 7;
+
+/// Others write on until every earlier producer has expired.
+fn outlast_expiry(sim: &mut Sim, scans: PartitionId) {
+    for second in 0..20 {
+        sim.write(&Parcel::plain(scans, &format!("second {second}")));
+        sim.run_for(seconds(1));
+    }
+}
+
+fn quick_expiry(expired_producers: usize) -> Setup {
+    let mut setup = short_memory(3);
+    (setup.broker.producer_expiry, setup.broker.expired_producers) =
+        (seconds(8), expired_producers);
+    setup
+}
+
+#[test]
+fn equal_records_at_a_restarted_sequence_are_not_taken_for_a_retry() {
+    for (version, earlier_batches) in [(13, 1), (13, 9), (OLD, 2), (OLD, 9)] {
+        let (mut sim, _, mut truck) = three_replicas_in(short_memory(3));
+        let mut restarted = truck;
+        for time in 0..earlier_batches {
+            sim.write(&truck.pack_dated("one parcel passed", time).in_version(version));
+        }
+        let again = restarted.pack_dated("one parcel passed", 100).in_version(version);
+        assert_eq!(sim.write_at(A, &again), OUT_OF_ORDER, "{version}, {earlier_batches}");
+    }
+}
+
+#[test]
+fn a_first_batch_that_an_old_client_stamps_anew_is_still_a_retry() {
+    let (mut sim, _, truck) = three_replicas();
+    let attempts = [1, 2].map(|time| { truck }.pack_dated("scan", time).in_version(OLD));
+    assert_eq!(attempts.map(|it| sim.write_at(A, &it)), [Ok(0), Ok(0)]);
+}
+
+#[test]
+fn a_retry_after_its_producers_expiry_gets_its_offset() {
+    for kept in [0, 100] {
+        let (mut sim, scans, mut truck) = three_replicas_in(quick_expiry(kept));
+        let sent = ["first", "second"].map(|value| truck.pack(value));
+        sent.iter().for_each(|scan| _ = sim.write(scan));
+        outlast_expiry(&mut sim, scans);
+        sim.kill(A, Blackout);
+        start_all(&mut sim);
+
+        assert_eq!(sent.map(|scan| sim.write(&scan)), [0, 1]);
+        assert_eq!(sim.write(&truck.pack("third")), 22);
+    }
+}
+
+#[test]
+fn a_retry_from_long_before_the_last_five_batches_is_found_on_disk() {
+    let (mut sim, scans, mut truck) = three_replicas_in(short_memory(3));
+    let mut restarted = truck;
+    let sent = ["first", "second"].map(|value| truck.pack(value));
+    sent.iter().for_each(|scan| _ = sim.write(scan));
+    write_history(&mut sim, &mut truck, 1100);
+    sim.run_for(seconds(30));
+
+    assert_eq!(sent.map(|scan| sim.write_at(A, &scan)), [Ok(0), Ok(1)]);
+    assert_eq!(sim.write_at(A, &restarted.pack("other")), OUT_OF_ORDER);
+    assert_eq!(sim.end_offset_at(A, scans), Ok(1102));
+}
+
+#[test]
+fn a_client_that_reuses_the_sequence_of_a_stored_batch_is_refused_only_once() {
+    let (mut sim, scans, mut truck) = three_replicas();
+    let write = sim.connect_to(A);
+    let in_doubt = { truck }.pack("in doubt").in_version(OLD);
+    let refused = { truck }.pack("refused").in_version(OLD);
+    let [second, third] = ["second", "third"].map(|value| truck.pack(value).in_version(OLD));
+    sim.write(&in_doubt);
+
+    assert_eq!([write(&mut sim, &refused), write(&mut sim, &refused)], [OUT_OF_ORDER; 2]);
+    sim.checks.expect_out_of_turn(scans, second.stamp());
+    assert_eq!([&second, &second, &third].map(|it| write(&mut sim, it)), [Ok(1), Ok(1), Ok(2)]);
+    assert_eq!(sim.consume(scans), ["in doubt", "second", "third"]);
+}
+
+#[test]
+fn a_client_that_skips_the_sequence_of_a_batch_that_was_too_large_goes_on() {
+    let mut sim = Sim::with_brokers(3);
+    let scans = sim.create_partition_with([A, B, C], &[("max.message.bytes", "1000")]);
+    let mut truck = sim.sender(scans);
+    for (offset, large) in [(0, "x"), (1, "y")] {
+        let (large, small) = (truck.pack(&large.repeat(2000)), truck.pack(large));
+        assert_eq!(sim.write_at(A, &large), Err(ErrorCode::MessageTooLarge));
+        assert_eq!(sim.write_at(A, &small), Err(ErrorCode::NotLeaderOrFollower));
+        sim.checks.expect_out_of_turn(scans, small.stamp());
+        assert_eq!(sim.write_at(A, &small), Ok(offset));
+    }
+}
+
+#[test]
+fn a_batch_in_flight_does_not_overtake_the_pieces_of_one_that_was_too_large() {
+    let mut sim = Sim::with_brokers(3);
+    let scans = sim.create_partition_with([A, B, C], &[("max.message.bytes", "1000")]);
+    let mut truck = sim.sender(scans);
+    let large = { truck }.pack(&"x".repeat(2000));
+    let [piece, behind] = ["piece", "behind"].map(|value| truck.pack(value));
+
+    for _ in 0..2 {
+        assert_eq!(sim.write_at(A, &large), Err(ErrorCode::MessageTooLarge));
+        assert_eq!(sim.write_at(A, &behind), Err(ErrorCode::NotLeaderOrFollower));
+    }
+    assert_eq!([piece, behind].map(|it| sim.write_at(A, &it)), [Ok(0), Ok(1)]);
+}
+
+#[test]
+fn a_retry_gets_its_offset_although_the_topic_no_longer_takes_such_a_batch() {
+    for (name, value) in [("max.message.bytes", "100"), ("cleanup.policy", "compact")] {
+        let (mut sim, scans, mut truck) = three_replicas();
+        let scan = truck.pack(&"x".repeat(200));
+        sim.write(&scan);
+        configure(&mut sim, A, scans, name, value);
+        sim.run_for(seconds(1));
+
+        assert_eq!(sim.write_at(A, &scan), Ok(0));
+        assert!(sim.write_at(A, &truck.pack(&"y".repeat(200))).is_err_and(|it| !it.is_retriable()));
+    }
+}
+
+#[test]
+fn a_retry_is_told_the_append_time_of_its_original() {
+    let mut sim = Sim::with(short_memory(3));
+    let scans =
+        sim.create_partition_with([A, B, C], &[("message.timestamp.type", "LogAppendTime")]);
+    let mut truck = sim.sender(scans);
+    let scan = truck.pack("scan");
+    let append_time = |sim: &mut Sim| {
+        let pending = sim.send(A, &scan);
+        let response = sim.finish::<ProduceRequest>(&pending).unwrap();
+        response.responses[0].partition_responses[0].log_append_time_ms
+    };
+    let original = append_time(&mut sim);
+    assert!(original > 0);
+    assert_eq!(append_time(&mut sim), original);
+
+    write_history(&mut sim, &mut truck, 3);
+    sim.run_for(seconds(30));
+    assert_eq!(append_time(&mut sim), original);
+}
