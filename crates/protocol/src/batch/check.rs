@@ -11,6 +11,7 @@ use bytes::Bytes;
 use hawser_model::Timestamp;
 
 use super::fingerprint::{Digest, Fingerprints};
+use super::invalid::Origin;
 use super::layout::{self, Fields};
 use super::record::{self, Skim, Source};
 use super::{Allowance, Compression, Invalid, PREFIX_BYTES, Submitted};
@@ -92,7 +93,8 @@ fn summarize_compressed(
     allowance: &mut Allowance,
 ) -> Result<Summary, Invalid> {
     let limit = allowance.bytes.min(Allowance::BATCH_BYTES);
-    let (result, bytes) = codec.stream(records, limit, |plain| summarize(plain, fields));
+    let (result, bytes) =
+        codec.stream(records, limit, Origin::Producer, |plain| summarize(plain, fields));
     allowance.bytes = allowance.bytes.saturating_sub(bytes);
     result
 }

@@ -2,17 +2,20 @@
 //!
 //! # Invariant
 //!
-//! Decompression stops at a limit, and holds only one window or one block meanwhile.
+//! Decompression stops at a limit, and holds only one window or one block meanwhile. From a
+//! producer, only what every stock consumer decompresses in full is accepted: one gzip member or
+//! one frame, with no empty block and nothing after it.
 
 use std::borrow::Cow;
 use std::cell::RefCell;
 use std::io::{self, BufReader, Read, Write};
 
+use flate2::bufread::{GzDecoder, MultiGzDecoder};
 use lz4_flex::frame::{BlockSize, FrameEncoder, FrameInfo};
-use zstd::zstd_safe::{DCtx, ResetDirective};
+use zstd::zstd_safe::{self, DCtx, ResetDirective};
 
-use super::Invalid;
 use super::blocks::{Blocks, Lz4, Snappy};
+use super::invalid::{Invalid, Origin};
 
 /// The variants are in the order of Kafka's codec ids.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -25,6 +28,8 @@ pub enum Compression {
     Zstd,
 }
 
+/// Go's decoder refuses a gzip header with a name or a comment that is longer.
+const LONGEST_GZIP_TEXT_BYTES: usize = 511;
 /// The least that one batch counts against the decompression limit, so that many tiny batches are
 /// not free.
 const SETUP_COST_BYTES: usize = 1024;
@@ -66,7 +71,7 @@ impl Compression {
             stream.read_to_end(&mut plain).map_err(|_| Invalid::Compression)?;
             Ok(plain)
         };
-        self.stream(stored, limit, read_all).0
+        self.stream(stored, limit, Origin::Log, read_all).0
     }
 
     /// Lets `consume` read the decompressed bytes, and also returns how many there were. A
@@ -75,6 +80,7 @@ impl Compression {
         self,
         stored: &[u8],
         limit: usize,
+        origin: Origin,
         consume: impl FnOnce(&mut BufReader<Metered>) -> Result<T, Invalid>,
     ) -> (Result<T, Invalid>, usize) {
         if limit == 0 {
@@ -87,19 +93,38 @@ impl Compression {
             let bytes = if failure == Some(Invalid::TooLarge) { limit } else { bytes };
             (failure.map_or(result, Err), bytes.max(SETUP_COST_BYTES))
         };
-        match self {
-            Self::None => run(&mut &*stored),
-            Self::Gzip => run(&mut flate2::bufread::MultiGzDecoder::new(stored)),
-            Self::Snappy => run(&mut Blocks::new(Snappy::new(stored, limit))),
-            Self::Lz4 => match Lz4::new(stored) {
-                Ok(frame) => run(&mut Blocks::new(frame)),
-                Err(invalid) => (Err(invalid), 0),
-            },
+        let outcome = match self {
+            Self::None => Ok(run(&mut &*stored)),
+            Self::Gzip if origin == Origin::Log => Ok(run(&mut MultiGzDecoder::new(stored))),
+            Self::Gzip => Ok(run(&mut GzipMember(GzDecoder::new(stored)))),
+            Self::Snappy => Snappy::new(stored, limit, origin).map(|it| run(&mut Blocks::new(it))),
+            Self::Lz4 => Lz4::new(stored, origin).map(|it| run(&mut Blocks::new(it))),
             Self::Zstd => ZSTD.with_borrow_mut(|context| {
+                // A frame that is broken is left for the decoder to find.
+                let first_frame = || zstd_safe::find_frame_compressed_size(stored).ok();
+                origin.demand(|| first_frame().is_none_or(|bytes| bytes == stored.len()))?;
                 context.reset(ResetDirective::SessionOnly).expect("a session can always be reset");
-                run(&mut zstd::stream::read::Decoder::with_context(stored, context))
+                Ok(run(&mut zstd::stream::read::Decoder::with_context(stored, context)))
             }),
+        };
+        outcome.unwrap_or_else(|invalid| (Err(invalid), 0))
+    }
+}
+
+/// One gzip member, with nothing after it. librdkafka drops the records of any further member.
+struct GzipMember<'a>(GzDecoder<&'a [u8]>);
+
+impl Read for GzipMember<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let read = self.0.read(buffer)?;
+        if read == 0 && !buffer.is_empty() {
+            let texts = self.0.header().into_iter().flat_map(|it| [it.filename(), it.comment()]);
+            let has_long_text = texts.flatten().any(|text| text.len() > LONGEST_GZIP_TEXT_BYTES);
+            if has_long_text || !self.0.get_ref().is_empty() {
+                return Err(io::Error::other(Invalid::Unportable));
+            }
         }
+        Ok(read)
     }
 }
 

@@ -13,6 +13,7 @@ pub enum Invalid {
     Attributes,
     Codec,
     Compression,
+    Unportable,
     TooLarge,
     Count,
     Offsets,
@@ -39,11 +40,29 @@ impl Invalid {
             Self::Attributes => "the batch has an attribute that only a broker may set",
             Self::Codec => "the batch's compression is unknown, or too new for this request",
             Self::Compression => "the records cannot be decompressed",
+            Self::Unportable => {
+                "some consumers could not decompress the records: send one \
+                well-formed frame or gzip member, with no empty block"
+            }
             Self::TooLarge => "the records are too large once decompressed: send smaller batches",
             Self::Count => "the batch does not hold the number of records that it declares",
             Self::Offsets => "the records' offsets must count up from 0 to the batch's last",
             Self::Record => "a record is malformed",
             Self::Producer => "the producer's id, epoch and sequence must be given together",
         }
+    }
+}
+
+/// Where a batch comes from. A log may hold what earlier releases accepted, and must stay readable.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Origin {
+    Producer,
+    Log,
+}
+
+impl Origin {
+    /// Holds a producer's batch to a rule that some consumer relies on.
+    pub fn demand(self, holds: impl FnOnce() -> bool) -> Result<(), Invalid> {
+        if self == Self::Log || holds() { Ok(()) } else { Err(Invalid::Unportable) }
     }
 }

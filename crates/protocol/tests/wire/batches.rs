@@ -85,6 +85,62 @@ fn lz4_is_read_with_every_option_that_java_knows_in_the_memory_that_it_needs() {
     assert_eq!(check(compressed(frame.block_mode(BlockMode::Linked))), Err(Invalid::Compression));
 }
 
+/// The same records in framings that our decoders read, and some stock consumer does not.
+fn unportable_framings(records: &[u8]) -> Vec<(Compression, Vec<u8>)> {
+    let (first, second) = records.split_at(20);
+    let gzip = |builder: flate2::GzBuilder, part: &[u8]| {
+        let mut encoder = builder.write(Vec::new(), Default::default());
+        encoder.write_all(part).unwrap();
+        encoder.finish().unwrap()
+    };
+    let member = |part| gzip(flate2::GzBuilder::new(), part);
+    let frame = |part| zstd::bulk::compress(part, 0).unwrap();
+    let lz4 = |blocks: &[&[u8]], end: u32| {
+        let mut frame = b"\x04\x22\x4d\x18\x60\x40\x82".to_vec();
+        blocks.iter().for_each(|it| frame.extend([&(it.len() as u32).to_le_bytes(), *it].concat()));
+        [frame, end.to_le_bytes().into()].concat()
+    };
+    let xerial = |version: u32, parts: &[&[u8]]| {
+        let mut stream = [b"\x82SNAPPY\0", &version.to_be_bytes()[..], b"\0\0\0\x01"].concat();
+        for block in parts.iter().map(|it| snap::raw::Encoder::new().compress_vec(it).unwrap()) {
+            stream.extend([&(block.len() as u32).to_be_bytes(), &block[..]].concat());
+        }
+        stream
+    };
+    let block = lz4_flex::block::compress;
+    let at = records.iter().position(|&byte| byte == b'x').unwrap() + 10;
+    // One literal, a match of four bytes, and only one more literal.
+    let short_end = b"\x10x\x01\0\x10x";
+    vec![
+        (Compression::Gzip, [member(first), member(second)].concat()),
+        (Compression::Gzip, [member(records), member(b"")].concat()),
+        (Compression::Gzip, gzip(flate2::GzBuilder::new().comment([b'c'; 512]), records)),
+        (
+            Compression::Lz4,
+            lz4(&[&block(&records[..at]), short_end, &block(&records[at + 6..])], 0),
+        ),
+        (Compression::Lz4, lz4(&[&block(first), b"\0", &block(second)], 0)),
+        (Compression::Lz4, lz4(&[&block(records)], 1 << 31)),
+        (Compression::Snappy, xerial(0, &[records])),
+        (Compression::Snappy, xerial(1, &[first, b"", second])),
+        (Compression::Zstd, [frame(first), frame(second)].concat()),
+    ]
+}
+
+#[test]
+fn what_some_consumer_cannot_decompress_is_refused_but_is_still_read_from_a_log() {
+    let plain = on_the_wire(&scans(Compression::None));
+    let (head, records) = plain.split_at(at::RECORDS);
+    for (number, (codec, stored)) in unportable_framings(records).into_iter().enumerate() {
+        let mut bytes = [head, &stored].concat();
+        bytes[at::ATTRIBUTES + 1] = codec as u8;
+        let bytes = resealed(bytes);
+
+        assert_eq!(check(bytes.clone()).err(), Some(Invalid::Unportable), "framing {number}");
+        assert_eq!(keys(&Batch::parse_all(bytes.into()).unwrap()[0]).len(), 3, "framing {number}");
+    }
+}
+
 #[test]
 fn each_false_field_in_a_header_is_detected() {
     let two = [on_the_wire(&scans(Compression::None)), on_the_wire(&scans(Compression::None))];
