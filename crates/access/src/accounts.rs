@@ -10,11 +10,9 @@ use std::fmt;
 use std::sync::Arc;
 
 use hawser_model::metadata::{Access, Credential, ScramHash};
-use x509_cert::Certificate;
-use x509_cert::der::Decode;
 
 use crate::scram::{self, SaltedPassword, USUAL_ITERATIONS};
-use crate::{Proof, Random, Secret, User};
+use crate::{Proof, Random, Secret, User, subject};
 
 /// What a node's configuration adds to the accounts in the cluster's metadata: the super users, and
 /// the admin's password.
@@ -59,9 +57,11 @@ impl Accounts {
     /// The user of a certificate that TLS has already verified. As in Kafka, the user's name is the
     /// certificate's subject.
     pub fn certified(&self, certificate: &[u8]) -> Option<User> {
-        let subject =
-            Certificate::from_der(certificate).ok()?.tbs_certificate().subject().to_string();
-        (!subject.is_empty()).then(|| self.user(&subject, Proof::Certificate))
+        let name = subject::name_in(certificate)?;
+        let was_super =
+            subject::former_spelling(&name).is_some_and(|it| self.super_users.contains(&it));
+        let user = self.user(&name, Proof::Certificate);
+        Some(User { is_super: user.is_super || was_super, ..user })
     }
 
     /// Checks a password that was sent in the clear. This is slow on purpose. If the user has

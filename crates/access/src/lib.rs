@@ -10,6 +10,7 @@ mod rights;
 pub mod sasl;
 pub mod scram;
 mod secret;
+mod subject;
 mod user;
 
 pub use accounts::{Accounts, Refused};

@@ -13,7 +13,7 @@ use hawser_model::metadata::{Access, Acl, Grants, Matching, Operation, Permissio
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::admin::Rejection;
 
-use crate::User;
+use crate::{User, subject};
 
 /// A user's rights under the ACLs as they were when this value was made. It is cheap to clone.
 #[derive(Clone, Debug)]
@@ -23,8 +23,8 @@ pub struct Rights(Option<Arc<Limits>>);
 struct Limits {
     user: Arc<str>,
     host: IpAddr,
-    /// The ACLs that name this user, and those that name the wildcard user.
-    grants: [Option<Arc<Grants>>; 2],
+    /// The ACLs that name this user, in either spelling, and those that name the wildcard user.
+    grants: [Option<Arc<Grants>>; 3],
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -48,7 +48,9 @@ impl Rights {
 
     /// The rights that the ACLs alone give, even if the user is a super user.
     pub fn granted(user: &Arc<str>, host: IpAddr, access: &Access) -> Self {
-        let grants = [user, Acl::WILDCARD].map(|name| access.grants(name).cloned());
+        let former = subject::former_spelling(user);
+        let names = [Some(&**user), former.as_deref(), Some(Acl::WILDCARD)];
+        let grants = names.map(|name| access.grants(name?).cloned());
         Self(Some(Arc::new(Limits { user: Arc::clone(user), host, grants })))
     }
 
@@ -264,6 +266,17 @@ mod tests {
         assert!(!truck.allows(Write, Topic("bills")));
         assert!(!truck.allows(Write, Topic("bills-eu")));
         assert!(truck.allows(Read, Topic("bills-eu")));
+    }
+
+    #[test]
+    fn a_certificate_is_denied_in_kafkas_spelling_and_in_that_of_earlier_releases() {
+        let kafkas = "2.5.4.5=#13023137,CN=truck";
+        for denied in [kafkas, "SERIALNUMBER=17,CN=truck"] {
+            let mut access = Access::default();
+            access.apply(&AccessChange::AddAcl(acl(Allow, "*", Write, "scans")));
+            access.apply(&AccessChange::AddAcl(acl(Deny, denied, All, "scans")));
+            assert!(!Rights::granted(&kafkas.into(), HERE, &access).allows(Write, Topic("scans")));
+        }
     }
 
     #[test]
