@@ -288,6 +288,10 @@ impl Broker {
         if affected.controllers {
             controller.forget_referrals();
             out.push(Effect::Controllers(view.cluster.controllers().to_vec()));
+            // While a broker's id is listed, the list's address stands in for the broker's own.
+            for broker in view.cluster.brokers() {
+                out.push(Effect::Locate { node: broker.id, address: broker.peer.clone() });
+            }
         }
         if affected.quotas {
             out.push(Effect::Limit(view.cluster.quotas().clone()));

@@ -139,6 +139,11 @@ impl Controller {
         let wake = self.quorum.advance(now, out);
         let listed = self.quorum.image().cluster.controllers();
         if listed != self.announced && !listed.is_empty() {
+            let unlisted =
+                self.announced.iter().filter(|it| listed.iter().all(|new| new.id != it.id));
+            // While a broker's id was listed, the list's address stood in for the broker's own.
+            let brokers = unlisted.filter_map(|it| self.quorum.image().cluster.broker(it.id));
+            out.extend(brokers.map(|it| Effect::Locate { node: it.id, address: it.peer.clone() }));
             self.announced = listed.to_vec();
             out.insert(0, Effect::Controllers(listed.to_vec()));
         }

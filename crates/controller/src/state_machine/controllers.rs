@@ -43,6 +43,15 @@ pub fn add_controller(
         let why = format!("controller {id} is listed at {peer}; remove it first");
         return reject(ErrorCode::DuplicateVoter, why);
     }
+    let is_listed = pending.cluster().controllers().iter().any(|it| it.id == id);
+    if let Some(broker) = pending.cluster().broker(id).filter(|it| it.peer != *peer && !is_listed) {
+        let why = format!(
+            "node {id} is a broker at {}, and a node has one peer address; give that address, or \
+             another id",
+            broker.peer
+        );
+        return reject(ErrorCode::InvalidRequest, why);
+    }
     if pending.cluster().controllers().contains(&Controller::voter(id, peer.clone())) {
         return Ok(remark(format!("Controller {id} is a voter already.")));
     }

@@ -148,6 +148,8 @@ fn a_change_that_is_unsafe_is_refused() {
     assert!(refusal(&mut world, Operation::RemoveController(A)).contains("no controller"));
     let twin = Operation::AddController(NodeId::new(7), peer_address(FIRST));
     assert!(refusal(&mut world, twin).contains("is listed at"));
+    let slip = Operation::AddController(A, peer_address(NodeId::new(7)));
+    assert!(refusal(&mut world, slip).contains("is a broker at"));
 
     let (second, third) = (grow(&mut world), grow(&mut world));
     world.kill(third);
