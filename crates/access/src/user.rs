@@ -35,6 +35,11 @@ impl User {
         Self { name: "ANONYMOUS".into(), proof: Proof::Nothing, is_super: true }
     }
 
+    /// Whether the node's configuration alone says who this is and what it may do.
+    pub fn needs_no_metadata(&self) -> bool {
+        self.is_super && !matches!(self.proof, Proof::Password { .. })
+    }
+
     /// Whether the password that this user logged in with has been changed or removed since.
     pub fn is_revoked(&self, access: &Access) -> bool {
         let Proof::Password { created, credential } = &self.proof else { return false };

@@ -14,6 +14,7 @@ use hawser_protocol::peer::Message;
 use hawser_protocol::peer::control::{FromBroker, FromController};
 use hawser_protocol::peer::status_query::Extent;
 
+use crate::access_watch::AccessWatch;
 use crate::config::Config;
 use crate::coordinators::Coordinators;
 use crate::env::Shared;
@@ -34,6 +35,7 @@ pub struct Broker {
     replicas: ReplicaManager,
     coordinators: Coordinators,
     requests: Requests,
+    access_watch: AccessWatch,
 }
 
 impl Broker {
@@ -43,6 +45,7 @@ impl Broker {
             replicas: ReplicaManager::default(),
             coordinators: Coordinators::new(config.producer_id_key),
             requests: Requests::new(config.boot),
+            access_watch: AccessWatch::default(),
             shared: Shared::new(config, now),
         }
     }
@@ -67,6 +70,8 @@ impl Broker {
         if self.shared.view.clock.take_tick() {
             self.tick();
         }
+        self.access_watch.review(&self.shared.view, &mut self.shared.out);
+        self.requests.doubt_rights(self.access_watch.is_in_doubt());
         self.settle();
         self.advance_phase();
         self.settle();
@@ -85,6 +90,9 @@ impl Broker {
                 self.with_requests(|it, cx| it.serve(cx, id, request))
             }
             Event::Disconnected(connection) => self.requests.disconnect(env.out, connection),
+            Event::Ask { id, .. } if self.access_watch.is_in_doubt() => {
+                env.out.push(Effect::Answer { id, reply: None })
+            }
             Event::Ask { id, rights, request } => operator::ask(env, id, &rights, request),
             Event::Message { from, message } => self.receive(from, message),
             Event::PeerDown(node) => env.controller.lose(node),
@@ -115,6 +123,9 @@ impl Broker {
             Message::RangeReply(reply) => replicas.take_range_reply(env.view, reply),
             Message::Transaction(message) => {
                 self.coordinators.receive(env, replicas, from, message)
+            }
+            Message::AccessVersion(theirs) => {
+                self.access_watch.take_report(env.view, env.out, from, theirs)
             }
             Message::Ping => env.out.send(from, Message::Pong),
             Message::Pong => self.coordinators.end_ping(env.out, from),
@@ -234,6 +245,7 @@ impl Broker {
                 if let Some(time) = time.filter(|it| it.asked.boot == own_boot) {
                     view.clock.hear(time);
                 }
+                self.access_watch.hear_from_controller(committed);
                 if controller.hear_from_active(view, out, from) {
                     self.replicas.report_everything();
                 }

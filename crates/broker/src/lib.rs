@@ -16,6 +16,7 @@
 //! | lent to all | `env`: the `view`, the `outbox` and the `controller_link` | `MetadataCache`, `BrokerLifecycleManager` |
 //! | plain data | `waiter`, `event`, `config`, `metrics` | |
 
+mod access_watch;
 pub mod admission;
 mod backfills;
 mod broker;

@@ -74,6 +74,11 @@ impl Requests {
         fetch::close_sessions(out, &mut self.fetches, connection);
     }
 
+    /// While the users and ACLs are in doubt, nobody whose rights come from them is served.
+    pub fn doubt_rights(&mut self, is_in_doubt: bool) {
+        self.connections.are_rights_in_doubt = is_in_doubt;
+    }
+
     pub fn serve(&mut self, cx: &mut Context, id: RequestId, request: Request) {
         // Responses leave in order, and a client that has lost its coordinator cannot commit until it
         // has this one. So it is not kept behind a Fetch that waits for records.

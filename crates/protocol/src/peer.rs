@@ -18,6 +18,7 @@ pub mod transaction;
 pub use frame::{BadFrame, Greeting, Hello, Unsendable};
 
 use bytes::Bytes;
+use hawser_model::metadata::AccessVersion;
 
 #[derive(Clone, Debug)]
 pub enum Message {
@@ -36,6 +37,9 @@ pub enum Message {
     /// Asks a broker for a [`Pong`](Self::Pong), to learn whether it is running.
     Ping,
     Pong,
+    /// The version of the sender's users and ACLs. A broker sends it to the others while it hears
+    /// no controller, and in answer to an earlier version.
+    AccessVersion(AccessVersion),
 }
 
 /// A class of traffic. Each has its own connection, so that none queues behind another.
@@ -55,7 +59,7 @@ impl Message {
             Self::Pull(_) | Self::Feed(_) | Self::BacklogReport(_) | Self::Transaction(_) => {
                 Channel::Live
             }
-            Self::Ping | Self::Pong => Channel::Live,
+            Self::Ping | Self::Pong | Self::AccessVersion(_) => Channel::Live,
             Self::RangeRequest(_) | Self::RangeReply(_) => Channel::Bulk,
         }
     }
@@ -80,6 +84,7 @@ hawser_format::schema! {
         9 StatusQuery(message: status_query::Message),
         10 Ping,
         11 Pong,
+        15 AccessVersion(version: AccessVersion) [since 3],
     }
     enum Channel { 0 Control, 1 Live, 2 Bulk }
 }

@@ -18,6 +18,7 @@ use crate::event::ConnectionId;
 #[derive(Default)]
 pub struct Connections {
     open: Map<ConnectionId, Connection>,
+    pub are_rights_in_doubt: bool,
 }
 
 pub struct Connection {
@@ -37,11 +38,14 @@ impl Connections {
         self.open.remove(&id);
     }
 
-    /// A connection and its current rights. `None` if the connection has closed or its login has
-    /// been revoked, in which case it may make no more requests.
+    /// A connection and its current rights. `None` if the connection has closed, or if its login has
+    /// been revoked or may have been. Then it may make no more requests.
     pub fn review(&mut self, id: ConnectionId, access: &Access) -> Option<(&Connection, Rights)> {
         let connection = self.open.get_mut(&id)?;
         let Connection { client, user, rights, .. } = connection;
+        if self.are_rights_in_doubt && !user.needs_no_metadata() {
+            return None;
+        }
         if rights.as_ref().is_none_or(|(version, _)| *version != access.version()) {
             *rights = Rights::of(user, *client, access).map(|it| (access.version(), it));
         }

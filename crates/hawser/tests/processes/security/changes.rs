@@ -6,7 +6,7 @@ use anyhow::Result;
 use hawser_harness::{Cluster, run, wait_until};
 use hawser_model::metadata::Operation::*;
 use hawser_protocol::kafka::messages::fetch_request::{FetchPartition, FetchTopic};
-use hawser_protocol::kafka::messages::{FetchRequest, MetadataRequest};
+use hawser_protocol::kafka::messages::{ApiVersionsRequest, FetchRequest, MetadataRequest};
 
 use super::{Locked, http, name, on_topic, one_broker, password, scan, with};
 use crate::client::Connection;
@@ -83,6 +83,26 @@ fn a_fetch_that_waits_is_answered_under_the_rights_that_are_left() -> Result<()>
     assert_eq!(write(&mut admin)?, 0);
 
     assert_eq!(truck.receive::<FetchRequest>(12)?.responses[0].partitions[0].error_code, DENIED);
+    locked.finish()
+}
+
+#[test]
+fn a_broker_that_hears_no_other_node_stops_serving_users_who_may_have_been_shut_out() -> Result<()>
+{
+    let locked = Locked::with_truck(Cluster::builder().controllers(1))?;
+    let mut admin = locked.log_in("admin")?;
+    let list = with!(MetadataRequest { topics: None });
+    let is_served = || locked.log_in("truck").unwrap().call(&list, 12).is_ok();
+    assert!(is_served());
+
+    [1001, 2, 3].into_iter().try_for_each(|id| locked.cluster.pause(id))?;
+    wait_until("the truck to be turned away", || !is_served())?;
+    admin.call(&ApiVersionsRequest::default(), 0)?;
+
+    // Now most brokers agree that the controller is down, so nothing can have changed.
+    locked.cluster.resume(2)?;
+    wait_until("the truck to be served again", is_served)?;
+    [1001, 3].into_iter().try_for_each(|id| locked.cluster.resume(id))?;
     locked.finish()
 }
 
