@@ -10,6 +10,7 @@ mod late_writes;
 mod markers;
 mod outputs;
 mod pings;
+mod replay;
 mod shard;
 mod topics;
 

@@ -28,6 +28,9 @@ pub struct Settings {
     pub memory_bytes: usize,
     /// The tombstones of a group's offsets are written in batches of about this size.
     pub tombstone_batch_bytes: usize,
+    /// The batches that an operator has given up because no build can read them, each as
+    /// `TOPIC-PARTITION@OFFSET`.
+    pub skipped_batches: Vec<String>,
 }
 
 impl Default for Settings {
@@ -44,6 +47,7 @@ impl Default for Settings {
             transactional_id_expiry: WEEK,
             memory_bytes: 128 << 20,
             tombstone_batch_bytes: 1 << 20,
+            skipped_batches: Vec::new(),
         }
     }
 }

@@ -34,7 +34,8 @@ use overtaken::{Overtaken, OvertakenBatch};
 pub use producer::{Producer, Verdict};
 use producer_table::ProducerTable;
 pub use rebuild::Rebuild;
-use transactions::{Aborted, Transactions};
+use transactions::Aborted;
+pub use transactions::Transactions;
 pub use transfer::{Incoming, Transfer};
 
 /// A new full state is saved once the deltas exceed this multiple of the last one's size.

@@ -10,15 +10,16 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use hawser_coordinator::{Context, Entry, Output, Reply, Ticket, Unreadable};
+use hawser_coordinator::{Context, Entry, Output, Reply, Ticket};
 use hawser_model::metadata::Partition;
 use hawser_model::{Offset, ReplicaId};
-use hawser_protocol::batch::{self, Batch, up_to_bytes};
+use hawser_protocol::batch::{Batch, up_to_bytes};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_replication::Log;
 use hawser_storage::Priority;
 
 use super::outputs::{Held, Outputs};
+use super::replay::replay;
 use super::topics::{Creation, Kind, partition_at, partitions_led};
 use crate::disks::Query;
 use crate::env::Env;
@@ -132,7 +133,7 @@ impl<M: Kind> Shards<M> {
         let Some(Leading { log, .. }) = shard.leading(host.replicas) else { return };
         match (task, outcome) {
             (ShardTask::Load(..), Outcome::Read(chunk)) => {
-                if shard.replay(log, &chunk.batches) {
+                if shard.replay(env.view, log, &chunk.batches) {
                     shard.load(env, host, chunk.range.end);
                 }
             }
@@ -230,7 +231,7 @@ impl<M: Kind> Shard<M> {
             self.run(env, host, None, M::resume);
         } else if let Some(chunk) = log.in_memory(rest.clone()).map(first_chunk) {
             let end = chunk.last().expect("the range is not empty").header.end();
-            if self.replay(log, &chunk) {
+            if self.replay(env.view, log, &chunk) {
                 self.load_after(env, PAUSE_BETWEEN_CHUNKS, end);
             }
         } else {
@@ -245,31 +246,11 @@ impl<M: Kind> Shard<M> {
         env.out.set_timer(env.view.now() + pause, task);
     }
 
-    /// Applies batches to the shard's state. Returns false if a batch cannot be decoded, which
-    /// stops the load.
-    fn replay(&mut self, log: &Log, batches: &[Batch]) -> bool {
-        let (machine, transactions) = (&mut self.machine, &log.producer_state().transactions);
-        let mut replay = |batch: &Batch| -> Result<(), Unreadable> {
-            // The producer state knows how a transaction ended, even if an unclean election lost
-            // its marker.
-            match Entry::from_batch(batch)? {
-                Entry::Transactional(producer, records) => {
-                    match transactions.outcome_at(producer.id, batch.header.base) {
-                        Some(batch::Outcome::Commit) => machine.replay(&Entry::Records(records)),
-                        Some(batch::Outcome::Abort) => Ok(()),
-                        None => machine.replay(&Entry::Transactional(producer, records)),
-                    }
-                }
-                entry => machine.replay(&entry),
-            }
-        };
-        batches.iter().all(|batch| {
-            let (topic, index, offset) = (M::TOPIC, self.id.index, batch.header.base);
-            let complain =
-                |error: &_| tracing::error!(topic, index, %offset, "the coordinator cannot load its partition, because this build cannot read a record in it: {error}. \
-                     The record is intact and is left as it is. Run the build that wrote it, or a later one");
-            replay(batch).inspect_err(complain).is_ok()
-        })
+    /// Applies batches to the shard's state. Returns false if the load cannot go on.
+    fn replay(&mut self, view: &View, log: &Log, batches: &[Batch]) -> bool {
+        let skipped = &view.config.settings.coordinator.skipped_batches;
+        let transactions = &log.producer_state().transactions;
+        batches.iter().all(|it| replay(&mut self.machine, self.id.index, transactions, skipped, it))
     }
 
     fn set_wake_timer(&mut self, env: &mut Env) {

@@ -76,6 +76,7 @@ keys! {
     broker.coordinator.max_transaction_timeout,
     broker.coordinator.transactional_id_expiry,
     broker.coordinator.memory_bytes,
+    broker.coordinator.skipped_batches,
     controller.default_partitions,
     controller.default_replication_factor,
     controller.max_topics,
