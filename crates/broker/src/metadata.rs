@@ -41,6 +41,7 @@ impl Affected {
             Record::Genesis(_)
             | Record::FeatureLevel(_)
             | Record::Secret(_)
+            | Record::TopicDefaults(_)
             | Record::Access(_)
             | Record::Throttle(_) => {}
             Record::Controllers(_) => self.controllers = true,

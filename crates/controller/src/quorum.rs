@@ -39,6 +39,7 @@ use self::message::Body;
 use self::raft::Raft;
 use self::timer::ElectionTimer;
 use self::voters::ReportedMembers;
+use crate::heard::{HeardController, HeardControllers};
 use crate::image::MetadataImage;
 use crate::membership::Membership;
 use crate::store::Stored;
@@ -71,6 +72,8 @@ pub struct Quorum {
     next_tick: Instant,
     next_warning: Instant,
     snapshot_bytes: u64,
+    /// Those in our own file, which we tell the other controllers.
+    topic_defaults: BTreeMap<String, String>,
     /// Of the latest message that we sent as a leader, in any term.
     serial: u64,
     next_slow_handover: Instant,
@@ -112,6 +115,7 @@ impl Quorum {
             next_tick: now,
             next_warning: now + WARNING_INTERVAL,
             snapshot_bytes: settings.snapshot_bytes,
+            topic_defaults: settings.topic_defaults.clone(),
             serial: 0,
             next_slow_handover: now,
             humbled_until: now,
@@ -151,12 +155,17 @@ impl Quorum {
             .collect()
     }
 
-    /// This controller and those that are not missing, with the feature levels that each supports.
-    pub fn heard(&self, now: Instant) -> Vec<(NodeId, FeatureLevels)> {
+    /// This controller and those that are not missing.
+    pub fn heard(&self, now: Instant) -> HeardControllers {
         let missing = self.missing(now);
-        let others = self.peers().filter(|id| !missing.contains(id));
-        let others = others.filter_map(|id| Some((id, self.links.get(&id)?.their_levels?)));
-        others.chain([(self.raft.id(), FeatureLevels::SUPPORTED)]).collect()
+        let others = self.peers().filter(|id| !missing.contains(id)).filter_map(|id| {
+            let link = self.links.get(&id)?;
+            let topic_defaults = link.their_topic_defaults.clone();
+            Some(HeardController { id, levels: link.their_levels?, topic_defaults })
+        });
+        let (id, levels) = (self.raft.id(), FeatureLevels::SUPPORTED);
+        let topic_defaults = Some(self.topic_defaults.clone());
+        others.chain([HeardController { id, levels, topic_defaults }]).collect()
     }
 
     pub fn refusal(&self) -> Option<&str> {
@@ -326,7 +335,12 @@ impl Quorum {
     fn seal(&self, to: NodeId, body: Body) -> Effect {
         let unused = Link::new(self.boot);
         let (link, cluster) = (self.links.get(&to).unwrap_or(&unused), &self.image.cluster);
-        let bytes = link.seal(cluster.metadata_log_id(), body, cluster.feature_level());
+        let bytes = link.seal(
+            cluster.metadata_log_id(),
+            body,
+            &self.topic_defaults,
+            cluster.feature_level(),
+        );
         Effect::Send { to, message: Message::Quorum(bytes) }
     }
 }

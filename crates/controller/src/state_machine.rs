@@ -44,6 +44,7 @@ mod status;
 #[cfg(test)]
 mod tests;
 mod time;
+mod topic_defaults;
 mod topics;
 mod unclean;
 
@@ -60,7 +61,6 @@ use self::balance::Balancer;
 pub use self::brokers::Admission;
 use self::brokers::Sessions;
 use self::disks::Disks;
-pub use self::features::HeardControllers;
 use self::limits::record_configs;
 use self::operations::Operator;
 pub use self::pending::PendingImage;
@@ -69,6 +69,7 @@ use self::repair::Repair;
 use self::reporter::EventText;
 use self::status::StatusSources;
 pub use self::time::Clocks;
+use crate::heard::HeardControllers;
 use crate::image::{Decisions, MetadataImage};
 use crate::notes::Note;
 use crate::served::{self, is_harmless_to_repeat};
@@ -119,7 +120,7 @@ impl StateMachine {
             pending.record(Record::Genesis(metadata_log_id));
             pending.record(Record::FeatureLevel(FeatureLevel::NEWEST));
         }
-        topics::refresh_defaults(&mut pending);
+        topic_defaults::record_first(&mut pending);
         pending.refresh_racks(placement::usable_brokers(&pending));
         if image.resumed().is_some_and(|resumed| resumed.index + 1 == image.applied.index) {
             pending.log_event(EventText::metadata_salvaged());
@@ -303,7 +304,12 @@ impl StateMachine {
     pub fn status(&self, heard: &HeardControllers) -> Status {
         let Self { pending, progress, repair, .. } = self;
         let features = features::feature_status(pending.cluster(), heard);
-        StatusSources { pending, progress, repair }.status(self.clocks.status(), features)
+        let status =
+            StatusSources { pending, progress, repair }.status(self.clocks.status(), features);
+        Status {
+            other_topic_defaults: topic_defaults::differing(pending.cluster(), heard),
+            ..status
+        }
     }
 
     /// The metadata as it will be once all that was decided is committed. Nothing in it may be told

@@ -59,6 +59,7 @@ schema! {
         10 Access(change: Box<AccessChange>),
         11 FeatureLevel(level: FeatureLevel),
         12 Secret(secret: ClusterSecret) [since 3],
+        13 TopicDefaults(configs: BTreeMap<String, String>) [since 3],
     }
 }
 

@@ -105,3 +105,23 @@ impl Default for TopicSettings {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn altering_one_config_leaves_what_a_topic_took_from_earlier_defaults() {
+        let config = |name: &str, value: &str| [(name.to_owned(), value.to_owned())].into();
+        let earlier = TopicSettings::default().overridden(config("retention.ms", "-1")).unwrap();
+        let topic = earlier.overridden(config("segment.ms", "5")).unwrap();
+
+        let defaults = TopicSettings::default();
+        let altered = topic.altered(config("segment.bytes", "7"), &defaults).unwrap();
+
+        assert_eq!(
+            altered.retention,
+            Retention { age: None, segment_bytes: 7, ..defaults.retention }
+        );
+    }
+}

@@ -7,6 +7,8 @@
 //! no longer honour, is never counted after the restart is known; and a report is never older
 //! than the run that reads it.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use hawser_model::{FeatureLevel, FeatureLevels, Instant, MetadataLogId, Nonce};
 use rand::Rng;
@@ -21,6 +23,8 @@ pub struct Envelope {
     pub body: Body,
     /// The feature levels that the sender supports.
     levels: FeatureLevels,
+    /// Those in the sender's own file.
+    topic_defaults: Option<BTreeMap<String, String>>,
 }
 
 /// Our end of the link with one other controller.
@@ -30,6 +34,7 @@ pub struct Link {
     their_boot: Option<Nonce>,
     their_token: Option<Nonce>,
     pub their_levels: Option<FeatureLevels>,
+    pub their_topic_defaults: Option<BTreeMap<String, String>>,
     pub last_heard: Option<Instant>,
 }
 
@@ -50,6 +55,7 @@ impl Link {
             their_boot: None,
             their_token: None,
             their_levels: None,
+            their_topic_defaults: None,
             last_heard: None,
         }
     }
@@ -58,11 +64,13 @@ impl Link {
         &self,
         metadata_log_id: Option<MetadataLogId>,
         body: Body,
+        topic_defaults: &BTreeMap<String, String>,
         level: FeatureLevel,
     ) -> Bytes {
         let (boot, token, echo) = (self.our_boot, self.our_token, self.their_token);
+        let (levels, topic_defaults) = (FeatureLevels::SUPPORTED, Some(topic_defaults.clone()));
         let envelope =
-            Envelope { boot, token, echo, metadata_log_id, body, levels: FeatureLevels::SUPPORTED };
+            Envelope { boot, token, echo, metadata_log_id, body, levels, topic_defaults };
         hawser_format::encode(&envelope, level)
     }
 
@@ -83,6 +91,7 @@ impl Link {
             return Admission::Stale;
         }
         (self.last_heard, self.their_levels) = (Some(now), Some(envelope.levels));
+        self.their_topic_defaults.clone_from(&envelope.topic_defaults);
         Admission::Accepted
     }
 }
@@ -91,5 +100,6 @@ hawser_format::schema! {
     struct Envelope {
         0 boot: Nonce, 1 token: Nonce, 2 echo: Option<Nonce>,
         3 metadata_log_id: Option<MetadataLogId>, 4 body: Body, 5 levels: FeatureLevels,
+        6 topic_defaults: Option<BTreeMap<String, String>> [since 3, ignorable],
     }
 }

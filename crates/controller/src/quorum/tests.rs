@@ -94,7 +94,7 @@ fn no_sequence_of_messages_makes_a_controller_panic() {
             quorum.receive(
                 now,
                 from,
-                &links[&from].seal(None, body, FeatureLevel::NEWEST),
+                &links[&from].seal(None, body, &Default::default(), FeatureLevel::NEWEST),
                 &mut out,
             );
             if quorum.leading_term().is_some() && rng.random() {

@@ -10,10 +10,10 @@ use hawser_model::metadata::{Address, Controller, ControllerState, Record};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::admin::Plan;
 
-use super::features::HeardControllers;
 use super::outcome::{Outcome, reject, remark};
 use super::pending::PendingImage;
 use super::reporter::EventText;
+use crate::heard::HeardControllers;
 
 pub fn record_controllers(pending: &mut PendingImage, mut controllers: Vec<Controller>) {
     let changing = controllers.iter().filter(|it| it.state != ControllerState::Voter);
@@ -73,7 +73,7 @@ pub fn remove_controller(
     let others = pending.cluster().controllers().iter().filter(|it| it.id != id);
     let voters = others.filter(|it| it.state == ControllerState::Voter).map(|it| it.id.get());
     let (missing, running): (Vec<_>, Vec<_>) =
-        voters.partition(|&id| heard.iter().all(|it| it.0.get() != id));
+        voters.partition(|&id| heard.iter().all(|it| it.id.get() != id));
     if running.len() <= missing.len() {
         let why = match missing.is_empty() {
             true => format!("controller {id} is the only voter; add another first"),

@@ -8,20 +8,17 @@
 //! downgraded all the same cannot read the log, and stops. The level never falls.
 
 use hawser_model::metadata::{Cluster, Record};
-use hawser_model::{FeatureLevel, FeatureLevels, NodeId};
+use hawser_model::{FeatureLevel, FeatureLevels};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::admin::{FeatureStatus, Plan};
 
 use super::outcome::{Outcome, reject, remark};
 use super::pending::PendingImage;
-use super::topics::refresh_defaults;
-
-/// The controllers that the quorum has heard from lately, this one included, with the feature
-/// levels that each supports.
-pub type HeardControllers = Vec<(NodeId, FeatureLevels)>;
+use super::topic_defaults;
+use crate::heard::HeardControllers;
 
 pub fn feature_status(cluster: &Cluster, heard: &HeardControllers) -> FeatureStatus {
-    let levels_of = |id| heard.iter().find(|it| it.0 == id).map(|it| it.1);
+    let levels_of = |id| heard.iter().find(|it| it.id == id).map(|it| it.levels);
     FeatureStatus {
         level: cluster.feature_level(),
         controllers: cluster.controllers().iter().map(|it| (it.id, levels_of(it.id))).collect(),
@@ -53,8 +50,7 @@ pub fn raise_feature_level(
     }
     if !dry_run {
         pending.record(Record::FeatureLevel(level));
-        // The controller's configuration may have a default for a topic config of the new level.
-        refresh_defaults(pending);
+        topic_defaults::record_first(pending);
     }
     Ok(remark(format!(
         "The feature level rises from {} to {level}. Builds that do not support it can no longer \

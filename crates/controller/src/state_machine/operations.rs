@@ -15,7 +15,7 @@ use super::balance::{Tolerance, even_out_everything};
 use super::controllers::{add_controller, remove_controller};
 use super::disks::Disks;
 use super::drain::{drain, known_places, remove_broker, remove_disk, undrain};
-use super::features::{HeardControllers, raise_feature_level};
+use super::features::raise_feature_level;
 use super::index::place;
 use super::leadership::elect_preferred;
 use super::mover::{Mover, Queue, cancel_move, plan_of, target_places};
@@ -27,8 +27,10 @@ use super::relief::relieve_filling_disks;
 use super::reporter::EventText;
 use super::spread::restore_spread;
 use super::time::Clocks;
+use super::topic_defaults;
 use super::topics::check_brokers;
 use super::unclean::{elect_survivor, elect_unclean};
+use crate::heard::HeardControllers;
 use crate::notes::Note;
 use crate::rules::{self, Health};
 
@@ -99,6 +101,7 @@ impl Operator<'_> {
             Operation::AddController(id, ref peer) => add_controller(pending, id, peer, dry_run),
             Operation::RemoveController(id) => remove_controller(pending, heard, id, dry_run),
             Operation::Rebalance => Ok(rebalance(pending)),
+            Operation::ApplyTopicDefaults => topic_defaults::apply(pending, heard, dry_run),
             Operation::TrustClocks => self.clocks.trust_clocks(pending, dry_run),
             Operation::RaiseFeatureLevel(level) => {
                 raise_feature_level(pending, heard, FeatureLevel::new(level), dry_run)
@@ -212,9 +215,10 @@ fn subject_of(pending: &PendingImage, operation: &Operation) -> String {
         Operation::AddController(id, _) | Operation::RemoveController(id) => {
             format!("controller {id}")
         }
-        Operation::Rebalance | Operation::TrustClocks | Operation::RaiseFeatureLevel(_) => {
-            "the cluster".to_owned()
-        }
+        Operation::Rebalance
+        | Operation::TrustClocks
+        | Operation::ApplyTopicDefaults
+        | Operation::RaiseFeatureLevel(_) => "the cluster".to_owned(),
     }
 }
 

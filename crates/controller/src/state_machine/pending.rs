@@ -13,10 +13,10 @@ mod savepoint;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use hawser_model::Timestamp;
 use hawser_model::metadata::{Broker, BrokerState, Cluster, DiskState, Partition, Record, Replica};
 use hawser_model::metadata::{EVIDENCE_LEVEL, Evidence};
 use hawser_model::{Instant, LeaderEpoch, Map, NodeId, Nonce, PartitionId, ReplicaId};
-use hawser_model::{Timestamp, TopicSettings};
 use hawser_protocol::peer::admin::Place;
 use hawser_protocol::peer::control::Candidate;
 use hawser_storage::fs::Space;
@@ -31,7 +31,6 @@ use crate::rules::{self, Environment, Health, Report};
 
 pub struct PendingImage {
     settings: Settings,
-    topic_defaults: TopicSettings,
     cluster: Cluster,
     notes: Notes,
     unproposed: Decisions,
@@ -71,7 +70,6 @@ impl PendingImage {
     pub fn new(now: Instant, image: &MetadataImage, settings: &Settings) -> Self {
         let mut pending = Self {
             settings: settings.clone(),
-            topic_defaults: settings.default_topic_settings().expect("the settings were checked"),
             cluster: Cluster::clone(&image.cluster),
             notes: Notes::default(),
             unproposed: Decisions::default(),
@@ -117,10 +115,6 @@ impl PendingImage {
 
     pub fn settings(&self) -> &Settings {
         &self.settings
-    }
-
-    pub fn topic_defaults(&self) -> &TopicSettings {
-        &self.topic_defaults
     }
 
     pub fn cluster(&self) -> &Cluster {
@@ -314,6 +308,7 @@ impl PendingImage {
             Record::Genesis(_)
             | Record::FeatureLevel(_)
             | Record::Secret(_)
+            | Record::TopicDefaults(_)
             | Record::Controllers(_)
             | Record::Access(_)
             | Record::Topic { .. }

@@ -60,6 +60,7 @@ impl StatusSources<'_> {
             active_controller: NodeId::default(),
             controllers: pending.cluster().controllers().to_vec(),
             missing_controllers: Vec::new(),
+            other_topic_defaults: Vec::new(),
             totals,
             brokers: pending.cluster().brokers().map(|broker| self.broker_status(broker)).collect(),
             under_replicated: under_replicated

@@ -17,6 +17,7 @@ use super::outcome::{Outcome, reject};
 use super::repair::{Repair, RepairAction};
 use super::{PendingImage, topics};
 use crate::Settings;
+use crate::heard::HeardController;
 use crate::image::MetadataImage;
 
 /// Four live brokers with a disk each, and one partition on the first three.
@@ -130,8 +131,10 @@ fn the_feature_level_rises_only_once_every_node_supports_it_and_then_keeps_old_b
     let controller = Controller::voter(NodeId::new(1001), registration().peer);
     let (old, new) = ((controller.id, FeatureLevels::SUPPORTED), (controller.id, UPGRADED));
     pending.record(Record::Controllers(vec![controller]));
+    let heard_of = |&(id, levels): &_| HeardController { id, levels, topic_defaults: None };
     let raise = |pending: &mut PendingImage, heard: &[_]| {
-        raise_feature_level(pending, &heard.to_vec(), NEXT, false).map_err(|it| it.message)
+        raise_feature_level(pending, &heard.iter().map(heard_of).collect(), NEXT, false)
+            .map_err(|it| it.message)
     };
 
     (1..=4).for_each(|id| _ = restart_as(&mut pending, id, UPGRADED));
@@ -148,7 +151,10 @@ fn the_feature_level_rises_only_once_every_node_supports_it_and_then_keeps_old_b
     raise(&mut pending, &[new]).unwrap();
     assert_eq!(pending.cluster().feature_level(), NEXT);
     assert!(matches!(restart_as(&mut pending, 2, FeatureLevels::SUPPORTED), Admission::Refused(_)));
-    assert!(raise_feature_level(&mut pending, &vec![new], FeatureLevel::OLDEST, false).is_err());
+    assert!(
+        raise_feature_level(&mut pending, &vec![heard_of(&new)], FeatureLevel::OLDEST, false)
+            .is_err()
+    );
 }
 
 fn record_edited(edit: impl FnOnce(&mut Partition)) {

@@ -4,7 +4,7 @@
 //!
 //! Each topic of a request is checked in full before anything is recorded for it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use hawser_model::metadata::{Partition, Record, Replica, ReplicaState, Topic};
 use hawser_model::{NodeId, PartitionId, ReplicaId, TopicId, TopicSetting, TopicSettings};
@@ -62,7 +62,7 @@ fn create_topic(
     if Topic::is_internal_name(name) {
         overrides.entry("cleanup.policy".to_owned()).or_insert("compact".to_owned());
     }
-    let settings = resolve(pending, overrides)?;
+    let settings = checked(pending, defaults(pending)?.overridden(overrides))?;
     check_cleanup(name, &settings)?;
     let shape = match layout {
         Layout::Assigned(assigned) => Shape::assigned(assigned),
@@ -160,7 +160,7 @@ fn alter_topic(
             None => overrides.remove(name),
         };
     }
-    let settings = resolve(pending, overrides)?;
+    let settings = checked(pending, topic.settings.altered(overrides, &defaults(pending)?))?;
     check_cleanup(&topic.name, &settings)?;
     if settings.min_isr > topic.settings.min_isr {
         let fewest = topic.partitions().map(|(_, it)| rules::target(it).len()).min();
@@ -174,16 +174,18 @@ fn alter_topic(
     Ok(())
 }
 
-/// Applies the cluster's defaults to every topic, in case they changed with a restart.
-pub fn refresh_defaults(pending: &mut PendingImage) {
-    let resolve = |it: &Topic| Some((it.id, resolve(pending, it.settings.overrides.clone()).ok()?));
-    let resolved: Vec<_> = pending.cluster().topics().filter_map(resolve).collect();
-    resolved.into_iter().for_each(|(id, settings)| change_settings(pending, id, settings));
+/// Below feature level 3 the metadata has no defaults, and this controller's own stand in.
+fn defaults(pending: &PendingImage) -> Outcome<TopicSettings> {
+    let configs = pending.cluster().topic_defaults().unwrap_or(&pending.settings().topic_defaults);
+    checked(pending, TopicSettings::default().overridden(configs.clone()))
 }
 
-fn resolve(pending: &PendingImage, overrides: BTreeMap<String, String>) -> Outcome<TopicSettings> {
+pub fn checked(
+    pending: &PendingImage,
+    settings: Result<TopicSettings, String>,
+) -> Outcome<TopicSettings> {
     let invalid = |why| Rejection::new(ErrorCode::InvalidConfig, why);
-    let settings = pending.topic_defaults().overridden(overrides).map_err(invalid)?;
+    let settings = settings.map_err(invalid)?;
     hawser_format::check(&settings, pending.cluster().feature_level())
         .map_err(|too_new| invalid(format!("{too_new}; see `hawser features upgrade`")))?;
     let longest = settings.overrides.values().map(String::len).max().unwrap_or(0);
@@ -243,7 +245,7 @@ pub fn delete_topic(pending: &mut PendingImage, id: TopicId) -> Outcome {
     Ok(())
 }
 
-fn change_settings(pending: &mut PendingImage, id: TopicId, settings: TopicSettings) {
+pub fn change_settings(pending: &mut PendingImage, id: TopicId, settings: TopicSettings) {
     let topic = pending.cluster().topic(id).expect("the topic is known");
     if topic.settings != settings {
         let partitions: Vec<_> = topic.partitions().map(|(id, _)| id).collect();

@@ -8,6 +8,7 @@ mod large;
 mod moves;
 mod quorum;
 mod racks;
+mod topic_defaults;
 mod topics;
 mod voters;
 mod world;

@@ -37,6 +37,8 @@ pub enum Command {
     },
     /// Count the last outage, as the nodes' clocks measure it, toward retention and expiry
     TrustClocks(OperationOptions),
+    /// Apply the topic defaults in the controllers' files to the cluster, and to every topic
+    ApplyTopicDefaults(OperationOptions),
     /// Hold an unclean leader election, giving up the acknowledged records that the leader lacks
     ElectUnclean {
         topic: String,
@@ -115,6 +117,7 @@ pub fn run(command: Command) -> Result<()> {
             let disk = find_disk(&options.target, broker, &disk)?;
             options.begin(Operation::RemoveDisk(Place { broker, disk }))
         }
+        Command::ApplyTopicDefaults(options) => options.begin(Operation::ApplyTopicDefaults),
         Command::TrustClocks(options) => options.begin(Operation::TrustClocks),
         Command::ElectUnclean { topic, partition, accept_loss, options } => {
             let partition = options.target.partition(&topic, partition)?;

@@ -137,6 +137,13 @@ fn summary(status: &Status) -> String {
         text += "\nRack spread returns once each rack has a live broker with free space. If \
                  controller.self_heal is off, run `hawser rebalance`";
     }
+    if !status.other_topic_defaults.is_empty() {
+        text += &format!(
+            "\nWARNING: The topic defaults in the files of these controllers are not the cluster's, \
+             and are ignored: {}. Correct the files, or run `hawser apply-topic-defaults`.",
+            show::list(&status.other_topic_defaults)
+        );
+    }
     for warning in status.clocks.warnings() {
         text += &format!("\nWARNING: {warning}");
     }

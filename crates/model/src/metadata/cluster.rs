@@ -36,6 +36,7 @@ pub struct Cluster {
     brokers: IndexMap<NodeId, Broker, FxBuildHasher>,
     topics: BTreeMap<TopicId, Topic>,
     topic_ids: BTreeMap<String, TopicId>,
+    topic_defaults: Option<BTreeMap<String, String>>,
     reused_names: ReusedNames,
     throttles: Throttles,
     access: Access,
@@ -72,6 +73,7 @@ impl Cluster {
             Record::Genesis(metadata_log_id) => self.metadata_log_id = Some(*metadata_log_id),
             Record::FeatureLevel(level) => self.set_feature_level(*level),
             Record::Secret(secret) => self.secret = Some(*secret),
+            Record::TopicDefaults(configs) => self.topic_defaults = Some(configs.clone()),
             Record::Controllers(controllers) => self.controllers.clone_from(controllers),
             Record::Broker(broker) => {
                 self.last_broker_epoch = self.last_broker_epoch.max(broker.broker_epoch);
@@ -154,6 +156,11 @@ impl Cluster {
     /// `None` before [`ClusterSecret::SINCE`].
     pub fn secret(&self) -> Option<&ClusterSecret> {
         self.secret.as_ref()
+    }
+
+    /// The configs that a topic takes unless it has its own. `None` below feature level 3.
+    pub fn topic_defaults(&self) -> Option<&BTreeMap<String, String>> {
+        self.topic_defaults.as_ref()
     }
 
     pub fn witness(&self) -> Option<Witness> {

@@ -1,5 +1,7 @@
 //! The entries of the metadata log.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -60,4 +62,7 @@ pub enum Record {
     /// Raises the cluster's feature level. This record is itself written at the new level.
     FeatureLevel(FeatureLevel),
     Secret(ClusterSecret),
+    /// The configs that a topic takes unless it has its own, under Kafka's names. Each topic that
+    /// they change has a record of its own.
+    TopicDefaults(BTreeMap<String, String>),
 }

@@ -147,6 +147,19 @@ impl TopicSettings {
         Ok(Self { overrides, ..settings })
     }
 
+    /// A topic's settings once its overrides are replaced. Only a config that it ceases to override
+    /// is taken from `defaults`, which need not be those that it was created with.
+    pub fn altered(
+        &self,
+        overrides: BTreeMap<String, String>,
+        defaults: &Self,
+    ) -> Result<Self, String> {
+        let dropped = self.overrides.keys().filter(|name| !overrides.contains_key(*name));
+        let restored = dropped.filter_map(|name| TopicSetting::named(name));
+        let restored = restored.map(|it| (it.name.to_owned(), it.value_in(defaults)));
+        self.overridden(restored.collect())?.overridden(overrides)
+    }
+
     fn set(&mut self, name: &str, given: &str) -> Result<(), String> {
         let setting =
             TopicSetting::named(name).ok_or_else(|| format!("unknown topic setting {name}"))?;

@@ -42,7 +42,11 @@ impl Sim {
             }
         };
         let contacts = self.setup.contacts(node);
-        let (settings, seed) = (self.setup.controller.clone(), self.dice.seed());
+        let (mut settings, seed) = (self.setup.controller.clone(), self.dice.seed());
+        // Once the cluster has its defaults, no controller's file may change them.
+        if self.cluster().topic_defaults().is_some() && seed % 2 == 0 {
+            settings.topic_defaults.insert("retention.ms".to_owned(), "1".to_owned());
+        }
         let machine = Controller::new(node, contacts, settings, stored, seed, self.clocks(node));
         let (inbox, unwritten) = Default::default();
         self.process(node).controller =

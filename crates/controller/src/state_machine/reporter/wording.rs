@@ -148,6 +148,7 @@ impl EventText {
             | Operation::RemoveDisk(_)
             | Operation::RemoveController(_) => (Severity::Warning, "remove"),
             Operation::Rebalance => (Severity::Routine, "rebalance"),
+            Operation::ApplyTopicDefaults => (Severity::Warning, "apply the topic defaults of"),
             Operation::TrustClocks => (Severity::Warning, "trust the clocks of"),
             Operation::RaiseFeatureLevel(_) => (Severity::Warning, "raise the feature level of"),
         };

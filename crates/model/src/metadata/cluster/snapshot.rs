@@ -1,5 +1,7 @@
 //! A [`Cluster`] as it is stored and sent: without its indexes and sums, which the reader works out.
 
+use std::collections::BTreeMap;
+
 use super::{Cluster, History, Topic};
 use crate::metadata::{
     Access, Broker, ClusterSecret, Controller, Position, Quotas, ReusedNames, Throttles,
@@ -24,6 +26,7 @@ struct ClusterSnapshot {
     feature_level: FeatureLevel,
     secret: Option<ClusterSecret>,
     history: History,
+    topic_defaults: Option<BTreeMap<String, String>>,
 }
 
 hawser_format::schema! {
@@ -36,6 +39,7 @@ hawser_format::schema! {
         10 last_broker_epoch: BrokerEpoch, 11 last_topic: TopicId, 12 last_replica: ReplicaId,
         13 catalog_version: u64, 14 feature_level: FeatureLevel,
         15 secret: Option<ClusterSecret> [since 3],
+        16 topic_defaults: Option<BTreeMap<String, String>> [since 3],
         20 history: History [since 3],
     }
 }
@@ -60,6 +64,7 @@ impl From<&Cluster> for ClusterSnapshot {
             feature_level: cluster.feature_level,
             secret: cluster.secret,
             history: cluster.history.clone(),
+            topic_defaults: cluster.topic_defaults.clone(),
         }
     }
 }
@@ -85,6 +90,7 @@ impl From<ClusterSnapshot> for Cluster {
             feature_level: snapshot.feature_level,
             secret: snapshot.secret,
             history: snapshot.history,
+            topic_defaults: snapshot.topic_defaults,
             config_bytes: 0,
         };
         Self { config_bytes: cluster.count_config_bytes(), ..cluster }

@@ -48,6 +48,8 @@ pub enum Operation {
     Rebalance,
     /// Adds the last outage, as the wall clocks measure it, to the age of what was written before it.
     TrustClocks,
+    /// Makes the topic defaults in the controllers' files those of the cluster, and of every topic.
+    ApplyTopicDefaults,
     /// Raises the cluster's feature level, if every node supports the new one. It cannot be undone.
     RaiseFeatureLevel(u16),
 }
@@ -98,6 +100,7 @@ hawser_format::schema! {
         12 TrustClocks,
         13 RaiseFeatureLevel(level: u16),
         14 RemoveDisk(place: Place) [since 3],
+        15 ApplyTopicDefaults [since 3],
     }
     fixed Place { broker: NodeId, disk: DiskId }
     struct Plan { 0 moves: Vec<PlannedMove>, 1 remarks: Vec<String> }

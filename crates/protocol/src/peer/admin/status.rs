@@ -14,6 +14,9 @@ pub struct Status {
     pub controllers: Vec<Controller>,
     /// The controllers that the active one has not heard from lately.
     pub missing_controllers: Vec<NodeId>,
+    /// The controllers whose files give other topic defaults than the cluster has.
+    #[serde(default)]
+    pub other_topic_defaults: Vec<NodeId>,
     pub totals: Totals,
     pub brokers: Vec<BrokerStatus>,
     /// The partitions most at risk come first. A long list is cut short, but `totals` counts them
@@ -183,6 +186,7 @@ hawser_format::schema! {
         7 rebalancing: bool, 8 clocks: ClockStatus,
         9 features: FeatureStatus,
         12 skipped_offsets: Vec<SkippedOffsets> [since 3, ignorable],
+        15 other_topic_defaults: Vec<NodeId> [since 3, ignorable],
     }
     struct SkippedOffsets { 0 topic: String, 1 partition: u32, 2 from: u64, 3 to: u64 }
     struct FeatureStatus {
