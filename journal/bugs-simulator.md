@@ -299,6 +299,5 @@ The next 204,000 were run on `6074437`, from 90,000,000. None timed out, and two
 **A disk stayed full for good** (seed 90801974). The journal's work queue reported the disk full, and was then held up by a shortage of file descriptors. Maintenance reported that there was space again,
 and the first report arrived after the second. A replica on that disk never caught up. Since `0dfafec` only maintenance reports. Test: `only_one_work_queue_says_whether_the_disk_is_full`.
 
-**Open: a blanked journal was not reported** (seed 92702898). The only journal file of a disk was overwritten with zeros at 1.87 s, and the power failed at 2.04 s. The disk reopened as empty, and not as lossy.
-Our guess, not verified: the device had already begun to refuse operations, so the zeros were never fsynced, and the power loss kept some of them: not the file's first header, but every later one.
-Recovery cannot tell that from a journal that was never written. If so, the fault is wider than what storage promises to notice, and the injection or the check is wrong. Neither has been changed.
+**A blanked journal was not reported** (seed 92702898; [since fixed](bugs/damaged-end-passes-for-a-torn-write.md)). The only journal file of a disk was overwritten with zeros at 1.87 s, and the power failed at 2.04 s. The disk reopened as empty, and not as lossy.
+The zeros were never fsynced, and the power loss kept all but one sector of them. Both the store and the injection were at fault.

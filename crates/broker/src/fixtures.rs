@@ -110,6 +110,7 @@ pub fn manager(shared: &mut Shared) -> ReplicaManager {
         closed_by: None,
         witness: None,
         lossy: false,
+        damaged_end: false,
         corrupt: Vec::new(),
         without_state: Vec::new(),
         replicas: Vec::new(),

@@ -19,6 +19,7 @@ pub struct RecoveredDisk {
     pub(crate) witness: Option<Witness>,
     pub(crate) metadata: Option<Arc<Cluster>>,
     pub(crate) lossy: bool,
+    pub(crate) damaged_end: bool,
     pub(crate) corrupt: Vec<ReplicaId>,
     pub(crate) without_state: Vec<ReplicaId>,
     /// Each replica with its size in bytes.
@@ -29,8 +30,16 @@ impl RecoveredDisk {
     /// Rebuilds each replica's log and producer state. With millions of producers this takes
     /// seconds, so call it on the disk's own thread.
     pub fn new(recovered: Recovered, settings: &Settings) -> Result<Self, OpenError> {
-        let Recovered { disk, position, closed_by, witness, lossy, replicas: all_found, metadata } =
-            recovered;
+        let Recovered {
+            disk,
+            position,
+            closed_by,
+            witness,
+            lossy,
+            damaged_end,
+            replicas: all_found,
+            metadata,
+        } = recovered;
         let (mut corrupt, mut without_state, mut replicas) = (Vec::new(), Vec::new(), Vec::new());
         for found in all_found {
             let (replica_id, partition) = (found.replica_id, found.partition);
@@ -53,6 +62,7 @@ impl RecoveredDisk {
             witness,
             metadata,
             lossy,
+            damaged_end,
             corrupt,
             without_state,
             replicas,
@@ -60,7 +70,7 @@ impl RecoveredDisk {
     }
 
     pub(crate) fn arrival(&self, path: String, disk_session: Nonce) -> OpenedDisk {
-        let &Self { disk, position, closed_by, lossy, witness, .. } = self;
+        let &Self { disk, position, closed_by, lossy, damaged_end, witness, .. } = self;
         let (corrupt, without_state) = (self.corrupt.clone(), self.without_state.clone());
         OpenedDisk {
             disk,
@@ -71,7 +81,7 @@ impl RecoveredDisk {
             lossy,
             corrupt,
             without_state,
-            damaged_end: false,
+            damaged_end,
             witness,
         }
     }

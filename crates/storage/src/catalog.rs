@@ -48,6 +48,8 @@ pub struct Catalog {
     /// The segment files that a fill is appending to. Such a file must not be removed even if
     /// retention releases its segment meanwhile.
     pub growing: Vec<Name>,
+    /// The sealed journal files that still have an outline.
+    pub outlined: BTreeSet<JournalId>,
     /// Set while recovery applies the group commits of an earlier run.
     pub is_replaying: bool,
 }
@@ -74,6 +76,8 @@ pub struct Contents {
     pub lost_tails: Vec<ReplicaId>,
     pub logs: BTreeMap<ReplicaId, Log>,
     pub format: DiskFormat,
+    /// Whether recovery has found the journal's end damaged. The broker's next write clears it.
+    pub damaged_end: bool,
 }
 
 hawser_format::schema! {
@@ -81,7 +85,7 @@ hawser_format::schema! {
         0 head: JournalPosition, 1 sealed: BTreeMap<JournalId, u64>, 2 next_file: FileId,
         3 position: u64, 4 witness: Option<Witness>, 5 closed_by: Option<BrokerEpoch>, 6 lossy: bool,
         7 lost_tails: Vec<ReplicaId>, 8 logs: BTreeMap<ReplicaId, Log>,
-        9 format: DiskFormat [since 3],
+        9 format: DiskFormat [since 3], 10 damaged_end: bool [since 3],
     }
 }
 
@@ -158,6 +162,7 @@ impl Catalog {
             unreported: Vec::new(),
             garbage: Vec::new(),
             growing: Vec::new(),
+            outlined: BTreeSet::new(),
             is_replaying: false,
         }
     }
@@ -230,7 +235,7 @@ impl Catalog {
                     contents.position += writes.count;
                     contents.witness = Some(writes.witness);
                     contents.closed_by = writes.closed_by;
-                    contents.lossy = false;
+                    (contents.lossy, contents.damaged_end) = (false, false);
                     contents.lost_tails.clear();
                 }
                 Entry::Continue(next) => next_file = Some(next),
@@ -285,6 +290,16 @@ impl Catalog {
     pub fn continue_in(&mut self, next: JournalId) {
         let sealed = std::mem::replace(&mut self.contents.head, next.at(BLOCK));
         self.contents.sealed.insert(sealed.file, sealed.byte);
+        self.outlined.insert(sealed.file);
+    }
+
+    /// Marks the outlines as garbage that recovery has no use for, given a checkpoint in this file.
+    /// It reads the batches since each replica's last save, which may lie two files before that.
+    pub fn drop_outlines(&mut self, checkpointed: JournalId) {
+        let sealed = &self.contents.sealed;
+        let oldest = sealed.range(..checkpointed).nth_back(1).map(|(&id, _)| id);
+        let is_useless = |id: &JournalId| Some(*id) < oldest || !sealed.contains_key(id);
+        self.garbage.extend(self.outlined.extract_if(.., is_useless).map(Name::Outline));
     }
 
     /// Turns corrupt batches into a gap, unless they have moved since they were read.

@@ -27,6 +27,7 @@ use crate::disk_format::DiskFormat;
 use crate::files::Files;
 use crate::fs::is_full;
 use crate::journal::group_commit::{self, Layout};
+use crate::journal::outline::Outline;
 use crate::journal::{BLOCK, OpenFile, keep_standby};
 use crate::name::{JournalId, JournalPosition, Name};
 use crate::pacer::Pacer;
@@ -57,6 +58,8 @@ pub struct Commits {
     space: Space,
     /// Whether the open file holds anything that makes it worth sealing.
     has_changes: bool,
+    /// Whether the open file's outline has grown since maintenance last fsynced it.
+    pub has_unsynced_outline: bool,
     /// Whether the disk is full, and much of its journal is no longer needed.
     must_free_space: bool,
     /// The ticks until an idle journal is ended with an empty group commit; see [`Self::tick`]. A
@@ -122,6 +125,7 @@ impl Commits {
             applied: Serial::default(),
             space: Space::Enough,
             has_changes: catalog.head().byte > BLOCK,
+            has_unsynced_outline: false,
             must_free_space: false,
             ticks_to_end_marker: None,
             buffer: BytesMut::new(),
@@ -255,6 +259,7 @@ impl Commits {
         out: &mut Vec<Completion>,
     ) {
         (self.open, self.buffer) = (job.open, job.buffer);
+        self.has_unsynced_outline |= matches!(job.kind, Kind::Commit(_) | Kind::Raise(_));
         match job.kind {
             Kind::Reserve(_) => {}
             Kind::Raise(format) => {
@@ -300,19 +305,18 @@ fn group_commit_bytes(record_bytes: u64) -> u64 {
 impl Job {
     pub fn run(&mut self, files: &Files) -> io::Result<()> {
         let Self { open, head, layout, buffer, kind } = self;
-        let mut write = |records: &[Record]| {
-            let layout = group_commit::write(&files.folder, &*open.file, *head, records, buffer)?;
-            open.restore_if_deleted(&files.folder, head.file.at(layout.end)).map(|()| layout)
+        let mut write = |open: &mut OpenFile, records: &[Record]| {
+            open.commit(&files.folder, *head, records, buffer)
         };
         match kind {
             Kind::Reserve(bytes) => open.reserve(*bytes)?,
             Kind::Raise(format) => {
-                *layout = write(&[Record::bare(Entry::Raise(*format))])?;
+                *layout = write(open, &[Record::bare(Entry::Raise(*format))])?;
                 files.folder.set_format(*format);
             }
             Kind::Commit(group) => {
                 group.arrange();
-                *layout = write(&group.records)?;
+                *layout = write(open, &group.records)?;
                 files.indexes.add(head.file, &group.records, &layout.frames);
             }
             Kind::Seal { next, spare, headroom_bytes, may_use_standby } => {
@@ -323,9 +327,10 @@ impl Job {
                     }
                     new => new?,
                 };
-                *layout = write(&[Record::bare(Entry::Continue(*next))])?;
+                *layout = write(open, &[Record::bare(Entry::Continue(*next))])?;
                 files.indexes.add(*next, &[], &[]);
                 OpenFile::seal(&*std::mem::replace(open, new).file, layout.end)?;
+                Outline::sync(&files.folder, head.file)?;
                 keep_standby(&files.folder, &files.options)?;
             }
         }

@@ -14,6 +14,8 @@
 pub mod group_commit;
 mod index;
 mod indexes;
+pub mod mending;
+pub mod outline;
 pub mod replay;
 
 use std::io;
@@ -21,12 +23,15 @@ use std::sync::Arc;
 
 use bytes::BytesMut;
 
+use self::group_commit::Layout;
 pub use self::index::Run;
 pub use self::indexes::Indexes;
+use self::outline::Outline;
 use crate::folder::Folder;
 use crate::fs::{Access, BLOCK_BYTES, File, if_found, unless_full};
 use crate::name::{JournalId, JournalPosition, Name};
 use crate::options::Options;
+use crate::record::Record;
 
 pub const BLOCK: u64 = BLOCK_BYTES as u64;
 /// The name of a journal file while it is being restored.
@@ -37,6 +42,7 @@ const DRAFT: &str = "journal.draft";
 pub struct OpenFile {
     pub file: Arc<dyn File>,
     pub reserved_bytes: u64,
+    pub outline: Outline,
 }
 
 impl OpenFile {
@@ -56,12 +62,14 @@ impl OpenFile {
         if let Some(spare) = spare {
             if_found(folder.fs.rename(&spare.to_string(), &name.to_string()))?;
         }
-        let mut new = Self { file: folder.open_or_create(name)?, reserved_bytes: 0 };
+        let (file, outline) = (folder.open_or_create(name)?, Outline::open(folder, id, 0)?);
+        let mut new = Self { file, reserved_bytes: 0, outline };
         let begun = new.reserve(BLOCK + headroom_bytes).and_then(|()| {
             group_commit::write(folder, &*new.file, id.at(0), &[], &mut BytesMut::new())
         });
         if let Err(error) = begun {
             folder.remove(name)?;
+            folder.remove(Name::Outline(id))?;
             return Err(error);
         }
         folder.fs.sync_folder()?;
@@ -79,7 +87,7 @@ impl OpenFile {
 
     /// If somebody has deleted the file, copies its first `end` bytes from the descriptor to a new
     /// file of its name, and goes on in that.
-    pub fn restore_if_deleted(&mut self, folder: &Folder, end: JournalPosition) -> io::Result<()> {
+    fn restore_if_deleted(&mut self, folder: &Folder, end: JournalPosition) -> io::Result<()> {
         if !self.file.is_deleted()? {
             return Ok(());
         }
@@ -90,7 +98,7 @@ impl OpenFile {
         self.file.read_at(0, &mut bytes)?;
         let file = folder.fs.create(DRAFT, Access::Buffered)?;
         file.write_at(0, &bytes)?;
-        let mut copy = Self { file, reserved_bytes: 0 };
+        let mut copy = Self { file, reserved_bytes: 0, outline: self.outline.clone() };
         copy.reserve(self.reserved_bytes)?;
         folder.fs.rename(DRAFT, &name)?;
         folder.fs.sync_folder()?;
@@ -100,14 +108,33 @@ impl OpenFile {
 
     /// Makes sure that the first `bytes` of the file can be written however full the disk gets.
     pub fn reserve(&mut self, bytes: u64) -> io::Result<()> {
-        let (bytes, size) = (bytes.next_multiple_of(BLOCK), self.file.size()?);
-        if size < bytes {
-            self.file.allocate(bytes)?;
-        }
-        self.file.sync()?;
-        self.reserved_bytes = bytes.max(size);
+        self.reserved_bytes = reserve(&*self.file, bytes)?;
         Ok(())
     }
+
+    /// Writes, fsyncs and outlines one group commit.
+    pub fn commit(
+        &mut self,
+        folder: &Folder,
+        at: JournalPosition,
+        records: &[Record],
+        buffer: &mut BytesMut,
+    ) -> io::Result<Layout> {
+        let layout = group_commit::write(folder, &*self.file, at, records, buffer)?;
+        self.restore_if_deleted(folder, at.file.at(layout.end))?;
+        self.outline.add(folder, &outline::describe(folder, at, buffer, records, &layout))?;
+        Ok(layout)
+    }
+}
+
+/// Returns the file's new size.
+fn reserve(file: &dyn File, bytes: u64) -> io::Result<u64> {
+    let (bytes, size) = (bytes.next_multiple_of(BLOCK), file.size()?);
+    if size < bytes {
+        file.allocate(bytes)?;
+    }
+    file.sync()?;
+    Ok(bytes.max(size))
 }
 
 /// Keeps a file with the least headroom ready, if there is space for it. Deleted batches in the open
@@ -118,7 +145,7 @@ pub fn keep_standby(folder: &Folder, options: &Options) -> io::Result<()> {
         return Ok(());
     }
     unless_full(folder.open_or_create(Name::Standby).and_then(|file| {
-        OpenFile { file, reserved_bytes: 0 }.reserve(bytes)?;
+        reserve(&*file, bytes)?;
         folder.fs.sync_folder()
     }))
 }

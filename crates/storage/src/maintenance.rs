@@ -38,7 +38,8 @@ use crate::commits::Commits;
 use crate::files::Files;
 use crate::folder::Label;
 use crate::fs::Space;
-use crate::name::Name;
+use crate::journal::outline::Outline;
+use crate::name::{JournalId, Name};
 use crate::pacer::{Cost, Pacer, Urgency};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -83,6 +84,8 @@ enum Work {
     Tick {
         space: Space,
         has_index: bool,
+        /// The journal file whose outline is to be fsynced.
+        outline: Option<JournalId>,
     },
     Checkpoint(checkpointer::Job),
     Remove(removal::Job),
@@ -153,12 +156,13 @@ impl Maintenance {
         let job =
             (!is_tick_due || self.was_tick_last).then(|| self.next_in_turn(pacer, cx)).flatten();
         self.was_tick_last = job.is_none() && is_tick_due;
-        let tick = Job {
-            work: Work::Tick { space: self.space, has_index: false },
-            urgency: Urgency::Needed,
-            cost: Cost::default(),
+        let tick = || {
+            let outline =
+                take(&mut cx.commits.has_unsynced_outline).then(|| cx.catalog.head().file);
+            let work = Work::Tick { space: self.space, has_index: false, outline };
+            Job { work, urgency: Urgency::Needed, cost: Cost::default() }
         };
-        job.or(is_tick_due.then_some(tick))
+        job.or_else(|| is_tick_due.then(tick))
     }
 
     fn next_in_turn(&mut self, pacer: &mut Pacer, cx: &mut Context) -> Option<Job> {
@@ -235,7 +239,7 @@ impl Maintenance {
         pacer.charge(job.cost, job.urgency, cx.now.instant);
         let mut rest = |task| self.resting.extend((!had_space).then_some(task));
         match job.work {
-            Work::Tick { space, has_index } => return self.tick(space, has_index, pacer, cx),
+            Work::Tick { space, has_index, .. } => return self.tick(space, has_index, pacer, cx),
             Work::Checkpoint(job) => {
                 if matches!(job, checkpointer::Job::Catalog { .. }) {
                     rest(Task::Checkpoint);
@@ -304,7 +308,8 @@ impl Maintenance {
 impl Job {
     pub fn run(&mut self, files: &Files) -> io::Result<()> {
         self.cost = match &mut self.work {
-            Work::Tick { space, has_index } => {
+            Work::Tick { space, has_index, outline } => {
+                outline.map_or(Ok(()), |id| Outline::sync(&files.folder, id))?;
                 (*space, *has_index) = (files.folder.inspect()?, files.indexes.has_any_to_store());
                 Cost::default()
             }

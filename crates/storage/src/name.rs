@@ -32,6 +32,7 @@ pub struct JournalPosition {
 pub enum Name {
     Journal(JournalId),
     Index(JournalId),
+    Outline(JournalId),
     Segment(ReplicaId, FileId),
     State(ReplicaId, FileId),
     ScrubBookmark,
@@ -70,6 +71,7 @@ impl Name {
         let name = match kind {
             "journal" => Self::Journal(JournalId(number.ok()?)),
             "index" => Self::Index(JournalId(number.ok()?)),
+            "outline" => Self::Outline(JournalId(number.ok()?)),
             "segment" => Self::Segment(replica_id.ok()?, FileId(number.ok()?)),
             "state" => Self::State(replica_id.ok()?, FileId(number.ok()?)),
             _ if stem == "standby" => Self::Standby,
@@ -84,6 +86,7 @@ impl Name {
             Self::Journal(file) => file.0 << 2,
             Self::Index(file) => file.0 << 2 | 1,
             Self::Segment(_, file) | Self::State(_, file) => file.0 << 2 | 2,
+            Self::Outline(file) => (file.0 + 2) << 2 | 3,
             Self::ScrubBookmark => 3,
             Self::Standby => 7,
         }
@@ -95,6 +98,7 @@ impl fmt::Display for Name {
         match self {
             Self::Journal(file) => write!(f, "{:08}.journal", file.0),
             Self::Index(file) => write!(f, "{:08}.index", file.0),
+            Self::Outline(file) => write!(f, "{:08}.outline", file.0),
             Self::Segment(replica_id, file) => write!(f, "{replica_id}-{:08}.segment", file.0),
             Self::State(replica_id, file) => write!(f, "{replica_id}-{:08}.state", file.0),
             Self::ScrubBookmark => write!(f, "scrub"),

@@ -27,6 +27,10 @@ pub struct Recovered {
     /// were for. It is reported each time that the disk is opened, until the disk has been written
     /// to again.
     pub lossy: bool,
+    /// Whether the journal's end was damaged, and not merely torn. The disk holds a prefix of its
+    /// writes, as after any crash, but the next ones may have been reported durable. It is repeated
+    /// like `lossy`, which takes its place below feature level 3.
+    pub damaged_end: bool,
     pub replicas: Vec<RecoveredReplica>,
     /// The last full copy of the metadata, then each delta since. Empty if there is none, or it is
     /// corrupt.

@@ -3,28 +3,30 @@
 //! # Invariant
 //!
 //! Recovery changes nothing that a second recovery would need, so a crash during it is safe, and
-//! nothing at all on a disk that it refuses. It reads a few journal files and each replica's
-//! producer state, whatever the logs' size. It needs no free space, unless the disk is new or has
-//! lost group commits.
+//! nothing but damage on a disk that it refuses. It reads a few journal files and each replica's
+//! producer state, whatever the logs' size. It needs no free space, unless the disk is new.
 
+mod abandon;
 mod report;
 mod verify;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
 use hawser_model::{DiskId, Now};
 
+use self::abandon::{abandon_journal, set_later_files_aside};
 pub use self::verify::walk_past_gaps;
-use crate::catalog::Catalog;
+use crate::catalog::{Catalog, Log};
 use crate::checkpoint::{CheckpointFiles, Loaded};
 use crate::commits::{Commits, Request};
 use crate::disk_format::DiskFormat;
 use crate::files::Files;
 use crate::folder::{Folder, Label};
 use crate::fs::{Access, BadSectorFileSystem, Claim, FileSystem};
-use crate::journal::replay::Replay;
+use crate::journal::mending::mend;
+use crate::journal::replay::{Ending, Replay};
 use crate::journal::{Indexes, OpenFile, keep_standby};
 use crate::machine::Machine;
 use crate::maintenance::{Bookmark, Maintenance};
@@ -33,10 +35,6 @@ use crate::opening::{OpenError, Owner};
 use crate::options::Options;
 use crate::recovered::Recovered;
 use crate::signposts::Signposts;
-
-/// How far a disk that has lost writes advances its count of writes, so that no count is reported
-/// twice. It is more than any journal holds after its checkpoint.
-const POSITION_LEAP: u64 = 1 << 32;
 
 pub struct Opened {
     pub files: Files,
@@ -81,14 +79,14 @@ pub fn open(
     let mut next_file = retire_ids(&listed, &mut catalog);
 
     catalog.is_replaying = true;
-    let (replay, is_lossy) = replay(folder, &mut catalog)?;
+    let replay = replay(folder, &listed, &mut catalog)?;
     catalog.is_replaying = false;
     checkpoint_files.make_durable(&*folder.fs, &bytes)?;
-    replay.make_durable()?;
+    let (ending, outline) = (replay.ending, replay.make_durable()?);
     let replayed = catalog.contents.sealed.range(checkpointed..).map(|(&file, &end)| file.at(end));
     for end in replayed.chain([catalog.head()]) {
         let file = folder.open(Name::Journal(end.file), Access::Buffered)?;
-        if let Some(file) = file.filter(|_| is_lossy || end != catalog.head()) {
+        if let Some(file) = file.filter(|_| end != catalog.head()) {
             OpenFile::seal(&*file, end.byte)?;
         }
         files.indexes.rebuild(
@@ -98,13 +96,19 @@ pub fn open(
         )?;
     }
     next_file = next_file.max(catalog.head().file.next());
-    let abandoned = is_lossy.then_some(catalog.head().file);
-    if is_lossy {
-        abandon_journal(&files, &mut catalog, &mut checkpoint_files, next_file)?;
+    let abandoned = (ending != Ending::Whole).then_some(catalog.head().file);
+    let open = if abandoned.is_some() {
         (checkpointed, next_file) = (next_file, next_file.next());
+        abandon_journal(&files, &mut catalog, &mut checkpoint_files, ending, checkpointed)?
+    } else {
+        let file = folder.open_or_create(Name::Journal(catalog.head().file))?;
+        OpenFile { reserved_bytes: file.size()?, file, outline }
+    };
+    if catalog.contents.lossy {
+        set_later_files_aside(folder, &listed, &catalog)?;
     }
 
-    files.indexes.strays = strays(&listed, &catalog);
+    files.indexes.ends = ends(&listed, &catalog);
     verify::check_files(&files, &mut catalog, &listed, abandoned)?;
     let lost_tails = verify::load_tails(&files, &mut catalog)?;
     let recovered = report::report(&files, &mut catalog, checkpointed)?;
@@ -112,8 +116,6 @@ pub fn open(
     collect_garbage(listed, &mut catalog);
     keep_standby(folder, &files.options)?;
 
-    let file = folder.open_or_create(Name::Journal(catalog.head().file))?;
-    let open = OpenFile { reserved_bytes: file.size()?, file };
     let mut commits = Commits::new(open, checkpointed, next_file, &catalog, now.instant);
     commits.submit(Request::internal(lost_tails, None));
     let maintenance = Maintenance::new(
@@ -142,7 +144,11 @@ fn load(fs: &dyn FileSystem, owner: &Owner) -> Result<Option<Loaded>, OpenError>
 fn label(fs: &Arc<dyn FileSystem>, label: Label, options: &Options) -> Result<Loaded, OpenError> {
     let folder = Folder::new(fs.clone(), label, DiskFormat::default());
     // An earlier attempt may have come as far as the first journal file.
-    if folder.list()?.iter().any(|name| *name != Name::Journal(JournalId(0))) {
+    if folder
+        .list()?
+        .iter()
+        .any(|name| ![Name::Journal(JournalId(0)), Name::Outline(JournalId(0))].contains(name))
+    {
         let advice = "it holds data but no checkpoint; empty it to use it as a new disk";
         return Err(OpenError::Failed(advice.into()));
     }
@@ -157,7 +163,7 @@ fn retire_ids(listed: &BTreeSet<Name>, catalog: &mut Catalog) -> JournalId {
     let mut next = JournalId(0);
     for &name in listed {
         match name {
-            Name::Journal(id) | Name::Index(id) => next = next.max(id.next()),
+            Name::Journal(id) | Name::Index(id) | Name::Outline(id) => next = next.max(id.next()),
             Name::Segment(_, id) | Name::State(_, id) => catalog.retire_file_id(id),
             Name::ScrubBookmark | Name::Standby => {}
         }
@@ -165,53 +171,55 @@ fn retire_ids(listed: &BTreeSet<Name>, catalog: &mut Catalog) -> JournalId {
     next
 }
 
-/// Applies the journal after the checkpoint to the catalog. The flag that it returns is set if
-/// durable writes have been lost.
-fn replay<'a>(folder: &'a Folder, catalog: &mut Catalog) -> Result<(Replay<'a>, bool), OpenError> {
-    let mut replay = Replay::open(folder, catalog.head().file)?;
+/// The journal files that recovery will read, each with its end if that is before the checkpoint.
+fn files_to_read<'a>(
+    listed: &'a BTreeSet<Name>,
+    catalog: &'a Catalog,
+) -> impl Iterator<Item = (JournalId, Option<u64>)> + 'a {
+    let head = catalog.head().file;
+    let oldest = catalog.logs().values().filter_map(Log::oldest_unsaved_file).fold(head, Ord::min);
+    listed.iter().filter_map(move |name| match *name {
+        Name::Outline(id) if id >= head => Some((id, None)),
+        Name::Outline(id) if id >= oldest => Some((id, Some(*catalog.contents.sealed.get(&id)?))),
+        _ => None,
+    })
+}
+
+/// Mends the journal, and applies what follows the checkpoint to the catalog.
+fn replay<'a>(
+    folder: &'a Folder,
+    listed: &BTreeSet<Name>,
+    catalog: &mut Catalog,
+) -> Result<Replay<'a>, OpenError> {
+    let outlines = mend(folder, files_to_read(listed, catalog))?;
+    let mut replay = Replay::open(folder, catalog.head().file, outlines)?;
     while let Some((records, layout)) = replay.read(catalog.head())? {
         if let Err(illegal) = catalog.apply(records, &layout) {
             tracing::error!(disk = %folder.label.disk, "journal abandoned: {illegal}");
-            return Ok((replay, true));
+            replay.ending = Ending::Lossy;
+            break;
         }
         folder.set_format(catalog.contents.format);
     }
-    let is_lossy = replay.has_lost_writes();
-    Ok((replay, is_lossy))
+    Ok(replay)
 }
 
-/// Goes on in a new file, and takes a checkpoint there, so that what lies beyond the corruption is
-/// never replayed.
-fn abandon_journal(
-    Files { folder, indexes, options, .. }: &Files,
-    catalog: &mut Catalog,
-    checkpoint_files: &mut CheckpointFiles,
-    next: JournalId,
-) -> io::Result<()> {
-    tracing::warn!(disk = %folder.label.disk, "the journal is corrupt, and durable writes are lost");
-    OpenFile::create(folder, next, None, options.headroom_bytes(0))?;
-    indexes.add(next, &[], &[]);
-    catalog.continue_in(next);
-    let contents = &mut catalog.contents;
-    (contents.position, contents.closed_by, contents.lossy) =
-        (contents.position + POSITION_LEAP, None, true);
-    let encoded = checkpoint_files.encode(&folder.label, contents);
-    checkpoint_files.write(&*folder.fs, &encoded)
-}
-
-fn strays(listed: &BTreeSet<Name>, catalog: &Catalog) -> BTreeSet<JournalId> {
+/// Where each journal file but the head's ends. One that is not in the journal's chain ends at 0.
+fn ends(listed: &BTreeSet<Name>, catalog: &Catalog) -> BTreeMap<JournalId, u64> {
     let ids = listed.iter().filter_map(|name| match *name {
         Name::Journal(id) | Name::Index(id) => Some(id),
         _ => None,
     });
-    ids.filter(|id| *id != catalog.head().file && !catalog.contents.sealed.contains_key(id))
-        .collect()
+    let end = |id| (id, catalog.contents.sealed.get(&id).copied().unwrap_or(0));
+    ids.filter(|id| *id != catalog.head().file).map(end).collect()
 }
 
 /// Marks the files that nothing refers to as garbage, for maintenance to remove.
 fn collect_garbage(mut listed: BTreeSet<Name>, catalog: &mut Catalog) {
+    let sealed = catalog.contents.sealed.keys();
+    catalog.outlined.extend(sealed.filter(|&&id| listed.contains(&Name::Outline(id))));
     let journal = catalog.contents.sealed.keys().copied().chain([catalog.head().file]);
-    let journal = journal.flat_map(|id| [Name::Journal(id), Name::Index(id)]);
+    let journal = journal.flat_map(|id| [Name::Journal(id), Name::Index(id), Name::Outline(id)]);
     let logs = catalog.logs().iter().flat_map(|(&replica_id, log)| log.files(replica_id));
     journal
         .chain(logs)

@@ -17,7 +17,7 @@ use super::history::History;
 use super::saved::Saved;
 use super::transient::Transient;
 use super::{Corruption, Site};
-use crate::name::{FileId, JournalPosition, Name};
+use crate::name::{FileId, JournalId, JournalPosition, Name};
 use crate::policy::SegmentLimits;
 use crate::record::LogEntry;
 use crate::segment::{Origin, Segment, Unsorted};
@@ -120,6 +120,13 @@ impl Log {
     /// The uncommitted batches, up to the first that is corrupt.
     pub fn tail(&self) -> impl Iterator<Item = Batch> {
         self.uncommitted.iter().map_while(Uncommitted::batch)
+    }
+
+    /// The oldest journal file that holds a batch since the last save.
+    pub fn oldest_unsaved_file(&self) -> Option<JournalId> {
+        let unsaved = self.history.extents(self.saved.at..self.committed);
+        let committed = unsaved.filter_map(|(_, segment)| Some(segment.unsorted?.first));
+        committed.chain(self.uncommitted.front().map(|it| it.position)).min().map(|it| it.file)
     }
 
     pub fn files(&self, replica_id: ReplicaId) -> impl Iterator<Item = Name> {

@@ -30,6 +30,8 @@ pub const OVERHEAD_BYTES: u64 = 2 * MOST_HEADER_BYTES as u64;
 #[derive(Default)]
 pub struct Layout {
     pub frames: Vec<Range<u64>>,
+    /// Where the frame of padding begins.
+    pub padding: u64,
     pub end: u64,
 }
 
@@ -67,24 +69,29 @@ pub fn write(
     records: &[Record],
     buffer: &mut BytesMut,
 ) -> io::Result<Layout> {
-    let salt = folder.salt(Name::Journal(at.file));
-    let header_bytes = header_bytes(salt, at.byte);
+    let layout = encode(folder.salt(Name::Journal(at.file)), at.byte, records, buffer);
+    file.write_at(at.byte, buffer)?;
+    file.sync()?;
+    Ok(layout)
+}
+
+pub fn encode(salt: Salt, position: u64, records: &[Record], buffer: &mut BytesMut) -> Layout {
+    let header_bytes = header_bytes(salt, position);
     buffer.clear();
     buffer.put_bytes(0, header_bytes);
-    let mut encode = |entry: &Entry, body: &[u8]| frame::encode(salt, at.byte, entry, body, buffer);
+    let mut encode =
+        |entry: &Entry, body: &[u8]| frame::encode(salt, position, entry, body, buffer);
     let frames = Vec::from_iter(records.iter().map(|it| encode(&it.entry, it.body())));
-    let unpadded = frames.last().map_or(at.byte + header_bytes as u64, |last| last.end);
-    let padding = (unpadded + bare_header_bytes(salt, at.byte) as u64).wrapping_neg() % BLOCK;
+    let unpadded = frames.last().map_or(position + header_bytes as u64, |last| last.end);
+    let padding = (unpadded + bare_header_bytes(salt, position) as u64).wrapping_neg() % BLOCK;
     let end = encode(&Entry::Bare, &[0; BLOCK_BYTES][..padding as usize]).end;
     assert!(end % BLOCK == 0, "a group commit ends within a block");
 
-    let fields = [end - at.byte, long_checksum(&buffer[header_bytes..])].map(u64::to_le_bytes);
+    let fields = [end - position, long_checksum(&buffer[header_bytes..])].map(u64::to_le_bytes);
     let mut header = BytesMut::with_capacity(header_bytes);
-    frame::encode(salt, at.byte, &Entry::GroupCommit, fields.as_flattened(), &mut header);
+    frame::encode(salt, position, &Entry::GroupCommit, fields.as_flattened(), &mut header);
     buffer[..header_bytes].copy_from_slice(&header);
-    file.write_at(at.byte, buffer)?;
-    file.sync()?;
-    Ok(Layout { frames, end })
+    Layout { frames, padding: unpadded, end }
 }
 
 /// Whether a header lies at this position, with at most one bit flipped.
@@ -152,10 +159,16 @@ impl Found {
             let is_intact =
                 |body: &&[u8]| self.condition != Condition::Flawed || frame.has_body(body);
             let body = body.filter(is_intact).map(Bytes::copy_from_slice);
+            if frame.body.end > end {
+                return Ok(None);
+            }
             frames.push(position..frame.body.end);
             position = frame.body.end;
             records.push(Record { entry: frame.entry, body });
         }
-        Ok(Some((records, Layout { frames, end })))
+        Ok(frames
+            .last()
+            .map(|last| last.start)
+            .map(|padding| (records, Layout { frames, padding, end })))
     }
 }

@@ -5,7 +5,7 @@
 //! A batch is in an index before the catalog refers to it. An index stays in memory until its file
 //! has been written. No lock is held during I/O.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
@@ -26,18 +26,18 @@ pub struct Indexes {
     in_memory: Mutex<BTreeMap<JournalId, Arc<Index>>>,
     /// Indexes that are being rebuilt, each with the position that it has come to.
     unfinished: Mutex<BTreeMap<JournalId, (Index, u64)>>,
-    /// The files that recovery found outside the journal's chain. Until they have been removed they
-    /// count as empty, since their batches may have the same offsets as those of a log.
-    pub strays: BTreeSet<JournalId>,
+    /// Where the files end that recovery has found. Batches beyond that are not indexed, since they
+    /// may have the same offsets as those of a log. A file outside the journal's chain ends at 0.
+    pub ends: BTreeMap<JournalId, u64>,
     piece_bytes: u64,
     most_run_bytes: u64,
 }
 
 impl Indexes {
     pub fn new(options: &Options) -> Self {
-        let (in_memory, unfinished, strays) = Default::default();
+        let (in_memory, unfinished, ends) = Default::default();
         let (piece_bytes, most_run_bytes) = (options.piece_bytes(), options.seek_bytes());
-        Self { in_memory, unfinished, strays, piece_bytes, most_run_bytes }
+        Self { in_memory, unfinished, ends, piece_bytes, most_run_bytes }
     }
 
     /// Indexes the batches of a group commit.
@@ -106,7 +106,8 @@ impl Indexes {
         file: JournalId,
         only: Option<ReplicaId>,
     ) -> io::Result<Option<Index>> {
-        if self.strays.contains(&file) {
+        let end = self.ends.get(&file).copied().unwrap_or(u64::MAX);
+        if end == 0 {
             return Ok(Some(Index::default()));
         }
         let mut scanner =
@@ -116,7 +117,7 @@ impl Indexes {
         if let Some(index) = Index::read(&mut scanner, only)? {
             return Ok(Some(index));
         }
-        match folder.size(Name::Journal(file))? {
+        match folder.size(Name::Journal(file))?.min(end) {
             0 => Ok(Some(Index::default())),
             size => self.rebuild_piece(folder, file, size).map(|_| None),
         }

@@ -2,23 +2,36 @@
 //!
 //! # Invariant
 //!
-//! A group commit begins only when the one before is fsynced. So one that is wrong in more than one
-//! bit is a torn tail only if no later one can be found; otherwise it was durable, and has been
-//! corrupted since. If the journal ends in a file that is gone, blank or cut short, group commits
-//! have been lost too.
+//! A group commit begins only when the one before is fsynced, and is outlined only when it is
+//! fsynced itself. So one that is wrong in more than one bit is a torn write only if no later one
+//! can be found, and the outline lacks it. Otherwise it was durable, and has been damaged since.
 
+use std::collections::BTreeMap;
 use std::io;
+use std::mem::take;
 
 use super::BLOCK;
 use super::group_commit::{self, Condition, Found, Layout};
+use super::outline::{self, Outline, Reach};
 use crate::folder::Folder;
 use crate::frame::Scanner;
-use crate::fs::{Access, BLOCK_BYTES, unless_full};
+use crate::fs::{Access, BLOCK_BYTES, is_full};
 use crate::name::{JournalId, JournalPosition, Name};
 use crate::opening::OpenError;
 use crate::record::Record;
 
 const READ_AHEAD_BYTES: u64 = 4 << 20;
+
+/// How the part of the journal that can be followed ends.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Ending {
+    /// With the last group commit that was durable, or with a torn write.
+    Whole,
+    /// In damage that no group commit follows.
+    Damaged,
+    /// In damage that group commits follow, or in a file that is gone, blank or cut short.
+    Lossy,
+}
 
 pub struct Replay<'a> {
     folder: &'a Folder,
@@ -26,23 +39,35 @@ pub struct Replay<'a> {
     scanner: Scanner,
     /// Whether the present file has been seen to hold a group commit.
     is_written: bool,
-    has_lost_writes: bool,
+    /// Whether the present file has the empty group commit that it began with.
+    has_first_block: bool,
+    pub ending: Ending,
     /// The group commits in which a bit was corrected, and the last one.
     to_rewrite: Vec<(JournalId, Found)>,
+    outlines: BTreeMap<JournalId, Reach>,
+    /// The descriptions of the group commits that each file's outline lacks at its end.
+    to_outline: BTreeMap<JournalId, Vec<Vec<u8>>>,
 }
 
 impl<'a> Replay<'a> {
-    pub fn open(folder: &'a Folder, file: JournalId) -> Result<Self, OpenError> {
+    pub fn open(
+        folder: &'a Folder,
+        file: JournalId,
+        outlines: BTreeMap<JournalId, Reach>,
+    ) -> Result<Self, OpenError> {
         let mut scanner = scan(folder, file)?;
-        let is_written = group_commit::read(&mut scanner, 0)?.is_some();
+        let has_first_block = group_commit::read(&mut scanner, 0)?.is_some();
         scanner.read_ahead_bytes = READ_AHEAD_BYTES;
         Ok(Self {
             folder,
             file,
             scanner,
-            is_written,
-            has_lost_writes: false,
+            is_written: has_first_block,
+            has_first_block,
+            ending: Ending::Whole,
             to_rewrite: Vec::new(),
+            outlines,
+            to_outline: BTreeMap::new(),
         })
     }
 
@@ -53,71 +78,101 @@ impl<'a> Replay<'a> {
         at: JournalPosition,
     ) -> Result<Option<(Vec<Record>, Layout)>, OpenError> {
         if at.file != self.file {
-            let to_rewrite = std::mem::take(&mut self.to_rewrite);
-            *self = Self { to_rewrite, ..Self::open(self.folder, at.file)? };
+            let next = Self::open(self.folder, at.file, take(&mut self.outlines))?;
+            let (to_rewrite, to_outline) = (take(&mut self.to_rewrite), take(&mut self.to_outline));
+            *self = Self { to_rewrite, to_outline, ..next };
         }
         // The group commit before may have brought the key.
         self.scanner.salt = self.folder.salt(Name::Journal(at.file));
+        let goes_on = || goes_on_from(self.folder, at.file.at(at.byte + BLOCK));
         let Some(found) = group_commit::read(&mut self.scanner, at.byte)? else {
             let is_cut_short = self.scanner.end < at.byte + BLOCK;
-            self.has_lost_writes = !self.is_written || is_cut_short || self.goes_on_after(at)?;
+            let is_lossy = !self.is_written || is_cut_short || goes_on()?;
+            self.ending = if is_lossy { Ending::Lossy } else { self.ending_at(at) };
             return Ok(None);
         };
-        if found.condition == Condition::Flawed && !self.goes_on_after(at)? {
+        if found.condition == Condition::Flawed && !goes_on()? {
+            self.ending = self.ending_at(at);
             return Ok(None);
         }
         let records = match found.condition {
             Condition::CutShort => None,
             _ => found.records(self.scanner.salt)?,
         };
-        (self.is_written, self.has_lost_writes) = (true, records.is_none());
-        if records.is_some() {
-            self.to_rewrite.pop_if(|(_, last)| last.condition != Condition::Corrected);
-            self.to_rewrite.push((at.file, found));
+        let Some((records, layout)) = records else {
+            self.ending = Ending::Lossy;
+            return Ok(None);
+        };
+        self.is_written = true;
+        if !self.is_outlined(at) {
+            let description = outline::describe(self.folder, at, &found.bytes, &records, &layout);
+            self.to_outline.entry(at.file).or_default().push(description);
         }
-        Ok(records)
-    }
-
-    /// Whether durable group commits were lost after the last that was read.
-    pub fn has_lost_writes(&self) -> bool {
-        self.has_lost_writes
+        self.to_rewrite.pop_if(|(_, last)| last.condition != Condition::Corrected);
+        self.to_rewrite.push((at.file, found));
+        Ok(Some((records, layout)))
     }
 
     /// Repairs the bits that were corrected, and makes the last group commit durable. If its fsync
     /// failed, the page cache may show it although the device lacks it, and no later fsync would
-    /// write it. So the same bytes are written again.
-    pub fn make_durable(self) -> io::Result<()> {
-        for (id, found) in self.to_rewrite {
-            let name = Name::Journal(id);
+    /// write it. So the same bytes are written again. Then it completes the outlines, and returns
+    /// that of the last file.
+    pub fn make_durable(mut self) -> io::Result<Outline> {
+        for (id, found) in &self.to_rewrite {
+            let name = Name::Journal(*id);
             if found.condition == Condition::Corrected {
                 let (disk, position) = (self.folder.label.disk, found.position);
                 tracing::warn!(%disk, file = %name, position, "corrected a flipped bit in the journal");
             }
-            unless_full(self.folder.write(name, found.position, &found.bytes).map(drop))?;
-        }
-        Ok(())
-    }
-
-    /// A later group commit would be further on in this file, or after the first of a later file.
-    fn goes_on_after(&mut self, at: JournalPosition) -> Result<bool, OpenError> {
-        if has_group_commit(&mut self.scanner, at.byte + BLOCK)? {
-            return Ok(true);
-        }
-        for name in self.folder.list()? {
-            if let Name::Journal(later) = name
-                && later > at.file
-                && has_group_commit(&mut scan(self.folder, later)?, BLOCK)?
-            {
-                return Ok(true);
+            match self.folder.write(name, found.position, &found.bytes) {
+                Err(error) if is_full(&error) => self.to_outline.clear(),
+                written => drop(written?),
             }
         }
-        Ok(false)
+        let complete = |id, descriptions: &[Vec<u8>]| {
+            let bytes = self.outlines.get(&id).map_or(0, |reach| reach.outline_bytes);
+            let mut outline = Outline::open(self.folder, id, bytes)?;
+            descriptions.iter().try_for_each(|it| outline.add(self.folder, it))?;
+            Outline::sync(self.folder, id).map(|()| outline)
+        };
+        let last = self.to_outline.remove(&self.file).unwrap_or_default();
+        self.to_outline.iter().try_for_each(|(&id, it)| complete(id, it).map(drop))?;
+        let outline = complete(self.file, &last)?;
+        self.folder.fs.sync_folder().map(|()| outline)
+    }
+
+    fn is_outlined(&self, at: JournalPosition) -> bool {
+        self.outlines.get(&at.file).is_some_and(|reach| at.byte < reach.journal_bytes)
+    }
+
+    /// For a journal that has no group commit after this position, and no intact one at it.
+    fn ending_at(&self, at: JournalPosition) -> Ending {
+        let was_durable = self.is_outlined(at) || self.outlines.keys().any(|&id| id > at.file);
+        if was_durable || !self.has_first_block { Ending::Damaged } else { Ending::Whole }
     }
 }
 
+/// Whether a group commit begins at this position or later: in the same file, or after the first of
+/// a later file.
+pub fn goes_on_from(folder: &Folder, at: JournalPosition) -> Result<bool, OpenError> {
+    for name in folder.list()? {
+        if let Name::Journal(id) = name
+            && id >= at.file
+            && has_group_commit(
+                &mut scan(folder, id)?,
+                if id == at.file { at.byte } else { BLOCK },
+            )?
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
 fn has_group_commit(scanner: &mut Scanner, from: u64) -> Result<bool, OpenError> {
-    scanner.read_ahead_bytes = READ_AHEAD_BYTES;
     for position in (from..scanner.end).step_by(BLOCK_BYTES) {
+        // The very next group commit is usually there.
+        scanner.read_ahead_bytes = (position - from).min(READ_AHEAD_BYTES);
         if group_commit::begins_at(scanner, position)? {
             return Ok(true);
         }

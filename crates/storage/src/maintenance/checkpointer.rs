@@ -112,6 +112,7 @@ impl Checkpointer {
             Job::Catalog { files, head, .. } => {
                 (self.files, self.is_wanted) = (files, self.is_wanted || !had_space);
                 if had_space {
+                    cx.catalog.drop_outlines(head);
                     cx.commits.checkpointed = head;
                     self.freed.drain(..).for_each(|id| free(id, cx));
                 }

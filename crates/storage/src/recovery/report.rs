@@ -49,6 +49,7 @@ pub fn report(
         closed_by: contents.closed_by,
         witness: contents.witness,
         lossy: contents.lossy,
+        damaged_end: contents.damaged_end,
         replicas,
         metadata: copy.into_iter().filter_map(|it| it.state).flat_map(|it| it.saved).collect(),
     })
@@ -64,11 +65,7 @@ fn read_unsaved_files(
     let Some((&id, &bytes)) = catalog.contents.sealed.range(..replayed_from).next_back() else {
         return Ok(());
     };
-    let reaches_back = |log: &Log| {
-        let mut unsaved = log.history.extents(log.saved.at..log.committed);
-        unsaved.any(|(_, segment)| segment.unsorted.is_some_and(|it| it.first.file <= id))
-    };
-    if catalog.logs().values().any(reaches_back) {
+    if catalog.logs().values().filter_map(Log::oldest_unsaved_file).any(|oldest| oldest <= id) {
         let mut scanner = Scanner::open(&files.folder, Name::Journal(id), Access::Buffered, bytes)?;
         let step = 4 * files.options.piece_bytes();
         (0..bytes)

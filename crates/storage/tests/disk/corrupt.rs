@@ -124,6 +124,7 @@ fn every_flipped_bit_of_a_batch_in_a_sealed_journal_file_is_found() {
     let mut rig = Rig::keeping_in(".journal", quiet());
     rig.append(0..3);
     rig.checkpoint();
+    rig.lose_outlines();
     let (image, (name, from), (_, to)) =
         (rig.memory.image(), rig.find(".journal", 0), rig.find(".journal", 2));
     for byte in from..to {

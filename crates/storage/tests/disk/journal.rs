@@ -28,11 +28,15 @@ fn all_that_has_arrived_takes_one_write_and_one_fsync() {
     rig.work(WorkQueue::Journal);
 
     assert!(rig.is_all_durable());
-    assert_eq!(rig.memory.operations() - before, 3, "a write, its size, and an fsync");
+    assert_eq!(
+        rig.memory.operations() - before,
+        5,
+        "a write with its size, an fsync, and the outline's write"
+    );
     assert_eq!(rig.restart().replicas.len(), 391);
     assert_eq!(
         rig.files("").len(),
-        rig.files(".journal").len() + 3,
+        2 * rig.files(".journal").len() + 3,
         "empty replicas have no files"
     );
 }
@@ -71,15 +75,16 @@ fn a_write_larger_than_a_journal_file_is_stored() {
 }
 
 #[test]
-fn a_corrupt_last_group_commit_is_a_torn_tail() {
+fn a_corrupt_last_group_commit_that_no_outline_has_is_a_torn_tail() {
     let mut rig = Rig::new();
     rig.append(0..1);
     rig.append(1..2);
     rig.corrupt_record(".journal", 1);
+    rig.lose_outlines();
 
     let found = rig.restart();
 
-    assert!(!found.lossy);
+    assert!(!found.lossy && !found.damaged_end);
     assert_eq!(
         (found.replicas[0].committed, &found.replicas[0].missing),
         (Offset::new(1), &vec![])
@@ -200,11 +205,12 @@ fn one_flipped_bit_costs_nothing_in_the_last_group_commit_or_in_an_uncommitted_b
 }
 
 #[test]
-fn corrupted_framing_makes_the_disk_lossy_until_the_next_write() {
+fn corrupted_framing_that_no_outline_has_makes_the_disk_lossy_until_the_next_write() {
     for corrupted in 0..11 {
         let mut rig = Rig::with(Options { journal_file_bytes: 1 << 20, ..quiet() });
         (0..12).for_each(|n| rig.append(n..n + 1));
         corrupt_group_commit(&rig, corrupted);
+        rig.lose_outlines();
 
         for _ in 0..2 {
             let found = rig.restart();
@@ -231,6 +237,7 @@ fn a_journal_file_that_is_deleted_shortened_or_blanked_makes_the_disk_lossy() {
         let mut rig = Rig::new();
         (0..9).for_each(|n| rig.append(n..n + 1));
         harm(&rig, &rig.find(".journal", 8).0);
+        rig.lose_outlines();
         assert!(rig.restart().lossy);
     }
 }

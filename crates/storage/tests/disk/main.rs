@@ -7,6 +7,7 @@ mod forgery;
 mod golden;
 mod journal;
 mod maintenance;
+mod mending;
 mod model;
 mod opening;
 mod real;

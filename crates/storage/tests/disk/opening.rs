@@ -102,6 +102,7 @@ fn an_intact_entry_of_a_newer_build_is_refused_and_the_disk_left_untouched() {
         // Frames of this level can be made without the disk's key.
         let mut rig = Rig::at_level(FeatureLevel::OLDEST, quiet());
         rig.append(0..1);
+        rig.pass(rig.options.tick);
         let (name, at) = rig.find(".journal", 0);
         let start = at as usize / BLOCK_BYTES * BLOCK_BYTES;
         stamp_with_a_later_level(&rig, &name, start + frame);

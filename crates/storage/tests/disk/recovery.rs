@@ -35,10 +35,11 @@ fn journal_only(rig: &mut Rig, change: Change) {
     assert!(rig.is_all_durable());
 }
 
-/// Destroys the header of the group commit whose first block holds this record.
+/// Destroys the header of the group commit whose first block holds this record, and its outline.
 fn destroy_group_commit(rig: &Rig, offset: u64) {
     let (name, at) = rig.find(".journal", offset);
     rig.overwrite(&name, at - at % BLOCK, &[0; 8]);
+    rig.lose_outlines();
 }
 
 #[test]
@@ -206,6 +207,7 @@ fn corruption_is_not_a_torn_tail_while_any_later_group_commit_can_be_found() {
     let (image, files) = (rig.memory.image(), rig.files(".journal"));
     rig.overwrite(&files[0], rig.contents(&files[0]).len() as u64 - BLOCK, &[0; 8]);
     rig.overwrite(&files[1], BLOCK, &[0; 8]);
+    rig.lose_outlines();
     assert!(rig.restart().lossy);
 
     // The only later group commit has a flipped bit in its header.

@@ -120,6 +120,27 @@ impl Rig {
         self.try_restart().unwrap()
     }
 
+    /// After the process alone has died, so that what it had not fsynced is still there.
+    pub fn restart_after_kill(&mut self) -> Recovered {
+        for name in self.files("") {
+            self.memory.open(&name, Access::Buffered).unwrap().sync().unwrap();
+        }
+        self.restart()
+    }
+
+    /// Lets the disk die after so many operations of a recovery. False if that needed fewer.
+    pub fn die_during_recovery(&mut self, operations: u64) -> bool {
+        self.disk = None;
+        self.memory.die_after(operations);
+        let fs = Arc::new(self.faulty.clone());
+        Disk::open(fs, &owner(), DiskId::new(1), self.options.clone(), self.now).is_err()
+    }
+
+    /// As if the power had failed before any outline was fsynced.
+    pub fn lose_outlines(&self) {
+        self.files(".outline").iter().for_each(|name| self.shorten(name, 0));
+    }
+
     pub fn submit(&self, command: Command) {
         self.disk.as_ref().unwrap().submit(command);
     }

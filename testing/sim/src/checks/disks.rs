@@ -30,6 +30,10 @@ pub struct Shadow {
     /// The latest metadata that it has durably noted.
     witnessed: Position,
     tampering: Tampering,
+    /// Whether an outline may lack the last group commits: after a power loss, a failed fsync, a
+    /// lack of space, or damage to the outline itself. Only then can damage pass for a torn write.
+    may_lack_outline: bool,
+    was_ever_full: bool,
 }
 
 /// What has been done to a disk behind its back, mildest first.
@@ -41,8 +45,10 @@ pub enum Tampering {
     Corrupt,
     /// The same, and it may have lost what would have shown up corruption in its journal.
     JournalLoss,
-    /// The same, except for its last round, where corruption cannot be told from a torn write.
+    /// The same. Without an outline, corruption in its last round looks like a torn write.
     JournalCorruption,
+    /// The same, and one flaw may hide the round that would have shown up another.
+    JournalFlaws,
     /// It may hold less than it said, and not know.
     Anything,
 }
@@ -58,8 +64,13 @@ pub struct Reach {
 }
 
 impl Shadow {
-    fn check_reopening(&self, found: &BTreeMap<ReplicaId, Log>) {
+    fn check_reopening(&self, found: &BTreeMap<ReplicaId, Log>, hurt: &[ReplicaId]) {
         let (mut logs, last_round) = match self.tampering {
+            Tampering::Anything => return,
+            _ if !self.may_lack_outline && !self.was_ever_full => {
+                (self.durable.clone(), Vec::new())
+            }
+            Tampering::JournalFlaws => return,
             Tampering::JournalCorruption => self.last_round.clone(),
             _ => (self.durable.clone(), Vec::new()),
         };
@@ -71,7 +82,7 @@ impl Shadow {
             (log, found) => log.is_none() && found.is_none(),
         };
         let mut unexplained: Vec<&ReplicaId> = self.durable.keys().chain(found.keys()).collect();
-        unexplained.retain(|replica_id| !fits(&logs, replica_id));
+        unexplained.retain(|replica_id| !hurt.contains(replica_id) && !fits(&logs, replica_id));
         for change in last_round.iter().chain(self.writing.iter().flat_map(|write| &write.2)) {
             apply(&mut logs, change);
             unexplained.retain(|replica_id| !fits(&logs, replica_id));
@@ -88,10 +99,17 @@ impl Shadow {
 impl Checks {
     pub fn tampered(&mut self, disk: DiskId, tampering: Tampering) {
         let so_far = &mut self.disks.entry(disk).or_default().tampering;
-        // A second flaw may hide the round that would have shown up the first.
         let again = tampering.min(*so_far) >= Tampering::JournalLoss
             && tampering.max(*so_far) == Tampering::JournalCorruption;
-        *so_far = if again { Tampering::Anything } else { tampering.max(*so_far) };
+        *so_far = if again { Tampering::JournalFlaws } else { tampering.max(*so_far) };
+    }
+
+    pub fn outline_may_be_short(&mut self, disk: DiskId) {
+        self.disks.entry(disk).or_default().may_lack_outline = true;
+    }
+
+    pub fn disk_filled(&mut self, disk: DiskId) {
+        self.disks.entry(disk).or_default().was_ever_full = true;
     }
 
     /// Whether some disk of this broker has noted the latest metadata.
@@ -146,18 +164,23 @@ impl Checks {
         let found: BTreeMap<ReplicaId, Log> = found.collect();
         let shadow = self.disks.entry(recovered.disk).or_default();
         // A full disk removes a deleted replica's files before it can note the deletion.
-        let is_hurt = |replica: &RecoveredReplica| {
+        let is_hurt = |replica: &&RecoveredReplica| {
             replica.lost_tail
                 || replica.state.is_none() && !shadow.deleted.contains(&replica.replica_id)
         };
-        let hurt = recovered.lossy || recovered.replicas.iter().any(is_hurt);
+        let hurt_replicas =
+            Vec::from_iter(recovered.replicas.iter().filter(is_hurt).map(|it| it.replica_id));
+        let has_lost_end = recovered.lossy || recovered.damaged_end;
+        let hurt = has_lost_end || !hurt_replicas.is_empty();
         assert!(!hurt || shadow.tampering > Tampering::None, "a crash alone corrupt {recovered:?}");
-        if !hurt && shadow.tampering < Tampering::Anything {
-            shadow.check_reopening(&found);
+        if !has_lost_end {
+            shadow.check_reopening(&found, &hurt_replicas);
         }
+        // Recovery has completed the outline.
+        shadow.may_lack_outline = false;
         // What was found may again be the journal's last round.
         if shadow.tampering == Tampering::JournalCorruption {
-            shadow.tampering = Tampering::Anything;
+            shadow.tampering = Tampering::JournalFlaws;
         }
         shadow.last_round = (found.clone(), Vec::new());
         shadow.witnessed = recovered.witness.map(|it| it.position).unwrap_or_default();

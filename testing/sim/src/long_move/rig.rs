@@ -166,6 +166,7 @@ impl Rig {
             closed_by: None,
             witness: None,
             lossy: false,
+            damaged_end: false,
             replicas,
             metadata: Vec::new(),
         };

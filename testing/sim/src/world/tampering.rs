@@ -45,6 +45,7 @@ impl Sim {
         self.break_disk(bay, Fault::Heal);
         if matches!(bay, Bay::Data(..)) && !self.is_in_use(bay) {
             self.drive(bay).files.mark_clean();
+            self.shorten_outline(bay);
         }
     }
 
@@ -110,7 +111,7 @@ impl Sim {
         let is_deleted = self.dice.chance(0.5);
         info!("{} {name} on {bay:?}", if is_deleted { "delete" } else { "blank" });
         // A device that is about to lose its power may refuse any part of this.
-        let _ = match is_deleted {
+        let outcome = match is_deleted {
             true => files.remove(&name).and_then(|()| files.sync_folder()),
             false => files.open(&name, Access::Buffered).and_then(|file| {
                 file.write_at(0, &vec![0; size as usize])?;
@@ -119,7 +120,12 @@ impl Sim {
         };
         if kind == ".journal" {
             self.coverage().count("fault: journal file lost");
-            self.confess(bay, Tampering::JournalLoss);
+            // Zeros that were not fsynced may reach any sectors, which no store can always notice.
+            let is_partial = outcome.is_err() && !is_deleted;
+            self.confess(
+                bay,
+                if is_partial { Tampering::Anything } else { Tampering::JournalLoss },
+            );
         } else {
             self.coverage().count("fault: index lost");
         }
@@ -166,6 +172,9 @@ impl Sim {
         let first = self.dice.number(0..=7);
         for bit in first..first + count {
             self.drive(bay).files.flip_bit(name, position as u64 * 8 + bit % 8);
+        }
+        if name.ends_with(".outline") {
+            self.shorten_outline(bay);
         }
         self.confess(
             bay,

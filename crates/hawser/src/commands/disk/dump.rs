@@ -156,7 +156,7 @@ fn summarise(disk: &Inspection, arguments: &Arguments) -> Result<bool> {
         broker: owner.node,
         disk: recovered.disk,
         closed_cleanly: recovered.closed_by.is_some(),
-        lossy: recovered.lossy,
+        lossy: recovered.lossy || recovered.damaged_end,
         replicas,
     };
     let text = if arguments.json { serde_json::to_string(&summary)? } else { describe(&summary) };

@@ -27,11 +27,15 @@ fn covers(ranges: &[(u64, Range<Offset>)], instance: u64, offset: Offset) -> boo
 
 impl World {
     pub(super) fn check_recovered(&mut self, recovered: Recovered) {
-        assert!(self.has_journal_corrupted || !recovered.lossy);
+        assert!(self.has_journal_corrupted || !recovered.lossy && !recovered.damaged_end);
         let writes = (recovered.position % LEAP) as usize;
-        assert!(writes >= self.durable || self.has_journal_corrupted, "a durable write is lost");
+        // Without its outline, damage to the very end of the journal looks like a torn write.
+        let is_excused = self.has_journal_corrupted && self.may_lack_outline;
+        let is_admitted = recovered.lossy || recovered.damaged_end;
+        assert!(writes >= self.durable || is_admitted || is_excused, "a durable write is lost");
+        self.may_lack_outline = false;
         let mut reference = self.references[writes].clone();
-        if recovered.lossy {
+        if recovered.lossy || recovered.damaged_end {
             reference.closed_by = None;
         }
         assert_eq!(recovered.closed_by, reference.closed_by);
@@ -235,9 +239,14 @@ impl World {
         }
         let mut files = self.fs.files();
         files.retain(|(name, _)| {
-            !name.ends_with(".checkpoint") && name != "scrub" && name != "standby"
+            ![".checkpoint", ".aside"].iter().any(|kind| name.ends_with(kind))
+                && name != "scrub"
+                && name != "standby"
         });
-        assert!(matches!(&files[..], [(head, _)] if head.ends_with(".journal")), "{files:?}");
+        assert!(
+            matches!(&files[..], [(head, _), (outline, _)] if *outline == head.replace("journal", "outline")),
+            "{files:?}"
+        );
     }
 }
 

@@ -139,6 +139,8 @@ struct World {
     /// The ranges that the disk has reported missing, by replica instance.
     admitted: Vec<(u64, Range<Offset>)>,
     has_journal_corrupted: bool,
+    /// Whether the power has failed or an outline was damaged since the disk was last opened.
+    may_lack_outline: bool,
     /// When the disk is next given the newest feature level. Until then it writes at the oldest.
     writes_until_raised: usize,
 }
@@ -162,6 +164,7 @@ impl World {
             questions: BTreeMap::new(),
             admitted: Vec::new(),
             has_journal_corrupted: false,
+            may_lack_outline: false,
             writes_until_raised: [0, 0, 20, 100, 300][seed as usize % 5],
         }
     }
@@ -187,7 +190,9 @@ impl World {
             self.fs.mark_clean();
             return self.fs.crash();
         }
-        match self.random.random_bool(0.7) {
+        let is_power_loss = self.random.random_bool(0.7);
+        self.may_lack_outline |= is_power_loss;
+        match is_power_loss {
             true => self.fs.power_loss(self.random.random()),
             false => self.fs.crash(),
         }

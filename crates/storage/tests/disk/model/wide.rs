@@ -74,6 +74,7 @@ impl World {
         files.retain(|(name, size)| !name.ends_with(".checkpoint") && *size > 0);
         let Some((name, size)) = files.choose(&mut self.random) else { return };
         self.has_journal_corrupted |= name.ends_with(".journal");
+        self.may_lack_outline |= name.ends_with(".outline");
         let at = self.random.random_range(0..*size);
         let block = at - at % BLOCK_BYTES as u64;
         let overwrite = |at: u64, byte, most: usize| {

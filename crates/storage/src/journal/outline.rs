@@ -1,0 +1,142 @@
+//! A journal file's *outline*: a second copy of its group commits, without the bodies of batches.
+//!
+//! Recovery mends a damaged journal from it, so that damage costs only the batches that it has hit.
+//! It also shows how far the journal was durable, and so tells damage at the end from a torn write.
+//!
+//! Its file has a frame for each group commit. The body has the group commit's position (8) and end
+//! (8), and then each piece that is kept: its position (8), its size (4) and its bytes.
+//!
+//! # Invariant
+//!
+//! A group commit is outlined only once it is durable, and before it is reported so. The outline is
+//! fsynced once a tick, and nothing waits for that. So after a power loss, or on a full disk, it may
+//! lack group commits, but it never has one that the journal has not had.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::{Buf, BufMut, Bytes, BytesMut};
+
+use super::BLOCK;
+use super::group_commit::Layout;
+use crate::folder::Folder;
+use crate::frame::{self, Scanner, bare_header_bytes};
+use crate::fs::{Access, File, is_full, unless_full};
+use crate::name::{JournalId, JournalPosition, Name};
+use crate::record::{Entry, Record};
+
+const READ_AHEAD_BYTES: u64 = 1 << 20;
+
+/// The outline of the journal file that is being written.
+#[derive(Clone)]
+pub struct Outline {
+    id: JournalId,
+    /// `None` if there was no space to make it.
+    file: Option<Arc<dyn File>>,
+    bytes: u64,
+}
+
+/// One group commit, as an outline has it.
+pub struct Outlined {
+    /// Where it lies in the journal file.
+    pub bytes: Range<u64>,
+    /// Each with its position, in order. The first begins with the group commit's header, and the
+    /// last is the header of its padding.
+    pub pieces: Vec<(u64, Bytes)>,
+    /// Where its frame lies in the outline.
+    pub frame: Range<u64>,
+}
+
+/// How far a file's outline can be used.
+#[derive(Clone, Copy, Default)]
+pub struct Reach {
+    /// The journal file was durable up to here.
+    pub journal_bytes: u64,
+    pub outline_bytes: u64,
+}
+
+impl Outline {
+    /// Goes on after the first `bytes`, and drops the rest. The caller makes a new name durable.
+    pub fn open(folder: &Folder, id: JournalId, bytes: u64) -> io::Result<Self> {
+        let file = match folder.open_or_create(Name::Outline(id)) {
+            Err(error) if is_full(&error) => return Ok(Self { id, file: None, bytes }),
+            file => file?,
+        };
+        if file.size()? > bytes {
+            unless_full(file.resize(bytes).and_then(|()| file.sync()))?;
+        }
+        Ok(Self { id, file: Some(file), bytes })
+    }
+
+    /// Adds what [`describe`] has made, unless the disk is full.
+    pub fn add(&mut self, folder: &Folder, description: &[u8]) -> io::Result<()> {
+        let Some(file) = &self.file else { return Ok(()) };
+        let (salt, mut frame) = (folder.salt(Name::Outline(self.id)), BytesMut::new());
+        let end = frame::encode(salt, self.bytes, &Entry::Bare, description, &mut frame).end;
+        unless_full(file.write_at(self.bytes, &frame).map(|()| self.bytes = end))
+    }
+
+    pub fn sync(folder: &Folder, id: JournalId) -> io::Result<()> {
+        let file = folder.open(Name::Outline(id), Access::Buffered)?;
+        file.map_or(Ok(()), |file| unless_full(file.sync()))
+    }
+
+    /// All the group commits whose frames are intact.
+    pub fn read(folder: &Folder, id: JournalId) -> io::Result<Vec<Outlined>> {
+        let (name, mut outlined, mut position) = (Name::Outline(id), Vec::new(), 0);
+        let mut scanner = Scanner::open(folder, name, Access::Buffered, folder.size(name)?)?;
+        scanner.read_ahead_bytes = READ_AHEAD_BYTES;
+        while let Some(frame) = scanner.search(position..scanner.end)? {
+            position = frame.body.end;
+            let body = scanner.body(&frame)?;
+            outlined.extend(body.and_then(|body| Outlined::decode(body, frame.position..position)));
+        }
+        Ok(outlined)
+    }
+}
+
+/// Outlines the group commit that has these `bytes`. Its padding may be among the records or not.
+pub fn describe(
+    folder: &Folder,
+    at: JournalPosition,
+    bytes: &[u8],
+    records: &[Record],
+    layout: &Layout,
+) -> Vec<u8> {
+    let mut description = [at.byte, layout.end].map(u64::to_le_bytes).as_flattened().to_vec();
+    let mut keep = |piece: Range<u64>| {
+        description.put_u64_le(piece.start);
+        description.put_u32_le((piece.end - piece.start) as u32);
+        description.put(&bytes[(piece.start - at.byte) as usize..(piece.end - at.byte) as usize]);
+    };
+    let mut from = at.byte;
+    for (record, frame) in records.iter().zip(&layout.frames) {
+        if matches!(record.entry, Entry::Appended(..)) {
+            // The size of a body that is corrupt is not known, so that one is kept.
+            keep(from..frame.end - record.body().len() as u64);
+            from = frame.end;
+        }
+    }
+    let header_bytes = bare_header_bytes(folder.salt(Name::Journal(at.file)), at.byte) as u64;
+    keep(from..layout.padding);
+    keep(layout.padding..layout.padding + header_bytes);
+    description
+}
+
+impl Outlined {
+    fn decode(mut body: Bytes, frame: Range<u64>) -> Option<Self> {
+        let bytes = body.try_get_u64_le().ok()?..body.try_get_u64_le().ok()?;
+        let (mut pieces, mut reached) = (Vec::new(), bytes.start);
+        while !body.is_empty() {
+            let (position, size) = (body.try_get_u64_le().ok()?, body.try_get_u32_le().ok()?);
+            if position < reached || size as usize > body.len() {
+                return None;
+            }
+            reached = position.checked_add(size.into())?;
+            pieces.push((position, body.split_to(size as usize)));
+        }
+        let is_whole = pieces.first()?.0 == bytes.start && bytes.end.checked_sub(reached)? < BLOCK;
+        is_whole.then_some(Self { bytes, pieces, frame })
+    }
+}

@@ -1,0 +1,240 @@
+//! Damage to the journal costs only the batches that it hits, and damage at its end is reported.
+
+use std::ops::Range;
+
+use hawser_format::FeatureLevel;
+use hawser_model::{LeaderEpoch, Offset};
+use hawser_storage::fs::BLOCK_BYTES;
+use hawser_storage::{Change, Options, SavedState, WorkQueue};
+
+use crate::rig::{REPLICA, Rig, batch, batches, offsets, quiet};
+
+const BLOCK: u64 = BLOCK_BYTES as u64;
+const SECTOR: u64 = 512;
+const LEVELS: [FeatureLevel; 2] = [FeatureLevel::OLDEST, FeatureLevel::NEWEST];
+
+/// Each batch in a group commit of its own, and no checkpoint among them.
+fn append_singly(rig: &mut Rig, range: Range<u64>) {
+    for n in range {
+        let (batches, committed) = (batches(n..n + 1), Offset::new(n + 1));
+        rig.queue(vec![Change::Append { replica_id: REPLICA, batches, committed }]);
+        while rig.work(WorkQueue::Journal) {}
+    }
+}
+
+fn one_large_file() -> Options {
+    Options { journal_file_bytes: 1 << 20, ..quiet() }
+}
+
+/// Writes zeros from the start of the block that holds this record.
+fn blank(rig: &Rig, offset: u64, bytes: u64) {
+    let (name, at) = rig.find(".journal", offset);
+    let at = at - at % BLOCK;
+    rig.overwrite(&name, at, &vec![0; bytes.min(rig.contents(&name).len() as u64 - at) as usize]);
+}
+
+#[test]
+fn any_bad_sector_before_the_last_group_commit_costs_at_most_the_batch_in_it() {
+    for level in LEVELS {
+        let mut rig = Rig::at_level(level, quiet());
+        append_singly(&mut rig, 0..20);
+        rig.files(".outline").iter().for_each(|name| rig.overwrite(name, 0, &[]));
+        let (image, last) = (rig.memory.image(), rig.find(".journal", 19));
+        let sectors = rig.files(".journal").into_iter().flat_map(|name| {
+            let size = rig.contents(&name).len() as u64;
+            (0..size).step_by(SECTOR as usize).map(move |at| (name.clone(), at))
+        });
+        for (name, at) in
+            Vec::from_iter(sectors.filter(|it| *it < (last.0.clone(), last.1 / BLOCK * BLOCK)))
+        {
+            rig.memory.restore(&image);
+            rig.overwrite(&name, at, &[0; SECTOR as usize]);
+            let hit = Vec::from_iter((0..20).filter(|&n| rig.try_find(".journal", n).is_none()));
+
+            let mut found = rig.restart();
+
+            let replica = found.replicas.remove(0);
+            assert!(!found.lossy && !found.damaged_end && !replica.lost_tail, "{name} at {at}");
+            assert_eq!(replica.missing, Vec::from_iter(hit.iter().map(|&n| offsets(n..n + 1))));
+            assert_eq!(replica.state.unwrap().replay.len(), 20, "{name} at {at}");
+            hit.iter().for_each(|&n| rig.fill(n..n + 1));
+            assert_eq!(rig.read(0..20), Ok(batches(0..20)), "{name} at {at}");
+        }
+    }
+}
+
+#[test]
+fn a_truncation_an_adoption_and_a_save_outlast_the_blocks_that_held_them() {
+    let mut rig = Rig::with(one_large_file());
+    append_singly(&mut rig, 0..2);
+    let (replica_id, at, epoch) = (REPLICA, Offset::new(2), LeaderEpoch::new(5));
+    rig.write(Change::Append {
+        replica_id,
+        batches: vec![batch(at, &[7, 7], b"other")],
+        committed: at,
+    });
+    rig.write(Change::Truncate { replica_id, end: at });
+    rig.write(Change::Adopt { replica_id, epoch });
+    rig.write(Change::Save { replica_id, at, state: SavedState::Full("state".into()) });
+    append_singly(&mut rig, 2..5);
+    blank(&rig, 1, 6 * BLOCK);
+
+    let mut found = rig.restart_after_kill();
+
+    let replica = found.replicas.remove(0);
+    assert!(!found.lossy && !found.damaged_end);
+    assert_eq!((replica.adopted, replica.missing), (Some(epoch), vec![offsets(1..3)]));
+    assert_eq!(replica.state.unwrap().saved, ["state"]);
+    assert_eq!(rig.read(3..5), Ok(batches(3..5)));
+}
+
+#[test]
+fn a_file_that_is_gone_from_the_middle_of_the_journal_costs_only_its_own_batches() {
+    let mut rig = Rig::new();
+    append_singly(&mut rig, 0..35);
+    let name = rig.find(".journal", 20).0;
+    let held = Vec::from_iter((0..35).filter(|&n| rig.find(".journal", n).0 == name));
+    rig.remove(&name);
+
+    let found = rig.restart_after_kill();
+
+    let (first, end) = (held[0], held[held.len() - 1] + 1);
+    assert!(!found.lossy && !found.damaged_end);
+    assert_eq!(found.replicas[0].missing, [offsets(first..end)]);
+    assert_eq!(rig.read(end..35), Ok(batches(end..35)));
+}
+
+#[test]
+fn a_bad_sector_just_before_the_checkpoint_does_not_cost_the_producer_state() {
+    let mut rig = Rig::keeping_in(".journal", quiet());
+    append_singly(&mut rig, 0..5);
+    rig.checkpoint();
+    blank(&rig, 2, SECTOR);
+
+    let replica = rig.restart().replicas.remove(0);
+
+    assert_eq!(replica.missing, [offsets(2..3)]);
+    assert_eq!(replica.state.unwrap().replay.len(), 5);
+}
+
+#[test]
+fn damage_at_the_end_of_the_journal_is_reported_until_the_next_write() {
+    type Harm = fn(&Rig);
+    let harms: [(Harm, u64); 4] = [
+        (|rig| rig.corrupt_record(".journal", 19), 19),
+        (|rig| blank(rig, 19, SECTOR), 19),
+        (|rig| blank(rig, 10, u64::MAX), 10),
+        (|rig| blank(rig, 0, u64::MAX), 0),
+    ];
+    for (level, (harm, kept)) in LEVELS.into_iter().flat_map(|it| harms.map(|harm| (it, harm))) {
+        let mut rig = Rig::at_level(level, one_large_file());
+        append_singly(&mut rig, 0..20);
+        harm(&rig);
+
+        for _ in 0..2 {
+            let found = rig.restart_after_kill();
+            let is_oldest = level == FeatureLevel::OLDEST;
+            assert_eq!((found.lossy, found.damaged_end), (is_oldest, !is_oldest));
+            assert_eq!(found.replicas[0].committed, Offset::new(kept));
+        }
+
+        rig.append(kept..20);
+        let found = rig.restart();
+        assert!(!found.lossy && !found.damaged_end);
+        assert_eq!(rig.read(0..20), Ok(batches(0..20)));
+    }
+}
+
+#[test]
+fn an_outline_outlasts_a_power_loss_after_one_tick() {
+    let mut rig = Rig::with(one_large_file());
+    append_singly(&mut rig, 0..20);
+    rig.pass(rig.options.tick);
+    rig.memory.restore(&rig.memory.image());
+    blank(&rig, 19, u64::MAX);
+
+    assert!(rig.restart().damaged_end);
+}
+
+/// The simulator found this as seed 92702898.
+#[test]
+fn a_journal_that_is_blank_but_for_its_second_block_does_not_reopen_as_a_new_disk() {
+    let mut rig = Rig::at_level(FeatureLevel::OLDEST, one_large_file());
+    append_singly(&mut rig, 0..20);
+    let name = rig.files(".journal").remove(0);
+    let second = rig.contents(&name)[BLOCK_BYTES..2 * BLOCK_BYTES].to_vec();
+    rig.overwrite(&name, 0, &vec![0; rig.contents(&name).len()]);
+    rig.overwrite(&name, BLOCK, &second);
+    rig.lose_outlines();
+
+    let found = rig.restart();
+
+    assert!(found.lossy || found.damaged_end);
+}
+
+#[test]
+fn a_power_loss_at_any_step_of_recovery_does_not_hide_the_damage_or_destroy_what_follows_it() {
+    for has_outline in [true, false] {
+        let mut rig = Rig::new();
+        append_singly(&mut rig, 0..20);
+        rig.files(".outline").iter().for_each(|name| rig.overwrite(name, 0, &[]));
+        blank(&rig, 3, SECTOR);
+        blank(&rig, 19, SECTOR);
+        if !has_outline {
+            rig.lose_outlines();
+        }
+        let image = rig.memory.image();
+        for operations in 0.. {
+            rig.memory.restore(&image);
+            let has_died = rig.die_during_recovery(operations);
+
+            let found = rig.restart();
+            rig.checkpoint();
+
+            assert_eq!((found.damaged_end, found.lossy), (has_outline, !has_outline));
+            let lost = Vec::from_iter((4..19).filter(|&n| rig.try_find("", n).is_none()));
+            assert_eq!(lost, [0; 0], "after {operations}");
+            if !has_died {
+                break;
+            }
+        }
+    }
+}
+
+#[test]
+fn a_disk_that_is_full_and_has_lost_writes_still_opens() {
+    let mut rig = Rig::new();
+    append_singly(&mut rig, 0..20);
+    blank(&rig, 18, SECTOR);
+    rig.lose_outlines();
+    rig.memory.set_capacity(Some(rig.memory.used_bytes()));
+
+    assert!(rig.restart().lossy);
+
+    assert_eq!(rig.read(0..18), Ok(batches(0..18)));
+    assert!(rig.try_find("", 19).is_some());
+}
+
+#[test]
+fn an_outline_is_not_applied_to_what_an_earlier_release_has_written_in_its_place() {
+    let mut rig = Rig::at_level(FeatureLevel::OLDEST, one_large_file());
+    append_singly(&mut rig, 0..2);
+    let image = rig.memory.image();
+    append_singly(&mut rig, 2..5);
+    let name = rig.files(".outline").remove(0);
+    let outline = rig.contents(&name);
+    rig.memory.restore(&image);
+    rig.restart();
+    let others = vec![batch(Offset::new(2), &[7], &[9; 9000])];
+    rig.write(Change::Append {
+        replica_id: REPLICA,
+        batches: others.clone(),
+        committed: Offset::new(3),
+    });
+    rig.lose_outlines();
+    rig.overwrite(&name, 0, &outline);
+
+    assert!(!rig.restart().lossy);
+
+    assert_eq!(rig.read(0..3), Ok([batches(0..2), others].concat()));
+}
