@@ -45,6 +45,8 @@ pub struct Active {
     /// The answers of this step, whose decisions have not been proposed yet.
     decided: Vec<Answer>,
     held: VecDeque<Held>,
+    /// Whether some broker has reported an attached disk in this term.
+    has_heard_of_a_disk: bool,
 }
 
 struct Answer {
@@ -88,6 +90,7 @@ impl Active {
             uncommitted_registrations: BTreeMap::new(),
             decided: Vec::new(),
             held: VecDeque::new(),
+            has_heard_of_a_disk: false,
         }
     }
 
@@ -117,8 +120,13 @@ impl Active {
         out: &mut Vec<Effect>,
     ) {
         match message {
+            // A new cluster serves no client until it can spare a controller.
+            FromBroker::Register(_)
+                if quorum.image().cluster.brokers().len() == 0
+                    && !quorum.have_all_voters_joined() => {}
             FromBroker::Register(it) => self.register(now, from, &it, quorum.image(), out),
             FromBroker::Heartbeat(it) => self.heartbeat(now, from, &it, quorum.image(), out),
+            FromBroker::Ask { request, .. } if self.must_await_a_disk(from, &request) => {}
             FromBroker::Ask { id, request, .. } if self.is_repeat(id, &request) => {
                 let reply = self.state_machine.pending().notes().reply(id);
                 self.decided.extend(reply.map(|reply| Answer { to: from, id, reply }));
@@ -139,6 +147,15 @@ impl Active {
 
     fn is_repeat(&self, id: AskId, request: &Request) -> bool {
         !is_harmless_to_repeat(request) && self.state_machine.pending().notes().has_served(id)
+    }
+
+    /// If the controllers were restored, a change that is made before any disk has shown that would
+    /// set their history apart from the disks' for good. The broker repeats its request.
+    fn must_await_a_disk(&self, from: NodeId, request: &Request) -> bool {
+        let sender = self.state_machine.pending().cluster().broker(from);
+        !self.has_heard_of_a_disk
+            && !matches!(request, Request::Status | Request::Barrier)
+            && sender.is_some_and(|it| it.disks.values().all(|disk| !disk.state.is_in_use()))
     }
 
     fn admit_creations(&mut self, now: Instant, quorum: &Quorum) {
@@ -222,6 +239,7 @@ impl Active {
         out: &mut Vec<Effect>,
     ) {
         out.push(alive(from, image, self.state_machine.tell_time(image, from, heartbeat.clock)));
+        self.has_heard_of_a_disk |= heartbeat.disks.iter().any(|disk| disk.state.is_in_use());
         self.state_machine.heartbeat(now, from, heartbeat);
         if !self.uncommitted_registrations.contains_key(&from) {
             self.publisher.heard(now, from, Some(heartbeat.applied.index), image, out);

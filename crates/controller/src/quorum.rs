@@ -267,9 +267,10 @@ impl Quorum {
             let asked: BTreeSet<_> = self.peers().chain(self.links.keys().copied()).collect();
             out.extend(asked.into_iter().map(|peer| self.seal(peer, Body::Query)));
         } else if let Some(leader) = self.leader().filter(|_| self.may_campaign()) {
-            let brokers = self.running_brokers();
+            // Fenced brokers count too: the leader may have fenced them for not reaching it.
+            let brokers: Vec<_> = self.image.cluster.brokers().map(|broker| broker.id).collect();
             if now >= self.humbled_until
-                && 2 * self.guard.count_heard(now, &brokers) > brokers.len()
+                && 2 * self.guard.count_heard(now, &brokers) > self.running_brokers().len()
             {
                 out.push(self.seal(leader, Body::Complaint));
             }
@@ -315,6 +316,13 @@ impl Quorum {
             members: self.raft.members().clone(),
             controllers: self.image.cluster.controllers().to_vec(),
         }
+    }
+
+    /// For a survey, which takes the furthest log as the floor for its votes. Only what is durable
+    /// can have counted toward a commit, and a hung disk must not set a floor that no other reaches.
+    /// While a snapshot replaces the log, what was durable before is no longer known.
+    fn durable_report(&self) -> Report {
+        Report { last: self.raft.durable().max(self.raft.snapshot().position), ..self.report() }
     }
 
     /// Whether our log is a salvage that no leader has carried on from yet.

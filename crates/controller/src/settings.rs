@@ -7,6 +7,11 @@ use hawser_model::TopicSettings;
 
 /// Below this, timers would keep a controller spinning.
 const SHORTEST_TIMEOUT: Duration = Duration::from_millis(20);
+/// A broker is sent the whole metadata in one message, which may have 1 GiB. This leaves a margin.
+const MOST_METADATA_BYTES: usize = 900 << 20;
+/// The most that a topic with the longest name takes in the metadata, and a partition's only replica.
+const BYTES_PER_TOPIC: usize = 400;
+const BYTES_PER_REPLICA: usize = 100;
 
 #[derive(Clone, Debug)]
 pub struct Settings {
@@ -106,6 +111,17 @@ impl Settings {
         if self.broker_session_timeout.min(self.election_timeout) < SHORTEST_TIMEOUT {
             return Err(format!(
                 "broker_session_timeout and election_timeout must be at least {SHORTEST_TIMEOUT:?}"
+            ));
+        }
+        let most_bytes = (self.max_topics.saturating_mul(BYTES_PER_TOPIC))
+            .saturating_add(self.max_replicas.saturating_mul(BYTES_PER_REPLICA))
+            .saturating_add(self.max_config_bytes);
+        if most_bytes > MOST_METADATA_BYTES {
+            return Err(format!(
+                "max_topics, max_replicas and max_config_bytes allow {} MiB of metadata, and a \
+                 broker can be sent only {} MiB; lower them",
+                most_bytes >> 20,
+                MOST_METADATA_BYTES >> 20
             ));
         }
         let minimum = self.default_topic_settings()?.min_isr;

@@ -67,6 +67,7 @@ pub enum Fault {
     Wipe,
     RestoreImage,
     RestoreImageAmidFailures,
+    ControllersSetBack,
 }
 
 impl Fault {
@@ -93,7 +94,7 @@ impl Fault {
         Self::DiskSwap,
         Self::Shortage,
     ];
-    pub const DESTRUCTIVE: [Self; 7] = [
+    pub const DESTRUCTIVE: [Self; 8] = [
         Self::DiskDeath,
         Self::DiskReplacement,
         Self::BrokerRemoval,
@@ -101,6 +102,7 @@ impl Fault {
         Self::Wipe,
         Self::RestoreImage,
         Self::RestoreImageAmidFailures,
+        Self::ControllersSetBack,
     ];
 }
 
@@ -127,6 +129,7 @@ impl Storm {
     pub fn rage(sim: &mut Sim, forecast: Forecast, duration: Duration) -> Self {
         sim.weather = forecast.weather;
         let mut storm = Self { losses: Losses::new(Budget::new(forecast.wipes_overlap)), forecast };
+        storm.losses.back_up_controllers(sim);
         let end = sim.now() + duration;
         while sim.now() < end {
             storm.wait(sim);
@@ -141,13 +144,8 @@ impl Storm {
         storm
     }
 
-    /// Does what an operator would: starts whatever is down, and replaces disks that will not open.
     pub fn mend(&mut self, sim: &mut Sim) {
-        for node in sim.setup.nodes() {
-            sim.resume(node);
-            sim.bays(node).for_each(|bay| self.losses.mend(sim, bay));
-            sim.start(node);
-        }
+        self.losses.mend_all(sim);
     }
 
     /// Faults come singly, in clusters, or just as something delicate happens.
@@ -196,6 +194,7 @@ impl Storm {
             Fault::RestoreImageAmidFailures => {
                 self.losses.restore_image_amid_failures(sim, bay, lasts)
             }
+            Fault::ControllersSetBack => self.losses.set_controllers_back(sim, lasts),
             Fault::DiskSwap => self.losses.swap(sim, node, lasts),
             Fault::DiskDeath => self.losses.destroy(sim, bay),
             Fault::DiskReplacement => self.losses.replace(sim, bay),

@@ -65,7 +65,7 @@ impl Quorum {
         match body {
             // Nobody may count on a salvage that a crash could still take back.
             Body::Query | Body::Inquiry(_) if self.is_salvaged() && self.raft.is_writing() => {}
-            Body::Query => out.push(self.seal(from, Body::Report(self.report()))),
+            Body::Query => out.push(self.seal(from, Body::Report(self.durable_report()))),
             Body::Report(report) => {
                 self.learn_members(now, &report, out);
                 self.guard.report(now, from, report);

@@ -47,6 +47,8 @@ pub struct Loss {
     /// The latest that any of them knows of.
     pub term: u64,
     pub answered: BTreeSet<NodeId>,
+    /// If not, every log is empty, and we are only to find out which controllers the metadata lists.
+    pub is_ours: bool,
 }
 
 impl Inquest {
@@ -82,11 +84,17 @@ impl Inquest {
         findings.insert(id, own);
         let findings: BTreeMap<_, _> = needed.iter().map(|&id| (id, &findings[&id])).collect();
         // Of equal logs, `max_by_key` takes the last: every member picks the same.
-        let (&keeper, _) = findings.iter().max_by_key(|(_, report)| report.last)?;
+        // One that only the configuration lists is passed over, once the metadata shows that.
+        let may_keep = |&(id, report): &(&NodeId, &&Report)| {
+            report.last > Position::default() || self.listed.is_empty() || self.listed.contains(id)
+        };
+        let (&keeper, furthest) = findings.iter().filter(may_keep).max_by_key(|(_, it)| it.last)?;
+        let must_ask = furthest.last == Position::default() && self.listed.is_empty();
         let is_kept = findings.iter().any(|(&id, it)| members.is_voter(id) && it.last >= proven);
         let is_lost = !is_kept || has_lost_its_majority(members, &findings);
         let term = findings.values().map(|report| report.term).max()?;
-        (is_lost && keeper == id).then_some(Loss { term, answered: needed })
+        let loss = Loss { term, answered: needed, is_ours: keeper == id };
+        (is_lost && (loss.is_ours || must_ask)).then_some(loss)
     }
 
     /// What brokers have lately said of this metadata log.

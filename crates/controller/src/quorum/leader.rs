@@ -46,6 +46,13 @@ impl Quorum {
         self.leadership.as_ref().is_some_and(|it| it.has_majority(&self.raft, has_answered))
     }
 
+    /// Whether every other voter has some of the log on disk. One that has none counts as emptied,
+    /// and could not help to elect our successor.
+    pub fn have_all_voters_joined(&self) -> bool {
+        let mut followers = self.leadership.iter().flat_map(|it| &it.followers);
+        followers.all(|(&id, it)| it.matched > 0 || !self.raft.members().is_voter(id))
+    }
+
     /// Gives way to a standby that the brokers can reach.
     pub fn yield_to(&mut self, now: Instant, successor: NodeId) {
         self.humbled_until = now + HUMBLED_FOR;

@@ -99,7 +99,7 @@ impl Quorum {
         let (own, controllers) = (self.raft.id(), branches.chosen.controllers());
         let listed: BTreeSet<_> = controllers.iter().map(|controller| controller.id).collect();
         let have_all_answered = listed.contains(&own) && listed.is_subset(&loss.answered);
-        if !listed.is_empty() && !have_all_answered {
+        if !loss.is_ours || (!listed.is_empty() && !have_all_answered) {
             self.inquest.get_or_insert_default().listed = listed;
             return locate(controllers, out);
         }

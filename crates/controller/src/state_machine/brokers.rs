@@ -136,9 +136,12 @@ impl Sessions {
         }
     }
 
+    /// Of those that are not fenced, or of all.
     pub fn has_lost_most_brokers(&self, now: Instant, cluster: &Cluster) -> bool {
-        let overdue = running(cluster).filter(|id| self.contacts[id].is_overdue(now)).count();
-        2 * overdue > running(cluster).count()
+        let is_overdue = |id: &NodeId| self.contacts[id].is_overdue(now);
+        let all = cluster.brokers().map(|broker| broker.id);
+        2 * running(cluster).filter(is_overdue).count() > running(cluster).count()
+            || 2 * all.filter(is_overdue).count() > cluster.brokers().len()
     }
 
     pub fn fence_timed_out_brokers(&mut self, pending: &mut PendingImage) {

@@ -418,3 +418,63 @@ fn a_request_of_another_clusters_broker_is_not_served() {
         assert_eq!(world.answers.contains_key(&id), witness == ours);
     }
 }
+
+#[test]
+fn a_standby_that_the_brokers_cannot_reach_does_not_stay_once_it_has_taken_over() {
+    let mut world = three_controllers(0);
+    let scans = world.create_partition(&[A, B, C]);
+    let standby = world.standbys()[0];
+    [A, B, C].into_iter().for_each(|broker| cut_apart(&mut world, standby, broker));
+    for _ in 0..10 {
+        let Some(old) = world.active().filter(|&active| active != standby) else { break };
+        world.kill(old);
+        world.run_for(seconds(1));
+        world.start(old);
+        world.run_for(millis(500));
+    }
+    assert_eq!(world.active(), Some(standby));
+
+    world.run_for(seconds(6));
+
+    assert_ne!(world.active(), Some(standby));
+    assert!(world.partition(scans).meets_min_isr());
+}
+
+#[test]
+fn an_entry_that_is_only_in_the_memory_of_a_controller_with_a_hung_disk_blocks_no_election() {
+    let mut world = three_controllers(0);
+    let (active, standbys) = (world.active().unwrap(), world.standbys());
+    let (hung, other) = (standbys[0], standbys[1]);
+    world.kill(other);
+    for id in [hung, active] {
+        world.controllers.get_mut(&id).unwrap().sync_time = seconds(1000);
+    }
+    world.try_ask(creation("on-its-way", Layout::Assigned(vec![vec![A]])), millis(100));
+
+    world.unplug(active);
+    world.controllers.get_mut(&active).unwrap().sync_time = millis(1);
+    [active, other].into_iter().for_each(|id| world.start(id));
+
+    assert!(decides(&mut world, 10_000));
+}
+
+#[test]
+fn a_new_cluster_admits_no_broker_until_every_controller_has_some_of_the_log() {
+    let mut world = World::new(0, 3, 0, Settings::default());
+    let slow = world.controller_ids()[2];
+    world.controllers.get_mut(&slow).unwrap().sync_time = seconds(3);
+
+    world.add_broker(None);
+
+    world.run_for(seconds(3));
+    assert!(world.active().is_some() && world.broker(A).broker_epoch().is_none());
+    world.run_for(seconds(20));
+    assert!(world.broker(A).broker_epoch().is_some());
+}
+
+#[test]
+fn limits_that_would_let_the_metadata_outgrow_a_message_are_refused() {
+    assert!(Settings { max_replicas: 5_000_000, ..Settings::default() }.check().is_ok());
+    assert!(Settings { max_replicas: 10_000_000, ..Settings::default() }.check().is_err());
+    assert!(Settings { max_config_bytes: 1 << 30, ..Settings::default() }.check().is_err());
+}

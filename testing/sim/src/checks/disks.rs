@@ -29,6 +29,8 @@ pub struct Shadow {
     deleted: Vec<ReplicaId>,
     /// The latest metadata that it has durably noted.
     witnessed: Position,
+    /// The latest of which it was given a copy, since it was last tampered with.
+    copied: Position,
     tampering: Tampering,
     /// Whether an outline may lack the last group commits: after a power loss, a failed fsync, a
     /// lack of space, or damage to the outline itself. Only then can damage pass for a torn write.
@@ -98,6 +100,7 @@ impl Shadow {
 
 impl Checks {
     pub fn tampered(&mut self, disk: DiskId, tampering: Tampering) {
+        self.disks.entry(disk).or_default().copied = Position::default();
         let so_far = &mut self.disks.entry(disk).or_default().tampering;
         let again = tampering.min(*so_far) >= Tampering::JournalLoss
             && tampering.max(*so_far) == Tampering::JournalCorruption;
@@ -117,6 +120,11 @@ impl Checks {
         let disks = self.cluster().broker(node).into_iter().flat_map(|it| it.disks.keys());
         let mut shadows = disks.filter_map(|disk| self.disks.get(disk));
         shadows.any(|shadow| shadow.witnessed >= self.cluster().position)
+    }
+
+    /// How far a disk's copy of the metadata goes.
+    pub fn metadata_copy(&self, disk: DiskId) -> Position {
+        self.disks.get(&disk).map(|shadow| shadow.copied).unwrap_or_default()
     }
 
     /// Every disk session so far.
@@ -236,6 +244,8 @@ impl Checks {
                 !is_replica,
                 "replica {replica_id} was deleted while its partition still lists it"
             );
+            let was_issued = self.cluster().has_issued(replica_id);
+            assert!(was_issued, "replica {replica_id} was deleted, although nobody decided that");
             self.disks.entry(disk).or_default().deleted.push(replica_id);
             return self.coverage.count("log: replica deleted");
         };
@@ -318,6 +328,9 @@ impl Checks {
         }
         while let Some((_, seen, changes)) = shadow.writing.pop_front_if(|it| it.0 <= through) {
             shadow.witnessed = seen;
+            if changes.iter().any(|change| matches!(change, Change::SaveMetadata(_))) {
+                shadow.copied = seen;
+            }
             shadow.last_round.1.extend(changes.iter().cloned());
             for change in &changes {
                 apply(&mut shadow.durable, change);

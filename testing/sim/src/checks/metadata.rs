@@ -11,7 +11,7 @@ use std::sync::Arc;
 use hawser_model::metadata::{
     Change, Cluster, ControllerState, Partition, Position, Record, Replica, ReplicaState,
 };
-use hawser_model::{BrokerEpoch, Map, NodeId, Offset, PartitionId, Set};
+use hawser_model::{Map, NodeId, Nonce, Offset, PartitionId, Set};
 use hawser_protocol::peer::admin::{Operation, Request};
 use hawser_protocol::peer::control::{Heartbeat, Proposal};
 use tracing::info;
@@ -25,7 +25,7 @@ pub struct Metadata {
     changes: BTreeMap<u64, Arc<Change>>,
     /// The cluster after each change, by index.
     states: BTreeMap<u64, Cluster>,
-    applied: Map<BrokerEpoch, Position>,
+    applied: Map<Nonce, Position>,
     /// The fewest replicas that each partition's writes have ever needed.
     minimums: Map<PartitionId, usize>,
     /// The latest for each partition.
@@ -34,10 +34,12 @@ pub struct Metadata {
     /// Those whose removal an operator has asked for.
     brokers_given_up: Vec<NodeId>,
     removed_brokers: Vec<NodeId>,
-    /// Only a story sets this, having destroyed most of the controllers' disks.
+    /// Most of the controllers' disks may have been wiped or restored since the last change.
     has_lost_decisions: bool,
     /// The terms in which controllers went on from an older state, unaware of that.
     stray_terms: Set<u64>,
+    /// They still do.
+    is_astray: bool,
 }
 
 impl Metadata {
@@ -81,7 +83,7 @@ impl Checks {
 
     pub(super) fn heartbeat_sent(&mut self, heartbeat: &Heartbeat) {
         let (now, metadata) = (heartbeat.applied, &mut self.metadata);
-        if let Some(before) = metadata.applied.insert(heartbeat.broker_epoch, now) {
+        if let Some(before) = metadata.applied.insert(heartbeat.clock.boot, now) {
             assert!(now.index >= before.index, "a broker went back from {before:?} to {now:?}");
         }
         for proposal in &heartbeat.proposals {
@@ -91,14 +93,16 @@ impl Checks {
                 latest.clone_from(proposal);
             }
         }
-        let applied = metadata.cluster.brokers().map(|it| metadata.applied.get(&it.broker_epoch));
+        let applied = metadata.cluster.brokers().map(|it| metadata.applied.get(&it.boot));
         let applied: Vec<Position> = applied.map(|it| it.copied().unwrap_or_default()).collect();
         self.end_policies_replaced_by(applied.iter().map(|it| it.index).min().unwrap_or_default());
     }
 
     pub(super) fn changes_published(&mut self, mut after: u64, changes: &[Arc<Change>]) {
         for change in changes {
-            if self.metadata.stray_terms.contains(&change.position.term) {
+            let metadata = &mut self.metadata;
+            if metadata.is_astray || metadata.stray_terms.contains(&change.position.term) {
+                metadata.stray_terms.insert(change.position.term);
                 return;
             }
             let index = change.position.index;
@@ -137,6 +141,7 @@ impl Checks {
             !ours.descends_from(snapshot.position) && !snapshot.descends_from(ours.position);
         if self.metadata.has_lost_decisions && is_apart && !is_salvage {
             self.metadata.stray_terms.insert(snapshot.position.term);
+            self.metadata.is_astray = true;
         } else if let Some(known) = self.metadata.states.get(&index) {
             assert!(known == snapshot, "the metadata forked: {known:?} or {snapshot:?}");
         } else if index > self.cluster().position.index {
@@ -184,7 +189,7 @@ impl Checks {
                 self.count_partition(before, partition);
             }
         }
-        self.metadata.has_lost_decisions = false;
+        (self.metadata.has_lost_decisions, self.metadata.is_astray) = (false, false);
     }
 
     /// `min.insync.replicas`, or all the replicas if the partition has, or is moving to, fewer.

@@ -13,8 +13,10 @@
 //! - Wipes that the controller has yet to notice are on too few brokers to take a whole new topic.
 //!   For want of better, a new topic is also placed on failed disks. So those that are lost and
 //!   still listed, and older disks that have yet to be opened, are on at most two brokers.
-//! - Of three or more controllers, one and the same may lose its disk, as often as chance has it,
-//!   but only while most brokers have the latest metadata on disk, and so can bear witness to it.
+//! - Any number of controllers may be wiped or restored together, once the brokers' disks have all
+//!   that was decided. The storm then waits for them to recover.
+//! - Amid other faults, of three or more controllers one and the same may lose its disk, as often
+//!   as chance has it, while most brokers have the latest metadata on disk to bear witness to it.
 //!   One of three goes for good only once the others have joined: an empty one waits for both.
 //!   One of five goes only once the cluster has been founded, which takes them all.
 //!

@@ -1,5 +1,6 @@
 //! Faults that may cost a disk its contents, and are therefore paid for from the budget.
 
+mod controllers;
 mod witnessed;
 
 use std::collections::BTreeMap;
@@ -11,6 +12,7 @@ use hawser_protocol::peer::admin::{Operation, Place, Request};
 use hawser_storage::fs::Fault;
 use tracing::info;
 
+use self::controllers::ControllerBackups;
 use super::budget::{Budget, Harm};
 use crate::agenda::{millis, seconds};
 use crate::world::{Backup, Bay, Death, Pace, Sim};
@@ -18,6 +20,7 @@ use crate::world::{Backup, Bay, Death, Pace, Sim};
 pub struct Losses {
     budget: Budget,
     backups: BTreeMap<Bay, Backup>,
+    controller_backups: Option<ControllerBackups>,
     corrupt: Vec<Bay>,
     /// The one disk that is never mended.
     dead: Option<Bay>,
@@ -25,7 +28,13 @@ pub struct Losses {
 
 impl Losses {
     pub fn new(budget: Budget) -> Self {
-        Self { budget, backups: BTreeMap::new(), corrupt: Vec::new(), dead: None }
+        Self {
+            budget,
+            backups: BTreeMap::new(),
+            controller_backups: None,
+            corrupt: Vec::new(),
+            dead: None,
+        }
     }
 
     fn can_afford(&mut self, sim: &mut Sim, bay: Bay, harm: Harm) -> bool {
@@ -219,8 +228,17 @@ impl Losses {
         sim.ask(asked, Request::Operate { operations, dry_run: false });
     }
 
+    /// Does what an operator would: starts whatever is down, and replaces disks that will not open.
+    pub fn mend_all(&self, sim: &mut Sim) {
+        for node in sim.setup.nodes() {
+            sim.resume(node);
+            sim.bays(node).for_each(|bay| self.mend(sim, bay));
+            sim.start(node);
+        }
+    }
+
     /// Undoes what can be undone, and replaces a disk that is too corrupt to open.
-    pub fn mend(&self, sim: &mut Sim, bay: Bay) {
+    fn mend(&self, sim: &mut Sim, bay: Bay) {
         sim.heal_disk(bay);
         let drive = sim.drive(bay);
         drive.pace = Pace::Normal;

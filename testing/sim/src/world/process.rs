@@ -148,6 +148,12 @@ impl Sim {
         data.chain(machine.store.is_some().then_some(Bay::Store(node)))
     }
 
+    /// The disk in one of a broker's bays, unless that has been wiped since it was last opened.
+    pub fn disk_in(&self, bay: Bay) -> Option<DiskId> {
+        let Bay::Data(node, index) = bay else { return None };
+        self.nodes[&node].drives[index].id
+    }
+
     /// Where a disk is, unless it has been wiped.
     pub fn bay_of(&self, node: NodeId, disk: DiskId) -> Option<Bay> {
         let index = self.nodes[&node].drives.iter().position(|drive| drive.id == Some(disk))?;

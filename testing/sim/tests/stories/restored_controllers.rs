@@ -212,3 +212,34 @@ fn a_broker_passes_on_no_answer_of_another_clusters_controller() {
 
     assert_ne!(sim.answer_to(id), Some(&Some(Reply::Done)));
 }
+
+#[test]
+fn restored_controllers_change_nothing_for_clients_before_some_disk_has_opened() {
+    let mut sim = Sim::with_brokers(3);
+    let old = sim.create_partition([A, B, C]);
+    let backups = back_up_controllers(&mut sim);
+    let billing = create_billing(&mut sim);
+    black_out_brokers(&mut sim);
+    restore_controllers(&mut sim, &backups);
+    let bays = start_without_disks(&mut sim);
+
+    sim.ask(A, Request::DeleteTopics(vec![old.topic]));
+    sim.run_for(seconds(2));
+    mount(&mut sim, bays);
+
+    assert_served_again(&mut sim, billing);
+}
+
+#[test]
+fn a_controller_that_was_never_added_does_not_hold_up_a_salvage_by_having_the_highest_id() {
+    let mut sim = Sim::with(Setup { controllers: 4, ..Setup::default() });
+    let billing = create_billing(&mut sim);
+    let highest = NodeId::new(1004);
+    sim.operate(Operation::RemoveController(highest)).unwrap();
+    sim.run_for(seconds(3));
+
+    lose(&mut sim, &[&CONTROLLERS[..], &[highest]].concat());
+    start_all(&mut sim);
+
+    assert_served_again(&mut sim, billing);
+}

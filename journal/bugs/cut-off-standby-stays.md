@@ -1,0 +1,13 @@
+# A controller that the brokers could not reach took over, and stayed
+
+Fixed. A stop. The review's faults 2.
+
+**How it showed.** With one wrong firewall rule on a standby, a restart of the active controller ended all failovers.
+
+**Cause.** The handover counted only brokers that were not fenced, and the new controller fenced them all before it would hand over.
+
+**Fix.** The standby and the active controller both count fenced brokers too.
+
+**Cost.** None. The brokers are still fenced for about a second before the handover, and the status does not show a standby that they cannot reach.
+
+**Tests.** `a_standby_that_the_brokers_cannot_reach_does_not_stay_once_it_has_taken_over`.

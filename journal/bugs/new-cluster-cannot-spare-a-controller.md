@@ -1,0 +1,13 @@
+# A new cluster served clients before it could spare a controller
+
+Fixed. A stop. The review's R5.
+
+**How it showed.** Brokers were admitted while one of three controllers had none of the log. It counted as emptied, so the death of another ended all failovers.
+
+**Cause.** Two controllers sufficed to commit a registration.
+
+**Fix.** The first broker is admitted only once every voter has some of the log on disk.
+
+**Cost.** A new cluster starts as late as its slowest controller's first fsync.
+
+**Tests.** `a_new_cluster_admits_no_broker_until_every_controller_has_some_of_the_log`.

@@ -1,0 +1,103 @@
+//! Any number of controllers go back to older disks or empty ones, while the brokers run or amid a
+//! blackout, and the brokers' disks open late.
+//!
+//! Nothing is promised of a decision that no disk has seen, nor once restored controllers have gone
+//! on with a disk as old as theirs. So this waits until every disk that works has the latest
+//! structural change, and the storm holds off until the controllers are back.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use hawser_model::NodeId;
+use hawser_model::metadata::Position;
+use hawser_storage::fs::Fault;
+
+use super::{Harm, Losses, take_down};
+use crate::agenda::{millis, seconds};
+use crate::world::{Backup, Bay, Pace, Sim};
+
+/// The controllers' disks, and how far the metadata had come when they were copied.
+pub struct ControllerBackups {
+    disks: BTreeMap<NodeId, Backup>,
+    position: Position,
+}
+
+impl Losses {
+    pub fn back_up_controllers(&mut self, sim: &mut Sim) {
+        let disks = sim.setup.controllers().map(|it| (it, sim.back_up(Bay::Store(it)))).collect();
+        self.controller_backups =
+            Some(ControllerBackups { disks, position: sim.cluster().position });
+    }
+
+    pub fn set_controllers_back(&mut self, sim: &mut Sim, lasts: Duration) {
+        // An operator would first replace a dead controller, and stop those that were removed.
+        let is_plain =
+            sim.setup.spare_controllers == 0 && !matches!(self.dead, Some(Bay::Store(_)));
+        if !is_plain || !sim.run_at_most(seconds(2), |sim| self.do_disks_remember(sim)) {
+            return sim.coverage().count("fault: withheld, as beyond the budget");
+        }
+        sim.coverage().count("fault: controllers set back");
+        let (term, share) = (sim.cluster().position.term, sim.dice.one_of([0.5, 1.0]));
+        let last_structural = sim.cluster().witness().map(|it| it.last_structural);
+        let backups =
+            self.controller_backups.take().filter(|it| Some(it.position) < last_structural);
+        let wiped_share = sim.dice.one_of([0.0, 0.5, 1.0]);
+        for node in sim.setup.controllers() {
+            let down = sim.dice.time(millis(30)..seconds(2));
+            take_down(sim, node, down);
+            match &backups {
+                _ if !sim.dice.chance(share) => {}
+                Some(backups) if !sim.dice.chance(wiped_share) => {
+                    sim.restore_image(Bay::Store(node), &backups.disks[&node])
+                }
+                _ => sim.wipe(Bay::Store(node)),
+            }
+        }
+        sim.checks.expect_lost_decisions();
+        let share = sim.dice.one_of([0.0, 0.5, 1.0, 1.0]);
+        for node in sim.setup.brokers() {
+            if sim.dice.chance(share) {
+                self.restart_with_late_disks(sim, node, lasts);
+            }
+        }
+        let began = sim.now();
+        while sim.cluster().position.term <= term && sim.now() - began < seconds(60) {
+            sim.run_for(seconds(1));
+            if sim.now() - began > lasts {
+                self.mend_all(sim);
+            }
+        }
+        self.back_up_controllers(sim);
+    }
+
+    fn do_disks_remember(&self, sim: &Sim) -> bool {
+        let Some(latest) = sim.cluster().witness() else { return false };
+        let bays = sim.setup.brokers().flat_map(|node| sim.bays(node));
+        let bays = bays.filter(|bay| matches!(bay, Bay::Data(..)) && self.dead != Some(*bay));
+        let mut copies = bays.map(|bay| sim.disk_in(bay).map(|it| sim.checks.metadata_copy(it)));
+        copies.all(|copy| copy >= Some(latest.last_structural))
+            && sim.setup.brokers().any(|node| sim.checks.is_witness(node))
+    }
+
+    fn restart_with_late_disks(&mut self, sim: &mut Sim, node: NodeId, lasts: Duration) {
+        let down = sim.dice.time(millis(30)..lasts.max(seconds(1)));
+        take_down(sim, node, down);
+        let share = sim.dice.one_of([0.0, 0.5, 1.0]);
+        for bay in sim.bays(node).filter(|bay| matches!(bay, Bay::Data(..))) {
+            if !sim.dice.chance(share) {
+                continue;
+            }
+            sim.coverage().count("fault: disk opens late");
+            match sim.dice.chance(0.5) && self.can_afford(sim, bay, Harm::Failure) {
+                true => sim.break_disk(bay, Fault::Eio),
+                false => sim.drive(bay).pace = Pace::Hung,
+            }
+            let late = down + sim.dice.time(millis(100)..seconds(8));
+            sim.after(late, move |sim| {
+                sim.drive(bay).pace = Pace::Normal;
+                sim.heal_disk(bay);
+                sim.reopen(bay);
+            });
+        }
+    }
+}
