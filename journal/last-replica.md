@@ -38,7 +38,7 @@ record (`filterAbortedMessages.js`). An entry that begins at a batch which was g
 ## Only reasoned about
 
 - Rebuilding in recovery would keep the disk's other replicas offline for a read of the whole log, even where a leader could send the state.
-- Correcting flipped bits in records too. The chance of a wrong correction grows with the length: about one in 500 for a megabyte.
+- Correcting flipped bits in records too ([since done](bugs/one-flipped-bit-costs-too-much.md), with a longer checksum). The chance of a wrong correction grows with the length: about one in 500 for a megabyte.
   The journal does it now, with a longer checksum: see [the second look](bugs-hunt-unclean.md).
 - Asking the coordinator how an open transaction ended. It knows only the producer's latest transaction, which need not be the open one.
 - Replacing the followers whenever a gap is given up, as an election without a leader does. They may hold batches whose corruption the

@@ -37,17 +37,17 @@ impl StateFile {
         Ok(Self { bytes: self.bytes + frames.len() as u64, ..self })
     }
 
-    /// `None` if any piece is corrupt.
+    /// `None` if any piece is corrupt. One flipped bit in a piece is repaired.
     pub fn read(self, folder: &Folder, replica_id: ReplicaId) -> io::Result<Option<Vec<Bytes>>> {
         let name = Name::State(replica_id, self.id);
         let mut scanner = Scanner::open(folder, name, Access::Direct, self.bytes)?;
         scanner.read_ahead_bytes = self.bytes;
         let (mut pieces, mut position) = (Vec::new(), 0);
         while position < self.bytes {
-            let Some((piece, end)) = scanner.bare_at(position)? else { return Ok(None) };
+            let Some((piece, end)) = scanner.body_at(position)? else { return Ok(None) };
             pieces.push(piece);
             position = end;
         }
-        Ok(Some(pieces))
+        scanner.write_back(folder, name).map(|()| Some(pieces))
     }
 }

@@ -406,8 +406,8 @@ impl Walker<'_> {
                         },
                     }
                 }
-                Step::Corrupt(offsets, header) if offsets.start < end => {
-                    self.note_corruption(site, offsets, header)
+                Step::Corrupt(offsets) if offsets.start < end => {
+                    self.note_corruption(site, offsets, None)
                 }
                 _ => break,
             };

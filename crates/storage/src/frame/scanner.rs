@@ -2,7 +2,8 @@
 //!
 //! # Invariant
 //!
-//! Nothing is returned that has not passed its checksum. A file that is gone or too short reads as
+//! Nothing is returned that has not passed its checksum, if need be with one flipped bit corrected.
+//! A file that is gone or too short reads as
 //! corrupt, and is not an error.
 
 use std::io;
@@ -14,9 +15,9 @@ use hawser_model::Offset;
 use hawser_protocol::batch::BatchHeader;
 
 use super::{Frame, MOST_HEADER_BYTES, Salt, decode};
-use crate::checksum::decode_despite_flipped_bit;
+use crate::checksum::{correct_flipped_bit, decode_despite_flipped_bit};
 use crate::folder::Folder;
-use crate::fs::{Access, AlignedBuffer, BLOCK_BYTES, File};
+use crate::fs::{Access, AlignedBuffer, BLOCK_BYTES, File, unless_full};
 use crate::name::Name;
 use crate::record::Entry;
 
@@ -37,6 +38,8 @@ pub struct Scanner {
     /// What was last read. `window` is shorter if the file ends before that does.
     covered: Range<u64>,
     window: Bytes,
+    /// Each byte in which a flipped bit has been corrected: its position, and what it should be.
+    corrections: Vec<(u64, u8)>,
 }
 
 /// Consecutive frames, which hold all the batches that a replica has in a range of offsets.
@@ -46,20 +49,20 @@ pub struct Stretch {
     pub offsets: Range<Offset>,
 }
 
+#[expect(clippy::large_enum_variant, reason = "nearly every step is a batch")]
 pub enum Step {
     /// A batch whose frame header is intact. Its body has not been checked yet.
     Batch(BatchHeader, Frame),
-    /// The batches with these offsets are corrupt. If only one bit is flipped, they are one batch,
-    /// and its header is still known.
-    Corrupt(Range<Offset>, Option<BatchHeader>),
+    /// The batches with these offsets are corrupt, and their headers unknown.
+    Corrupt(Range<Offset>),
     End,
 }
 
 impl Scanner {
     pub fn open(folder: &Folder, name: Name, access: Access, end: u64) -> io::Result<Self> {
         let (file, salt) = (folder.open(name, access)?, folder.salt(name));
-        let (covered, window) = Default::default();
-        Ok(Self { file, salt, access, end, read_ahead_bytes: 0, covered, window })
+        let (covered, window, corrections) = Default::default();
+        Ok(Self { file, salt, access, end, read_ahead_bytes: 0, covered, window, corrections })
     }
 
     /// Whether [`Self::search`] can be trusted within clients' bytes, anywhere in the file.
@@ -79,31 +82,63 @@ impl Scanner {
         Ok(decode(self.salt, position, &self.window[header]).and_then(Result::ok))
     }
 
-    /// The frame at this position, if one flipped bit is all that is wrong with its header.
+    /// The frame at this position, if at most one bit of its header is flipped.
     pub fn frame_despite_flipped_bit(&mut self, position: u64) -> io::Result<Option<Frame>> {
-        let mut header = self.bytes(position..position + MOST_HEADER_BYTES as u64)?.to_vec();
-        Ok(decode_despite_flipped_bit(&mut header, |it| decode(self.salt, position, it)?.ok()))
+        if let Some(intact) = self.frame_at(position)? {
+            return Ok(Some(intact));
+        }
+        let found = self.bytes(position..position + MOST_HEADER_BYTES as u64)?;
+        let mut header = found.to_vec();
+        let frame =
+            decode_despite_flipped_bit(&mut header, |it| decode(self.salt, position, it)?.ok());
+        self.note_correction(position, &found, &header);
+        Ok(frame)
     }
 
-    /// `None` if the body is corrupt.
+    /// `None` if the body is corrupt. Only a keyed frame's checksum is long enough to correct a bit.
     pub fn body(&mut self, frame: &Frame) -> io::Result<Option<Bytes>> {
-        Ok(Some(self.bytes(frame.body.clone())?).filter(|body| frame.has_body(body)))
+        let found = self.bytes(frame.body.clone())?;
+        if frame.has_body(&found) {
+            return Ok(Some(found));
+        }
+        let is_whole = found.len() as u64 == frame.body.end - frame.body.start;
+        let mut body = found.to_vec();
+        let is_corrected = is_whole
+            && frame.scheme.is_keyed()
+            && correct_flipped_bit(&mut body, frame.body_checksum);
+        self.note_correction(frame.body.start, &found, &body);
+        Ok(is_corrected.then(|| body.into()))
     }
 
-    /// The body of the frame at this position, even if one bit of the frame is flipped.
-    pub fn body_despite_flipped_bit(&mut self, position: u64) -> io::Result<Option<Bytes>> {
-        let frame = match self.frame_at(position)? {
-            None => self.frame_despite_flipped_bit(position)?,
-            intact => intact,
-        };
-        frame.map_or(Ok(None), |frame| self.body(&frame))
+    /// The body of the frame at this position, and where it ends.
+    pub fn body_at(&mut self, position: u64) -> io::Result<Option<(Bytes, u64)>> {
+        let Some(frame) = self.frame_despite_flipped_bit(position)? else { return Ok(None) };
+        Ok(self.body(&frame)?.map(|body| (body, frame.body.end)))
     }
 
-    /// The body of the [`Entry::Bare`] at this position, and where it ends, if it is intact.
+    /// Like [`Self::body_at`], for an [`Entry::Bare`] that is intact as it stands.
     pub fn bare_at(&mut self, position: u64) -> io::Result<Option<(Bytes, u64)>> {
         let frame = self.frame_at(position)?.filter(|it| matches!(it.entry, Entry::Bare));
         let Some(frame) = frame else { return Ok(None) };
         Ok(self.body(&frame)?.map(|body| (body, frame.body.end)))
+    }
+
+    /// Repairs the bits that have been corrected so far. The file must not have been freed, or it
+    /// might be in use for other frames by now.
+    pub fn write_back(&mut self, folder: &Folder, name: Name) -> io::Result<()> {
+        for (position, byte) in self.corrections.drain(..) {
+            let disk = folder.label.disk;
+            tracing::warn!(%disk, file = %name, position, "found corruption: corrected a flipped bit");
+            if let Some(file) = folder.open(name, Access::Buffered)? {
+                unless_full(file.write_at(position, &[byte]).and_then(|()| file.sync()))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn note_correction(&mut self, position: u64, found: &[u8], corrected: &[u8]) {
+        let at = found.iter().zip(corrected).position(|(found, corrected)| found != corrected);
+        self.corrections.extend(at.map(|at| (position + at as u64, corrected[at])));
     }
 
     /// The first frame with an intact header that begins in the range.
@@ -135,19 +170,15 @@ impl Scanner {
         if rest.bytes.is_empty() {
             return Ok(Step::End);
         }
-        if let Some((header, frame)) = rest.own(self.frame_at(position)?) {
-            (rest.bytes.start, rest.offsets.start) = (frame.body.end, header.end());
-            return Ok(Step::Batch(header, frame));
-        }
         if let Some((header, frame)) = rest.own(self.frame_despite_flipped_bit(position)?) {
             (rest.bytes.start, rest.offsets.start) = (frame.body.end, header.end());
-            return Ok(Step::Corrupt(header.base..header.end(), Some(header)));
+            return Ok(Step::Batch(header, frame));
         }
         let (from, next) =
             (rest.offsets.start, rest.own(self.search(position + 1..rest.bytes.end)?));
         let next = next.map(|(header, frame)| (frame.position, header.base.max(from)));
         (rest.bytes.start, rest.offsets.start) = next.unwrap_or((rest.bytes.end, rest.offsets.end));
-        Ok(Step::Corrupt(from..rest.offsets.start, None))
+        Ok(Step::Corrupt(from..rest.offsets.start))
     }
 
     /// Moves the window if need be, and returns where in it the range lies.

@@ -131,10 +131,7 @@ impl Indexes {
         scanner.read_ahead_bytes = 4 * self.piece_bytes;
         let until = end.min(position + scanner.read_ahead_bytes);
         while position < until {
-            let mut frame = scanner.frame_at(position)?;
-            if frame.is_none() {
-                frame = scanner.frame_despite_flipped_bit(position)?;
-            }
+            let mut frame = scanner.frame_despite_flipped_bit(position)?;
             if frame.is_none() {
                 frame = scanner.search(position..until)?;
             }

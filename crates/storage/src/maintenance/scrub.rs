@@ -139,7 +139,11 @@ impl Scrub {
             (self.stored, self.ticks_since_stored) = (self.bookmark, 0);
             Target::Bookmark(self.bookmark)
         } else {
-            let begun = self.unfinished.take().or_else(|| self.next_suspect(cx));
+            // A journal file that has been freed may be reused at any moment.
+            let (sealed, head) = (&cx.catalog.contents.sealed, cx.catalog.head().file);
+            let is_freed = |it: &Target| matches!(it, Target::Journal(it) if it.at.file != head && !sealed.contains_key(&it.at.file));
+            let begun =
+                self.unfinished.take().filter(|it| !is_freed(it)).or_else(|| self.next_suspect(cx));
             begun.unwrap_or_else(|| self.next_target(cx))
         };
         let bytes = self.credit_bytes.min(cx.piece_bytes).max(1);

@@ -72,7 +72,7 @@ pub fn load_tails(files: &Files, catalog: &mut Catalog) -> io::Result<Vec<Record
             let mut scanner =
                 Scanner::open(&files.folder, name, Access::Buffered, position + batch.frame_bytes)?;
             scanner.read_ahead_bytes = batch.frame_bytes;
-            batch.body.0 = scanner.body_despite_flipped_bit(position)?;
+            batch.body.0 = scanner.body_at(position)?.map(|(body, _)| body);
             // A marker stays in the log without its body. Once it is committed, whoever reads the
             // journal there reports the corruption.
             let marker = Batch::marker_with(batch.header);

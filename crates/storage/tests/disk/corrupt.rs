@@ -106,33 +106,73 @@ fn a_journal_file_that_is_cut_to_nothing_is_sorted_as_a_gap() {
     assert_eq!(rig.read(0..60), Ok(batches(0..60)));
 }
 
-#[test]
-fn every_flipped_bit_of_a_segment_is_found() {
-    let mut rig = Rig::new();
-    rig.append(0..3);
-    rig.checkpoint();
-    let (image, name) = (rig.memory.image(), rig.files(".segment").remove(0));
-    for byte in 0..rig.bytes_in(".segment") {
-        rig.memory.restore(&image);
-        rig.memory.flip_bit(&name, byte * 8 + byte % 8);
-        assert_eq!(rig.restart().replicas[0].missing.len(), 1, "byte {byte}");
-    }
-}
-
-#[test]
-fn every_flipped_bit_of_a_batch_in_a_sealed_journal_file_is_found() {
-    let mut rig = Rig::keeping_in(".journal", quiet());
+/// Tries each byte of three batches: with one flipped bit, and then with two.
+fn flip_every_byte(mut rig: Rig, place: &str, judge: impl Fn(&mut Rig, u64)) {
     rig.append(0..3);
     rig.checkpoint();
     rig.lose_outlines();
     let (image, (name, from), (_, to)) =
-        (rig.memory.image(), rig.find(".journal", 0), rig.find(".journal", 2));
-    for byte in from..to {
+        (rig.memory.image(), rig.find(place, 0), rig.find(place, 2));
+    for byte in if place == ".segment" { 0..rig.bytes_in(place) } else { from..to } {
         rig.memory.restore(&image);
         rig.memory.flip_bit(&name, byte * 8 + byte % 8);
+        judge(&mut rig, byte);
+
+        rig.memory.restore(&image);
+        (0..2).for_each(|bit| rig.memory.flip_bit(&name, byte * 8 + (byte + bit) % 8));
         let missing = rig.restart().replicas.remove(0).missing;
         assert!(matches!(&missing[..], [gap] if gap.end - gap.start == 1), "byte {byte}");
     }
+}
+
+#[test]
+fn one_flipped_bit_in_a_batch_costs_nothing_and_two_are_found() {
+    for place in PLACES {
+        flip_every_byte(Rig::keeping_in(place, quiet()), place, |rig, byte| {
+            assert_eq!(rig.restart().replicas[0].missing, [], "byte {byte}");
+            assert_eq!(rig.read(0..3), Ok(batches(0..3)), "byte {byte}");
+        });
+    }
+}
+
+#[test]
+fn one_flipped_bit_in_a_frame_without_a_key_is_corrected_or_found() {
+    flip_every_byte(Rig::at_level(FeatureLevel::OLDEST, quiet()), ".segment", |rig, byte| {
+        let missing = rig.restart().replicas.remove(0).missing;
+        assert!(missing.len() == 1 || rig.read(0..3) == Ok(batches(0..3)), "byte {byte}");
+    });
+}
+
+#[test]
+fn the_scrub_repairs_one_flipped_bit_in_place() {
+    for place in PLACES {
+        let mut rig = settled(Rig::keeping_in(place, Options::tiny()));
+        let (state, (name, at)) = (rig.files(".state").remove(0), rig.find(place, 20));
+        let intact = [rig.contents(&name), rig.contents(&state)];
+        rig.memory.flip_bit(&name, at * 8);
+        rig.memory.flip_bit(&state, 1000 * 8);
+
+        rig.pass(A_PASS_OF_THE_SCRUB);
+
+        assert_eq!(rig.take_corruption(), []);
+        assert!([rig.contents(&name), rig.contents(&state)] == intact);
+    }
+}
+
+#[test]
+fn one_flipped_bit_costs_neither_the_producer_state_nor_the_uncommitted_batches() {
+    let mut rig = settled(Rig::new());
+    let (batches, committed) = (batches(60..70), Offset::new(60));
+    rig.write(Change::Append { replica_id: REPLICA, batches: batches.clone(), committed });
+    rig.checkpoint();
+    let (name, at) = rig.find(".journal", 60);
+    rig.memory.flip_bit(&name, at * 8);
+    rig.memory.flip_bit(&rig.files(".state")[0], 1000 * 8);
+
+    let found = rig.restart().replicas.remove(0);
+
+    assert_eq!((found.lost_tail, found.uncommitted), (false, batches));
+    assert_eq!(found.state.unwrap().saved, [&LARGE_STATE[..]]);
 }
 
 #[test]
@@ -246,14 +286,14 @@ fn a_corrupt_index_gives_no_wrong_answer_and_is_rebuilt() {
 fn corrupted_state_is_reported_as_lost() {
     let mut rig = settled(Rig::new());
     assert_eq!(rig.restart().replicas[0].state.as_ref().unwrap().saved, [&LARGE_STATE[..]]);
-    rig.memory.flip_random_bit(".state", 1);
+    rig.overwrite(&rig.files(".state")[0], 1000, &[0]);
     assert!(rig.restart().replicas[0].state.is_none());
 }
 
 #[test]
 fn the_scrub_asks_for_corrupted_state_to_be_saved_again() {
     let mut rig = settled(Rig::with(Options::tiny()));
-    rig.memory.flip_random_bit(".state", 1);
+    rig.overwrite(&rig.files(".state")[0], 1000, &[0]);
 
     rig.pass(A_PASS_OF_THE_SCRUB);
 

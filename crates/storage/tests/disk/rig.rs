@@ -278,9 +278,8 @@ impl Rig {
 
     pub fn corrupt_record(&self, kind: &str, offset: u64) {
         let (name, at) = self.find(kind, offset);
-        // Recovery would correct one flipped bit in the journal.
-        let bits = if kind == ".journal" { 2 } else { 1 };
-        (0..bits).for_each(|bit| self.memory.flip_bit(&name, at * 8 + bit));
+        // One flipped bit would be corrected.
+        (0..2).for_each(|bit| self.memory.flip_bit(&name, at * 8 + bit));
     }
 
     pub fn overwrite(&self, name: &str, at: u64, bytes: &[u8]) {

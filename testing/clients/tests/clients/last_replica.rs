@@ -1,4 +1,4 @@
-//! Two disks are lost, and the last replica has a flipped bit. An operator does what `hawser
+//! Two disks are lost, and the last replica has a corrupt batch. An operator does what `hawser
 //! status` says, and then every stock client reads the committed records that survive, and no
 //! others.
 
@@ -109,7 +109,7 @@ fn corrupt_in(place: Place, text: &[u8], restarts: bool, surviving: &[&str]) -> 
     if restarts {
         nodes.terminate(SURVIVOR)?;
     }
-    flip_a_bit_of_each(nodes, text)?;
+    corrupt_each(nodes, text)?;
     for broker in [SURVIVOR].into_iter().filter(|_| restarts).chain(OTHERS) {
         nodes.restart(broker)?;
     }
@@ -148,11 +148,11 @@ fn ensure_in(cluster: &Cluster, place: Place, text: &[u8]) -> Result<()> {
 }
 
 /// The batch may be in the journal as well, from which a restart would restore it.
-fn flip_a_bit_of_each(cluster: &Cluster, text: &[u8]) -> Result<()> {
-    // Recovery would correct one flipped bit in the journal.
-    for (kind, bits) in [("segment", 0b01), ("journal", 0b11)] {
+fn corrupt_each(cluster: &Cluster, text: &[u8]) -> Result<()> {
+    for kind in ["segment", "journal"] {
         for (file, position) in places_of(&cluster.node(SURVIVOR).disks[0], kind, text)? {
-            file.write_all_at(&[text[0] ^ bits], position)?;
+            // One flipped bit would be corrected.
+            file.write_all_at(&[text[0] ^ 0b11], position)?;
             file.sync_all()?;
         }
     }

@@ -126,7 +126,7 @@ impl Losses {
             // A controller's spare file is never read.
             let is_any_of_a_store = kind.is_empty() && matches!(bay, Bay::Store(_));
             let kind = if is_any_of_a_store { ".log" } else { kind };
-            // In the journal, recovery corrects a single bit and gives up on two.
+            // In a frame, a broker corrects a single bit and gives up on two.
             if sim.dice.chance(0.3) {
                 sim.flip_any_bit(bay, kind);
             } else {

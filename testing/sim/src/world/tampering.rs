@@ -96,7 +96,7 @@ impl Sim {
         found.map(|(name, position)| self.corrupt_byte(bay, &name, position)).is_some()
     }
 
-    /// The same, with a single bit even in the journal.
+    /// The same, with a single bit even in a frame.
     pub fn flip_any_bit(&mut self, bay: Bay, kind: &str) -> bool {
         let found = self.pick_byte(bay, kind);
         found.map(|(name, position)| self.flip_bit(bay, &name, position)).is_some()
@@ -158,9 +158,10 @@ impl Sim {
         self.corrupt_byte(bay, &name, position);
     }
 
-    /// Recovery corrects one flipped bit in the journal, so there it takes two.
-    fn corrupt_byte(&mut self, bay: Bay, name: &str, position: usize) {
-        self.flip_bits(bay, name, position, if name.ends_with(".journal") { 2 } else { 1 });
+    /// A broker corrects one flipped bit in a frame, so there it takes two.
+    pub fn corrupt_byte(&mut self, bay: Bay, name: &str, position: usize) {
+        let has_frames = [".journal", ".segment", ".state"].iter().any(|it| name.ends_with(it));
+        self.flip_bits(bay, name, position, if has_frames { 2 } else { 1 });
     }
 
     pub fn flip_bit(&mut self, bay: Bay, name: &str, position: usize) {

@@ -26,12 +26,15 @@ enum Role {
 /// A batch is named by its place in the log.
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Flip {
+    /// Two bits, since one would be corrected.
     Body(usize),
     FrameHeader(usize),
     /// Two bits of the frame header, so that nothing is known of the batch.
     BeyondRecognition(usize),
     /// A bit that the seed chooses, in a file whose name ends like this.
     Anywhere(&'static str),
+    /// Two bits of the file of producer state.
+    State,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -127,7 +130,8 @@ impl Story {
             Flip::Anywhere(kind) => {
                 return assert!(self.sim.flip_any_bit(disk, kind), "there is no {kind}");
             }
-            Flip::Body(place) => (&batches[place], vec![0]),
+            Flip::State => return assert!(self.sim.corrupt(disk, ".state"), "there is no state"),
+            Flip::Body(place) => (&batches[place], Vec::new()),
             Flip::FrameHeader(place) => (&batches[place], vec![1 + place]),
             Flip::BeyondRecognition(place) => (&batches[place], vec![1, 2]),
         };
@@ -141,6 +145,9 @@ impl Story {
         };
         // The journal may still hold a stale copy of a batch that has been sorted.
         let (position, name) = find_in(".segment").or_else(|| find_in(".journal")).unwrap();
+        if bytes_before_body.is_empty() {
+            self.sim.corrupt_byte(disk, &name, position);
+        }
         bytes_before_body.iter().for_each(|back| self.sim.flip_bit(disk, &name, position - back));
     }
 
@@ -293,7 +300,8 @@ fn tell(case: &Case, seed: u64) {
     start_all(&mut story.sim);
 
     story.do_as_the_status_says();
-    let may_cost_a_batch = |flip: &&Flip| !matches!(flip, Flip::Anywhere(".state" | ".index"));
+    let may_cost_a_batch =
+        |flip: &&Flip| matches!(flip, Flip::Body(_) | Flip::BeyondRecognition(_));
     let allowed = case.flips.iter().filter(may_cost_a_batch).count();
     assert!(story.given_up.len() <= allowed, "{:?} were given up", story.given_up);
     let is_outcome_unknown = matches!(case.flips[0], Flip::BeyondRecognition(_));
@@ -338,7 +346,7 @@ fn a_corrupt_batch_at_any_position_costs_only_itself() {
 }
 
 #[test]
-fn a_corrupt_frame_header_at_any_position_costs_only_its_batch() {
+fn a_flipped_bit_in_a_frame_header_at_any_position_costs_nothing() {
     tell_all((0..BATCHES).map(|place| vec![Flip::FrameHeader(place)]), false);
 }
 
@@ -350,12 +358,12 @@ fn several_corrupt_batches_cost_only_themselves() {
 
 #[test]
 fn corrupt_producer_state_is_rebuilt_from_the_log_even_if_a_batch_is_corrupt_too() {
-    let with_state = |place| vec![Flip::Anywhere(".state"), Flip::Body(place)];
+    let with_state = |place| vec![Flip::State, Flip::Body(place)];
     tell_all([0, 2, 3, 4, 7, 8, 16].map(with_state), true);
 }
 
 #[test]
-fn a_flipped_bit_in_any_kind_of_file_costs_at_most_one_batch() {
+fn a_flipped_bit_in_any_kind_of_file_costs_nothing() {
     let kinds = [".segment", ".index", ".state", ".checkpoint", ".journal", ".journal"];
     tell_all(kinds.map(|kind| vec![Flip::Anywhere(kind)]), true);
 }
@@ -375,7 +383,7 @@ fn a_transaction_that_is_open_when_the_producer_state_is_lost_can_still_be_commi
     story.sim.run_for(seconds(5));
     story.lose_the_other_disks();
     story.stop(C, true);
-    story.flip(Flip::Anywhere(".state"), &[]);
+    story.flip(Flip::State, &[]);
     start_all(&mut story.sim);
 
     story.do_as_the_status_says();

@@ -31,11 +31,11 @@ fn find(sim: &mut Sim, disk: Bay, kind: &str, text: &[u8]) -> (String, usize) {
     found.expect("some such file holds the text")
 }
 
-/// Flips one bit in each of the bytes that lie this far before the batch's body.
+/// Flips two bits in each of the bytes that lie this far before the batch's body.
 fn corrupt(sim: &mut Sim, id: PartitionId, node: NodeId, batch: &Batch, before_body: &[usize]) {
     let disk = sim.disk_holding(id, node);
     let (name, position) = find(sim, disk, ".segment", &batch.body);
-    before_body.iter().for_each(|back| sim.flip_bit(disk, &name, position - back));
+    before_body.iter().for_each(|back| sim.corrupt_byte(disk, &name, position - back));
 }
 
 /// The batch is corrupt in every replica, and the operator gives it up.

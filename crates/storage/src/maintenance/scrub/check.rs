@@ -1,4 +1,5 @@
-//! The scrub's I/O: checks a piece of a journal file or of a segment's file, past the page cache.
+//! The scrub's I/O: checks a piece of a journal file or of a segment's file, past the page cache,
+//! and repairs single flipped bits in place.
 
 use std::io;
 
@@ -73,6 +74,7 @@ impl JournalCheck {
             check(&mut scanner, &mut stretch, u64::MAX, (replica_id, site), found)?;
             self.at.byte = stretch.bytes.end;
         }
+        scanner.write_back(&files.folder, Name::Journal(file))?;
         Ok(self.at.byte - from)
     }
 }
@@ -116,6 +118,7 @@ impl SegmentCheck {
             (self.replica_id, Site::Segment(self.segment.id)),
             found,
         )?;
+        scanner.write_back(&files.folder, name)?;
         Ok(rest.bytes.start - from)
     }
 }
@@ -132,7 +135,7 @@ fn check(
         let (offsets, header) = match scanner.step(rest)? {
             Step::Batch(_, frame) if scanner.body(&frame)?.is_some() => continue,
             Step::Batch(header, _) => (header.base..header.end(), Some(header)),
-            Step::Corrupt(offsets, header) => (offsets, header),
+            Step::Corrupt(offsets) => (offsets, None),
             Step::End => break,
         };
         found.push(Corruption { replica_id, site, offsets, header });

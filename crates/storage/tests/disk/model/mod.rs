@@ -259,7 +259,7 @@ impl World {
                 let kinds = [".segment", ".segment", ".index", ".state", ".journal"];
                 let kind = *kinds.choose(&mut self.random).unwrap();
                 self.has_journal_corrupted |= kind == ".journal";
-                for _ in 0..if kind == ".journal" { 30 } else { 2 } {
+                for _ in 0..if kind == ".journal" { 30 } else { 6 } {
                     self.fs.flip_random_bit(kind, self.random.random());
                 }
             }
