@@ -17,8 +17,10 @@ Fixed. A stop, and records skipped. The review's shell 7.
 
 The LZ4 format measures the 12 bytes from the block's own end. Decoders measure from their buffer's, so we do too, and refuse no encoder that works with Kafka.
 The review reproduced the first two rows. The rest comes from what we know of Go's and Python's decoders, and was not tried against them.
+A header's name must also be UTF-8, as the protocol says, because kafka-python's parser throws on any other.
 Batches that are already in a log are read as before, so that compaction and searches by time go on. Nothing repairs them.
 
 **Cost.** A second walk over the sequences of each LZ4 block, which was not measured. Kafka accepts some of what is now refused.
 
-**Tests.** `what_some_consumer_cannot_decompress_is_refused_but_is_still_read_from_a_log`, which fails if `check` passes `Origin::Log`.
+**Tests.** `what_some_consumer_cannot_decompress_is_refused_but_is_still_read_from_a_log`, which fails if `check` passes `Origin::Log`,
+as does `a_headers_name_must_be_utf_8`.

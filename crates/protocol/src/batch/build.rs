@@ -6,6 +6,7 @@ use hawser_model::{
 };
 
 use super::check::summarize;
+use super::invalid::Origin;
 use super::layout::{self, Fields};
 use super::{
     Batch, BatchHeader, Compression, Kind, Outcome, RecordHeader, Stamp, Submitted, record,
@@ -101,7 +102,8 @@ impl Builder {
         let contents =
             record::contents(&fields, &self.records).expect("a batch has at least one record");
         let body = fields.encode_body(&self.compression.compress(&self.records));
-        let summary = summarize(&self.records[..], &fields).expect("its records are well formed");
+        let summary = summarize(&self.records[..], &fields, Origin::Log)
+            .expect("its records are well formed");
         Submitted {
             contents,
             all_keyed: summary.all_keyed,

@@ -26,7 +26,7 @@ impl Submitted {
         }
         check_fields(&fields)?;
         let Summary { max_timestamp, all_keyed, fingerprints } = match fields.compression()? {
-            Compression::None => summarize(records, &fields)?,
+            Compression::None => summarize(records, &fields, Origin::Producer)?,
             codec => summarize_compressed(codec, records, &fields, allowance)?,
         };
 
@@ -64,8 +64,8 @@ pub struct Summary {
     pub fingerprints: Fingerprints,
 }
 
-pub fn summarize(plain: impl BufRead, fields: &Fields) -> Result<Summary, Invalid> {
-    let mut source = Skim { stream: plain, digest: Digest::of(fields) };
+pub fn summarize(plain: impl BufRead, fields: &Fields, origin: Origin) -> Result<Summary, Invalid> {
+    let mut source = Skim { stream: plain, origin, digest: Digest::of(fields) };
     let (mut max_timestamp, mut all_keyed) = (Timestamp::new(i64::MIN), true);
     for expected in 0..fields.count.unsigned_abs() {
         let record = record::read(&mut source)?;
@@ -93,8 +93,9 @@ fn summarize_compressed(
     allowance: &mut Allowance,
 ) -> Result<Summary, Invalid> {
     let limit = allowance.bytes.min(Allowance::BATCH_BYTES);
-    let (result, bytes) =
-        codec.stream(records, limit, Origin::Producer, |plain| summarize(plain, fields));
+    let (result, bytes) = codec.stream(records, limit, Origin::Producer, |plain| {
+        summarize(plain, fields, Origin::Producer)
+    });
     allowance.bytes = allowance.bytes.saturating_sub(bytes);
     result
 }

@@ -47,7 +47,7 @@ impl Invalid {
             Self::TooLarge => "the records are too large once decompressed: send smaller batches",
             Self::Count => "the batch does not hold the number of records that it declares",
             Self::Offsets => "the records' offsets must count up from 0 to the batch's last",
-            Self::Record => "a record is malformed",
+            Self::Record => "a record is malformed, or a header's name is not UTF-8",
             Self::Producer => "the producer's id, epoch and sequence must be given together",
         }
     }

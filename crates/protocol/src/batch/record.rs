@@ -10,6 +10,7 @@ use bytes::{Buf, BufMut, Bytes};
 use hawser_model::{Offset, Timestamp, TransactionSerial};
 
 use super::fingerprint::Digest;
+use super::invalid::Origin;
 use super::layout::{self, Fields};
 use super::{Allowance, Compression, Contents, Invalid, Kind, Outcome};
 use crate::varint;
@@ -109,6 +110,10 @@ pub trait Source {
 
     fn byte(&mut self) -> Option<u8>;
     fn field(&mut self, length: usize) -> Option<Self::Field>;
+    /// A field that is a header's name.
+    fn name(&mut self, length: usize) -> Option<Self::Field> {
+        self.field(length)
+    }
     /// Notes a field that is null.
     fn null(&mut self) {}
 }
@@ -129,6 +134,30 @@ impl<'a> Source for &'a [u8] {
 pub struct Skim<R> {
     pub stream: R,
     pub digest: Option<Digest>,
+    pub origin: Origin,
+}
+
+impl<R: BufRead> Skim<R> {
+    fn skip(
+        &mut self,
+        mut length: usize,
+        mut inspect: impl FnMut(&[u8]) -> Option<()>,
+    ) -> Option<()> {
+        if let Some(digest) = &mut self.digest {
+            digest.begin_field(Some(length));
+        }
+        while length > 0 {
+            let bytes = self.stream.fill_buf().ok().filter(|bytes| !bytes.is_empty())?;
+            let step = bytes.len().min(length);
+            inspect(&bytes[..step])?;
+            if let Some(digest) = &mut self.digest {
+                digest.write(&bytes[..step]);
+            }
+            self.stream.consume(step);
+            length -= step;
+        }
+        Some(())
+    }
 }
 
 impl<R: BufRead> Source for Skim<R> {
@@ -140,20 +169,29 @@ impl<R: BufRead> Source for Skim<R> {
         Some(byte)
     }
 
-    fn field(&mut self, mut length: usize) -> Option<()> {
-        if let Some(digest) = &mut self.digest {
-            digest.begin_field(Some(length));
+    fn field(&mut self, length: usize) -> Option<()> {
+        self.skip(length, |_| Some(()))
+    }
+
+    /// Python's consumers stop for good at a name that is not UTF-8.
+    fn name(&mut self, length: usize) -> Option<()> {
+        if self.origin == Origin::Log {
+            return self.field(length);
         }
-        while length > 0 {
-            let bytes = self.stream.fill_buf().ok().filter(|bytes| !bytes.is_empty())?;
-            let step = bytes.len().min(length);
-            if let Some(digest) = &mut self.digest {
-                digest.write(&bytes[..step]);
+        // A character may straddle two pieces of the stream.
+        let mut unfinished = Vec::new();
+        self.skip(length, |piece| {
+            if !unfinished.is_empty() || !piece.is_ascii() {
+                unfinished.extend_from_slice(piece);
+                let whole = match str::from_utf8(&unfinished) {
+                    Ok(text) => text.len(),
+                    Err(error) => error.error_len().is_none().then_some(error.valid_up_to())?,
+                };
+                unfinished.drain(..whole);
             }
-            self.stream.consume(step);
-            length -= step;
-        }
-        Some(())
+            Some(())
+        })?;
+        unfinished.is_empty().then_some(())
     }
 
     fn null(&mut self) {
@@ -212,7 +250,9 @@ impl<S: Source> Within<'_, S> {
         let offset_delta = self.int()?.try_into().ok()?;
         let (key, value) = (self.nullable_field()?, self.nullable_field()?);
         for _header in 0..u32::try_from(self.int()?).ok()? {
-            on_header(self.nullable_field()??, self.nullable_field()?);
+            let length = self.int()?.try_into().ok()?;
+            self.bytes_left = self.bytes_left.checked_sub(length)?;
+            on_header(self.source.name(length)?, self.nullable_field()?);
         }
         Some(Parsed { timestamp_delta, offset_delta, key, value })
     }

@@ -142,6 +142,22 @@ fn what_some_consumer_cannot_decompress_is_refused_but_is_still_read_from_a_log(
 }
 
 #[test]
+fn a_headers_name_must_be_utf_8() {
+    // Long enough to be decompressed in several pieces, which split some characters.
+    let text = "€".repeat(10_000).into_bytes();
+    for codec in [Compression::None, Compression::Gzip] {
+        let with_name = |name: &[u8]| {
+            let mut builder = Builder::new().compression(codec);
+            builder.push_with_headers(Timestamp::new(0), None, None, &[(name, Some(b"\xff"))]);
+            check(on_the_wire(&builder.finish())).err()
+        };
+        assert_eq!(with_name(&text), None);
+        assert_eq!(with_name(&text[..text.len() - 1]), Some(Invalid::Record));
+        assert_eq!(with_name(b"depot-\xff-east"), Some(Invalid::Record));
+    }
+}
+
+#[test]
 fn each_false_field_in_a_header_is_detected() {
     let two = [on_the_wire(&scans(Compression::None)), on_the_wire(&scans(Compression::None))];
     let mut flipped = two[0].clone();
