@@ -9,23 +9,27 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
 
-use hawser_model::metadata::{Access, Credential, ScramHash};
+use hawser_model::metadata::{Access, ClusterSecret, Credential, ScramHash};
 
-use crate::scram::{self, SaltedPassword, USUAL_ITERATIONS};
-use crate::{Proof, Random, Secret, User, subject};
+use crate::scram::{self, SaltedPassword};
+use crate::{Proof, Secret, User, decoy, subject};
 
 /// What a node's configuration adds to the accounts in the cluster's metadata: the super users, and
 /// the admin's password.
+#[derive(Clone)]
 pub struct Accounts {
     super_users: BTreeSet<String>,
     admin: Option<Admin>,
-    salt_key: Secret,
+    /// The key of made-up salts. It is this node's own until the cluster's is known.
+    salt_key: ClusterSecret,
 }
 
 /// The super user whose password is in the node's configuration, and who can therefore log in
-/// before the metadata has any account.
+/// before the metadata has any account. Its salts are the made-up ones for its name.
+#[derive(Clone)]
 struct Admin {
     user: User,
+    password: Arc<Secret>,
     credentials: BTreeMap<ScramHash, Credential>,
 }
 
@@ -41,17 +45,35 @@ pub enum Refused {
 }
 
 impl Accounts {
-    pub fn new(super_users: BTreeSet<String>, random: Random) -> Self {
-        Self { super_users, admin: None, salt_key: Secret::new(random) }
+    pub fn new(super_users: BTreeSet<String>, random: [u8; 16]) -> Self {
+        Self { super_users, admin: None, salt_key: ClusterSecret::new(random) }
     }
 
-    pub fn with_admin(self, name: &str, password: &Secret) -> Self {
-        let credentials = ScramHash::ALL.map(|hash| {
-            let salt = self.salt_for(name, hash);
-            (hash, SaltedPassword::derive(hash, password, &salt, USUAL_ITERATIONS).credential())
-        });
+    pub fn with_admin(self, name: &str, password: Secret) -> Self {
         let user = User { name: name.into(), proof: Proof::AdminPassword, is_super: true };
-        Self { admin: Some(Admin { user, credentials: credentials.into() }), ..self }
+        let admin = Admin { user, password: Arc::new(password), credentials: BTreeMap::new() };
+        Self { admin: Some(admin), ..self }.following(None, &Access::default())
+    }
+
+    /// These accounts under the cluster's secret and its users. It hashes the admin's password again
+    /// if its salts have changed, which is seldom.
+    pub fn following(&self, secret: Option<&ClusterSecret>, access: &Access) -> Self {
+        let mut accounts = Self { salt_key: *secret.unwrap_or(&self.salt_key), ..self.clone() };
+        let Some(Admin { user, password, credentials }) = &mut accounts.admin else {
+            return accounts;
+        };
+        for hash in ScramHash::ALL {
+            let Credential { salt, iterations, .. } =
+                decoy::credential(&accounts.salt_key, access, &user.name, hash);
+            if credentials
+                .get(&hash)
+                .is_none_or(|it| it.salt != salt || it.iterations != iterations)
+            {
+                let salted = SaltedPassword::derive(hash, password, &salt, iterations);
+                credentials.insert(hash, salted.credential());
+            }
+        }
+        accounts
     }
 
     /// The user of a certificate that TLS has already verified. As in Kafka, the user's name is the
@@ -72,10 +94,11 @@ impl Accounts {
         name: &str,
         password: &Secret,
     ) -> Result<User, Refused> {
-        let admins = self.admin_named(name).map(|admin| &admin.credentials);
-        let credentials = admins.or_else(|| Some(&access.account(name)?.credentials));
-        let first = credentials.and_then(|credentials| credentials.keys().next());
-        let hash = first.copied().unwrap_or(ScramHash::Sha256);
+        // The admin and an unknown user take as long as the others do.
+        let own = access.account(name).filter(|_| self.admin_named(name).is_none());
+        let own = own.and_then(|account| account.credentials.keys().next().copied());
+        let usual = access.credential_forms().next().map(|form| form.hash);
+        let hash = own.or(usual).unwrap_or(ScramHash::Sha256);
         let (user, credential) = self.credential(access, name, hash);
         settle(user, scram::is_password(hash, &credential, password))
     }
@@ -88,11 +111,8 @@ impl Accounts {
         name: &str,
         hash: ScramHash,
     ) -> (Option<User>, Credential) {
-        let found = self.find(access, name, hash).map(|(user, found)| (Some(user), found));
-        found.unwrap_or_else(|| {
-            let (salt, iterations) = (self.salt_for(name, hash), USUAL_ITERATIONS);
-            (None, Credential { salt, iterations, stored_key: Vec::new(), server_key: Vec::new() })
-        })
+        let made_up = decoy::credential(&self.salt_key, access, name, hash);
+        self.find(access, name, hash).map_or((None, made_up), |(user, real)| (Some(user), real))
     }
 
     fn find(&self, access: &Access, name: &str, hash: ScramHash) -> Option<(User, Credential)> {
@@ -111,10 +131,6 @@ impl Accounts {
 
     fn user(&self, name: &str, proof: Proof) -> User {
         User { name: name.into(), proof, is_super: self.super_users.contains(name) }
-    }
-
-    fn salt_for(&self, name: &str, hash: ScramHash) -> Vec<u8> {
-        scram::sign(hash, self.salt_key.expose(), name)
     }
 }
 

@@ -87,7 +87,7 @@ impl Proving {
 
 #[cfg(test)]
 mod tests {
-    use hawser_model::metadata::AccessChange;
+    use hawser_model::metadata::{AccessChange, ClusterSecret, SaltForm};
 
     use super::*;
     use crate::Proof;
@@ -99,9 +99,9 @@ mod tests {
 
     impl Node {
         fn with_truck() -> Self {
-            let accounts = Accounts::new(Default::default(), [7; 32]);
+            let accounts = Accounts::new(Default::default(), [7; 16]);
             let mut node =
-                Self(accounts.with_admin("admin", &Secret::new("root")), Access::default());
+                Self(accounts.with_admin("admin", Secret::new("root")), Access::default());
             node.set_password(Some("diesel"));
             node
         }
@@ -158,6 +158,35 @@ mod tests {
             assert_eq!(log_in("truck", "root"), Err(Refused::WrongPassword("truck".into())));
             assert_eq!(log_in("admin", ""), Err(Refused::WrongPassword("admin".into())));
             assert_eq!(log_in("van", ""), Err(Refused::UnknownUser));
+        }
+    }
+
+    #[test]
+    fn a_made_up_salt_is_the_same_on_every_node_and_looks_like_a_real_one() {
+        let Node(_, mut access) = Node::with_truck();
+        let salt_at = |own_key, access: &Access, name| {
+            let accounts = Accounts::new(Default::default(), [own_key; 16]);
+            let accounts = accounts.with_admin("admin", Secret::new("root"));
+            let accounts = accounts.following(Some(&ClusterSecret::new([9; 16])), access);
+            accounts.credential(access, name, HASH).1
+        };
+        for (real, form) in [(&[200; 64][..], SaltForm::Bytes(64)), (&[b'k'; 25], SaltForm::Base36)]
+        {
+            let iterations = USUAL_ITERATIONS.saturating_add(1);
+            let salted = SaltedPassword::derive(HASH, &Secret::new("diesel"), real, iterations);
+            let credential = Some(salted.credential());
+            access.apply(&AccessChange::Credential {
+                user: "truck".into(),
+                hash: HASH,
+                credential,
+            });
+
+            for name in ["van", "admin"] {
+                let shown = salt_at(1, &access, name);
+                assert_eq!((shown.form(HASH).salt, shown.iterations), (form, iterations));
+                assert_eq!(shown.salt, salt_at(2, &access, name).salt);
+                assert_ne!(shown.salt, salt_at(1, &access, "lorry").salt);
+            }
         }
     }
 

@@ -201,7 +201,7 @@ fn stored_key(hash: ScramHash, client_key: &[u8]) -> Vec<u8> {
     digest::digest(digest_of(hash), client_key).as_ref().to_vec()
 }
 
-pub(crate) fn sign(hash: ScramHash, key: &[u8], text: &str) -> Vec<u8> {
+fn sign(hash: ScramHash, key: &[u8], text: &str) -> Vec<u8> {
     hmac::sign(&hmac::Key::new(hmac_of(hash), key), text.as_bytes()).as_ref().to_vec()
 }
 

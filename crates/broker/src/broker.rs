@@ -8,7 +8,7 @@
 //! leave as one write for each disk and one message for each peer. So the cost of a step is
 //! proportional to what changed, and batches grow by themselves as the load does.
 
-use hawser_model::metadata::Access;
+use hawser_model::metadata::Cluster;
 use hawser_model::{Instant, NodeId, Now, PartitionId};
 use hawser_protocol::peer::Message;
 use hawser_protocol::peer::control::{FromBroker, FromController};
@@ -351,9 +351,9 @@ impl Broker {
 
 /// What the I/O layer may read between two steps.
 impl Broker {
-    /// The users and ACLs, with which the I/O layer authenticates clients.
-    pub fn access(&self) -> &Access {
-        self.shared.view.cluster.access()
+    /// The metadata, by which the I/O layer authenticates clients.
+    pub fn cluster(&self) -> &Cluster {
+        &self.shared.view.cluster
     }
 
     /// Whether the broker has a working disk, and is not fenced as far as it knows. A broker keeps

@@ -18,7 +18,9 @@ mod reused_names;
 mod secret;
 mod throttles;
 
-pub use access::{Access, AccessChange, AccessVersion, Account, Credential, ScramHash};
+pub use access::{
+    Access, AccessChange, AccessVersion, Account, Credential, CredentialForm, SaltForm, ScramHash,
+};
 pub use acl::{Acl, Grants, Matching, Operation, Pattern, Permission, ResourceKind, Rule};
 pub use broker::{Address, Broker, BrokerState, Disk, DiskState};
 pub use cluster::{Cluster, Topic};

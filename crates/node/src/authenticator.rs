@@ -3,7 +3,7 @@
 //!
 //! # Invariant
 //!
-//! The authenticator has the latest users and ACLs that this node knows of. Passwords are never
+//! The authenticator has the latest users and ACLs that this node knows of. A client's password is never
 //! hashed on a thread that serves connections, nor on more than a few cores at once. No client
 //! learns whether its password was right before the [`LoginThrottle`] allows it.
 
@@ -17,7 +17,7 @@ use std::time::Duration;
 use anyhow::Result;
 use hawser_access::sasl::{self, Mechanism, Proving, Step};
 use hawser_access::{Accounts, Refused, Rights, Secret, User};
-use hawser_model::metadata::Access;
+use hawser_model::metadata::{Access, Cluster};
 use parking_lot::RwLock;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
@@ -36,13 +36,19 @@ const MAX_HASHING_THREADS: usize = 4;
 pub struct Authenticator {
     /// The SASL mechanisms on offer. Empty if only certificates are accepted.
     pub mechanisms: BTreeSet<Mechanism>,
-    accounts: Accounts,
-    access: RwLock<Access>,
+    known: RwLock<Known>,
     throttle: LoginThrottle,
     hashing_turns: Arc<Semaphore>,
     hashers: Handle,
     metrics: Arc<Metrics>,
     complaints: LogThrottle,
+}
+
+#[derive(Clone)]
+struct Known {
+    accounts: Arc<Accounts>,
+    access: Access,
+    has_cluster_secret: bool,
 }
 
 impl Authenticator {
@@ -59,7 +65,7 @@ impl Authenticator {
         let mut accounts = Accounts::new(names.map(str::to_owned).collect(), rand::random());
         if let Some(path) = &security.admin_password_file {
             let password = secrets::read("security.admin_password_file", path)?;
-            accounts = accounts.with_admin(&security.admin_user, &password);
+            accounts = accounts.with_admin(&security.admin_user, password);
         }
         Ok(Some(Self::new(security.sasl.clone(), accounts, hashers, metrics)))
     }
@@ -72,8 +78,11 @@ impl Authenticator {
     ) -> Arc<Self> {
         Arc::new(Self {
             mechanisms,
-            accounts,
-            access: RwLock::default(),
+            known: RwLock::new(Known {
+                accounts: Arc::new(accounts),
+                access: Access::default(),
+                has_cluster_secret: false,
+            }),
             throttle: LoginThrottle::default(),
             hashing_turns: Arc::new(Semaphore::new(threads::pool_size(MAX_HASHING_THREADS))),
             hashers,
@@ -84,22 +93,31 @@ impl Authenticator {
 
     /// Takes over the users and ACLs if they are newer than the known ones. Both the broker and the
     /// controller call this after each step.
-    pub fn learn(&self, access: &Access) {
-        if access.version() > self.access.read().version() {
-            let mut known = self.access.write();
-            if access.version() > known.version() {
-                *known = access.clone();
-            }
+    pub fn learn(&self, cluster: &Cluster) {
+        let (access, secret) = (cluster.access(), cluster.secret());
+        let is_news = |known: &Known| {
+            (access.version(), secret.is_some())
+                > (known.access.version(), known.has_cluster_secret)
+        };
+        if !is_news(&self.known.read()) {
+            return;
+        }
+        let accounts = Arc::clone(&self.known.read().accounts);
+        let accounts = Arc::new(accounts.following(secret, access));
+        let mut known = self.known.write();
+        if is_news(&known) {
+            *known =
+                Known { accounts, access: access.clone(), has_cluster_secret: secret.is_some() };
         }
     }
 
     /// `None` if the user's login has been revoked.
     pub fn rights(&self, user: &User, host: IpAddr) -> Option<Rights> {
-        Rights::of(user, host, &self.access.read())
+        Rights::of(user, host, &self.known.read().access)
     }
 
     pub fn certified(&self, certificate: &[u8]) -> Option<User> {
-        self.accounts.certified(certificate)
+        self.known.read().accounts.certified(certificate)
     }
 
     /// Takes a client's first message. `None` if it is malformed.
@@ -109,8 +127,8 @@ impl Authenticator {
         mechanism: Mechanism,
         message: &[u8],
     ) -> Option<Step> {
-        let random = rand::random();
-        let step = sasl::begin(mechanism, message, &self.accounts, &self.access.read(), &random);
+        let Known { accounts, access, .. } = self.known.read().clone();
+        let step = sasl::begin(mechanism, message, &accounts, &access, &rand::random());
         self.note_outcome(client, step).await
     }
 
@@ -123,23 +141,23 @@ impl Authenticator {
         message: &[u8],
     ) -> Option<(User, String)> {
         let name = proving.name.clone();
-        let verdict = proving.finish(message, &self.access.read());
+        let verdict = proving.finish(message, &self.known.read().access);
         self.release_verdict(client, &name, verdict).await
     }
 
     /// Checks a password on a hashing thread. A client that disconnects while it waits for such a
     /// thread costs no hashing.
     pub async fn check_password(
-        self: &Arc<Self>,
+        &self,
         client: IpAddr,
         name: String,
         password: Secret,
     ) -> Option<User> {
         let turn = Arc::clone(&self.hashing_turns).acquire_owned().await;
-        let (authenticator, access) = (Arc::clone(self), self.access.read().clone());
+        let Known { accounts, access, .. } = self.known.read().clone();
         let check = move || {
             let _turn = turn;
-            (authenticator.accounts.check_password(&access, &name, &password), name)
+            (accounts.check_password(&access, &name, &password), name)
         };
         let (verdict, name) = self.hashers.spawn_blocking(check).await.ok()?;
         self.release_verdict(client, &name, verdict).await
@@ -173,7 +191,8 @@ impl Authenticator {
 impl Authenticator {
     /// With SCRAM alone, and one user, `admin`.
     pub fn with_admin(password: &Secret) -> Arc<Self> {
-        let accounts = Accounts::new(BTreeSet::new(), [0; 32]).with_admin("admin", password);
+        let password = Secret::new(password.expose());
+        let accounts = Accounts::new(BTreeSet::new(), [0; 16]).with_admin("admin", password);
         let scram = Mechanism::ALL.into_iter().filter(|it| *it != Mechanism::Plain).collect();
         Self::new(scram, accounts, Handle::current(), Arc::default())
     }

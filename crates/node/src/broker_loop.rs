@@ -59,7 +59,7 @@ impl BrokerLoop {
 
             let has_exited = effects.iter().any(|effect| matches!(effect, Effect::Exit(_)));
             if let Some(authenticator) = &self.authenticator {
-                authenticator.learn(broker.access());
+                authenticator.learn(broker.cluster());
             }
             self.lifecycle.set_impaired(!broker.can_serve());
             self.pace.end_round(&effects);

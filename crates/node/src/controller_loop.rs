@@ -113,7 +113,7 @@ impl ControllerLoop {
             // Until the controller has caught up, its metadata may still let in a user who has
             // since been deleted.
             if let Some(authenticator) = self.authenticator.as_ref().filter(|_| is_ready) {
-                authenticator.learn(controller.cluster().access());
+                authenticator.learn(controller.cluster());
             }
             self.metrics.active_controller.set(controller.is_active().into());
             self.inspector.admit(&controller);

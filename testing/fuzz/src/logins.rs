@@ -13,7 +13,7 @@ use crate::{MIB, Target, join, split};
 pub const SASL: Target = Target { name: "sasl", run, seeds, max_heap_bytes: MIB };
 
 static ACCOUNTS: LazyLock<Accounts> = LazyLock::new(|| {
-    Accounts::new(Default::default(), [7; 32]).with_admin("admin", &Secret::new("password"))
+    Accounts::new(Default::default(), [7; 16]).with_admin("admin", Secret::new("password"))
 });
 
 fn run(input: &[u8]) {

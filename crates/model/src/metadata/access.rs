@@ -22,6 +22,8 @@ pub struct Access {
     version: AccessVersion,
     accounts: RedBlackTreeMapSync<String, Account>,
     grants: RedBlackTreeMapSync<String, Arc<Grants>>,
+    /// How many credentials have each form.
+    forms: RedBlackTreeMapSync<CredentialForm, usize>,
 }
 
 number! {
@@ -66,6 +68,33 @@ pub struct Credential {
     pub server_key: Vec<u8>,
 }
 
+/// What a stranger who begins a login can see of a credential, apart from the random part of its
+/// salt. It depends on the tool that set the password.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct CredentialForm {
+    pub hash: ScramHash,
+    pub iterations: NonZeroU32,
+    pub salt: SaltForm,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum SaltForm {
+    /// A number of 130 bits in base 36, as Java's clients make.
+    Base36,
+    Bytes(usize),
+}
+
+impl Credential {
+    pub fn form(&self, hash: ScramHash) -> CredentialForm {
+        let is_digit = |byte: &u8| byte.is_ascii_digit() || byte.is_ascii_lowercase();
+        let salt = match self.salt.len() {
+            20..=26 if self.salt.iter().all(is_digit) => SaltForm::Base36,
+            length => SaltForm::Bytes(length),
+        };
+        CredentialForm { hash, iterations: self.iterations, salt }
+    }
+}
+
 impl Access {
     pub fn apply(&mut self, change: &AccessChange) {
         self.version = self.version.next();
@@ -93,11 +122,26 @@ impl Access {
         let new = || Account { created: self.version, credentials: BTreeMap::new() };
         let mut account = self.accounts.get(user).cloned().unwrap_or_else(new);
         self.accounts.remove_mut(user);
-        account.credentials.remove(&hash);
+        if let Some(old) = account.credentials.remove(&hash) {
+            self.count_form(old.form(hash), -1);
+        }
+        credential.iter().for_each(|new| self.count_form(new.form(hash), 1));
         account.credentials.extend(credential.map(|credential| (hash, credential)));
         if !account.credentials.is_empty() {
             self.accounts.insert_mut(user.to_owned(), account);
         }
+    }
+
+    fn count_form(&mut self, form: CredentialForm, change: isize) {
+        match self.forms.get(&form).unwrap_or(&0).strict_add_signed(change) {
+            0 => _ = self.forms.remove_mut(&form),
+            count => self.forms.insert_mut(form, count),
+        }
+    }
+
+    /// The forms that some user's credential has.
+    pub fn credential_forms(&self) -> impl Iterator<Item = CredentialForm> {
+        self.forms.keys().copied()
     }
 
     pub fn version(&self) -> AccessVersion {
@@ -148,8 +192,11 @@ impl From<&Access> for AccessSnapshot {
 
 impl From<AccessSnapshot> for Access {
     fn from(AccessSnapshot { version, accounts, acls }: AccessSnapshot) -> Self {
-        let mut access =
-            Self { version, accounts: accounts.into_iter().collect(), ..Self::default() };
+        let mut access = Self { version, ..Self::default() };
+        for (user, account) in accounts {
+            account.credentials.iter().for_each(|(&hash, it)| access.count_form(it.form(hash), 1));
+            access.accounts.insert_mut(user, account);
+        }
         acls.iter().for_each(|acl| access.edit_grants(&acl.user, |grants| grants.add(acl)));
         access
     }
