@@ -19,6 +19,8 @@ The options here were reasoned about, not built.
 - **No cache of verdicts.** A connection keeps a pointer to its user's ACLs until any ACL changes. A check is then a
   lookup in a map that is usually tiny. The users are in a persistent map, so that the login threads can be handed
   the latest without copying a fleet's worth of them at each change.
+- **A login lasts as long as its password,** which is stricter than Kafka, and rights are worked out when they are used. These came later, with
+  the [half-done login](bugs/deleted-user-finishes-a-login.md) and the [broker that was cut off](bugs/cut-off-broker-serves-a-revoked-user.md).
 - **The first user's password is in a file, and stays there.** Seeding it into the metadata, as Kafka does, leaves
   no way in when the password is lost or the controllers are down, which is when the console is wanted.
 - **Nodes may share a secret instead of certificates.** Otherwise passwords for clients would need a certificate
