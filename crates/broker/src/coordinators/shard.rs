@@ -46,6 +46,8 @@ pub struct Shards<M> {
 pub struct Shard<M> {
     id: ShardId,
     is_loaded: bool,
+    /// The offset before which compaction had purged tombstones when the load began.
+    purged: Offset,
     machine: M,
     /// The deferred requests that the coordinator has yet to reply to.
     tickets: BTreeMap<Ticket, Waiter>,
@@ -114,11 +116,12 @@ impl<M: Kind> Shards<M> {
             }
         }
         for index in partitions_led::<M>(env.view) {
-            if let Some((id, _)) = Self::current(env.view, host.replicas, index)
+            if let Some((id, Leading { log, .. })) = Self::current(env.view, host.replicas, index)
                 && !self.shards.contains_key(&index)
             {
-                let (machine, tickets) = Default::default();
-                let shard = Shard { id, is_loaded: false, machine, tickets, wake_timer: None };
+                let ((machine, tickets), purged) = (Default::default(), log.marks().purged);
+                let shard =
+                    Shard { id, is_loaded: false, purged, machine, tickets, wake_timer: None };
                 self.shards.entry(index).or_insert(shard).load(env, host, Offset::ZERO);
             }
         }
@@ -214,8 +217,13 @@ impl<M: Kind> Shard<M> {
     }
 
     /// Replays the log from offset `next`, a chunk at a time, and then marks the shard as loaded.
-    fn load(&mut self, env: &mut Env, host: &mut Host, next: Offset) {
+    fn load(&mut self, env: &mut Env, host: &mut Host, mut next: Offset) {
         let Some(Leading { leader, log, .. }) = self.leading(host.replicas) else { return };
+        // A record may have been replayed whose tombstone is now gone. Nothing is appended during a
+        // load, so compaction comes to an end, and the load does too.
+        if self.purged != log.marks().purged {
+            (self.machine, self.purged, next) = (M::default(), log.marks().purged, Offset::ZERO);
+        }
         let partition = partition_at::<M>(env.view, self.id.index);
         let losses = || partition.into_iter().flat_map(Partition::losses);
         if losses().any(|loss| loss == next) {

@@ -11,7 +11,9 @@ use hawser_protocol::kafka::messages::{
     JoinGroupRequest, OffsetFetchRequest, SyncGroupRequest,
 };
 use hawser_protocol::peer::admin;
+use hawser_sim::agenda::micros;
 use hawser_sim::clients::requests;
+use hawser_storage::WorkQueue;
 
 use crate::stage::*;
 
@@ -211,6 +213,48 @@ fn a_coordinator_is_silent_while_its_predecessors_last_writes_could_still_come_b
     sim.clear(split);
     let last = successor(&mut sim, offsets, heir);
     assert_eq!(fetch_offset(&mut sim, last, scans), Ok(20));
+}
+
+#[test]
+fn a_deleted_offset_stays_deleted_though_its_tombstone_is_purged_while_a_coordinator_loads() {
+    let (mut sim, scans, offsets, old) = billing();
+    let fill = |sim: &mut Sim| {
+        for number in 0..40 {
+            let group = StrBytes::from(format!("{number:.<30000}"));
+            sim.request(old, &requests::offset_commit(&group, &sim.target(scans), 1), 9).unwrap();
+        }
+    };
+    configure(&mut sim, old, offsets, "min.compaction.lag.ms", "3600000");
+    commit_offset(&mut sim, old, scans, 10).unwrap();
+    fill(&mut sim);
+    let delete = DeleteGroupsRequest::default().with_groups_names(vec![GROUP.into()]);
+    assert_eq!(sim.request(old, &delete, 2).unwrap().results[0].error_code, 0);
+    fill(&mut sim);
+
+    // The next coordinator reads the offset, and then its disk's reads hang.
+    let heir = brokers_of(&sim, offsets)[1];
+    let disk = sim.disk_holding(offsets, heir);
+    sim.drive(disk).pace = Pace::WorkQueueHung(WorkQueue::Reads);
+    sim.stop(old);
+    assert_eq!(successor(&mut sim, offsets, old), heir);
+    sim.start(old);
+    sim.run_until_settled();
+    sim.run_for(seconds(1));
+    sim.drive(disk).pace = Pace::Normal;
+    let before = sim.drive(disk).files.operations();
+    while sim.drive(disk).files.operations() == before {
+        sim.run_for(micros(10));
+    }
+    sim.drive(disk).pace = Pace::WorkQueueHung(WorkQueue::Reads);
+
+    for name in ["min.compaction.lag.ms", "min.cleanable.dirty.ratio", "delete.retention.ms"] {
+        configure(&mut sim, heir, offsets, name, "0");
+    }
+    sim.run_for(seconds(4));
+    assert_eq!(fetch_offset(&mut sim, heir, scans), Err(ErrorCode::CoordinatorLoadInProgress));
+    sim.drive(disk).pace = Pace::Normal;
+    sim.run_for(seconds(2));
+    assert_eq!(fetch_offset(&mut sim, heir, scans), Ok(-1));
 }
 
 #[test]
