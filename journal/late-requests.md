@@ -26,9 +26,16 @@ one connection for these calls, so it notices only after a change of coordinator
 and for offsets also from its last TxnOffsetCommit. It needs no rule after a commit: every write of a committed transaction was acknowledged, so a late one is a duplicate.
 
 None of this is stored, since a connection does not outlive its broker. A coordinator or leader that has just taken over cannot know what happened elsewhere,
-so it trusts no connection that was open before.
+so it does not trust the connections that were open before.
+
+We had to make one exception. KafkaJS keeps a connection to every broker and never repeats an EndTxn, so each change of coordinator failed its commit. A new coordinator
+therefore trusts a connection that has been used for other requests, unless its broker was an earlier coordinator while that connection was open.
+Only then had the client a reason to send its calls there, since clients look their coordinator up again when a connection to it breaks.
 
 ## What is left
 
 The broker must have accepted a connection before the client sends a request on it. That holds for a client that first waits for the answer to ApiVersions, a TLS handshake or a login.
 If a client sends EndTxn as its first bytes, and the last packet of the TCP handshake is delayed with them, the broker sees a new connection, and cannot tell.
+
+The exception for KafkaJS leaves one more case: a client sends a call to a broker that it wrongly takes for its coordinator, on a connection that it has used for something
+else, the call is delayed, and that broker becomes the coordinator before it arrives.

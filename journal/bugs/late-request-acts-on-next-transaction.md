@@ -14,8 +14,10 @@ TxnOffsetCommit set a group's offset back, and a late AddPartitionsToTxn or Init
 
 - After an abort, the first write to each of that transaction's partitions is refused once with a retriable error, which costs the client's retry back-off (100 ms by default).
   So is the first write on an older connection after a change of leader, and the first TxnOffsetCommit in both cases, the latter also under v2.
-- After a change of transaction coordinator, a connection that was open before is closed at its first transactional request.
+- After a change of transaction coordinator, a connection that was open before may be closed at its first transactional request. KafkaJS repeats neither EndTxn nor
+  AddOffsetsToTxn, so its transaction fails if the coordinator leaves a broker and returns to it while their connection stays open.
 - A client that spreads one producer's requests to a coordinator over several connections has one closed for each transaction.
 
-**Tests.** The eight stories of `late_requests.rs`, beginning with `a_late_end_does_not_end_the_next_transaction`. Four fail without the coordinator's rule, and four without
+**Tests.** The stories of `late_requests.rs`, beginning with `a_late_end_does_not_end_the_next_transaction`. Four fail without the coordinator's rule, and four without
 the leader's. The simulator's producer no longer takes a new epoch after a lost answer, and finds both planted bugs, `end-on-any-connection` and `write-on-any-connection`.
+Six stock clients play `transactions_go_on_through_aborts_and_moves`.

@@ -158,9 +158,15 @@ impl Coordinators {
         env: &mut Env,
         replicas: &mut ReplicaManager,
         id: &str,
-        (source, call): (Option<Source>, Call),
+        (mut source, call): (Option<Source>, Call),
         waiter: Waiter,
     ) {
+        if let Some(source) = &mut source
+            && let Ok(PartitionId { index, .. }) =
+                coordinating_partition::<Transactions>(env.view, id)
+        {
+            source.is_bystander &= !self.shards.transactions.has_run_since(index, source.opened_at);
+        }
         self.call_deferred(env, replicas, id, waiter, |it: &mut Transactions, context, ticket| {
             it.call(context, id, ticket, source, call);
         });

@@ -87,6 +87,7 @@ impl Requests {
                 self.answer_fetch(cx, key, false);
             }
         }
+        self.connections.note_use(id.connection, request.header.key);
         let reviewed = self.connections.review(id.connection, cx.view.cluster.access());
         let Some((sender, rights)) = reviewed else {
             return self.purgatory.begin(cx, id, |_| respond(Response::HangUp));

@@ -60,8 +60,10 @@ struct Barrier {
 
 enum Since {
     Nothing,
-    Refused(Source, Vec<Contents>),
-    Admitted(Source),
+    /// These writes were refused on this connection.
+    Refused(u64, Vec<Contents>),
+    /// The last write was admitted on this connection.
+    Admitted(u64),
 }
 
 impl LateWrites {
@@ -76,25 +78,28 @@ impl LateWrites {
         &mut self,
         leading: Leading,
         producer: ProducerIdentity,
-        (source, contents): (Source, Contents),
+        (Source { connection, opened_at, .. }, contents): (Source, Contents),
         now: Instant,
     ) -> Result<(), ErrorCode> {
         let barrier = self.barrier(leading, producer, now);
         match &mut barrier.since {
-            _ if Some(source.opened_at) > barrier.at => {}
-            Since::Admitted(last) if *last == source => {}
-            Since::Refused(last, refused) if *last == source && refused.contains(&contents) => {}
-            Since::Refused(last, refused) if *last == source && refused.len() < MOST_REFUSED => {
+            _ if Some(opened_at) > barrier.at => {}
+            Since::Admitted(last) if *last == connection => {}
+            Since::Refused(last, refused) if *last == connection && refused.contains(&contents) => {
+            }
+            Since::Refused(last, refused)
+                if *last == connection && refused.len() < MOST_REFUSED =>
+            {
                 refused.push(contents);
                 return Err(REPEAT);
             }
             Since::Nothing => {
-                barrier.since = Since::Refused(source, vec![contents]);
+                barrier.since = Since::Refused(connection, vec![contents]);
                 return Err(REPEAT);
             }
             Since::Admitted(_) | Since::Refused(..) => return Err(MAY_BE_LATE),
         }
-        barrier.since = Since::Admitted(source);
+        barrier.since = Since::Admitted(connection);
         if let Contents::Offsets { .. } = contents {
             barrier.at = Some(now);
         }

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use hawser_coordinator::{Context, Entry, Output, Reply, Ticket};
 use hawser_model::metadata::Partition;
-use hawser_model::{Offset, ReplicaId};
+use hawser_model::{Instant, Offset, ReplicaId};
 use hawser_protocol::batch::{Batch, up_to_bytes};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_replication::Log;
@@ -40,6 +40,8 @@ const RETRY_PAUSE: Duration = Duration::from_millis(10);
 pub struct Shards<M> {
     /// By partition index.
     shards: BTreeMap<u32, Shard<M>>,
+    /// When the last shard of each partition was unloaded.
+    ended_at: BTreeMap<u32, Instant>,
     pub creation: Creation,
 }
 
@@ -72,6 +74,11 @@ pub enum Intent {
 impl<M: Kind> Shards<M> {
     pub fn is_empty(&self) -> bool {
         self.shards.is_empty()
+    }
+
+    /// Whether an earlier shard of the partition has been running here at or after `time`.
+    pub fn has_run_since(&self, index: u32, time: Instant) -> bool {
+        self.ended_at.get(&index).is_some_and(|ended_at| *ended_at >= time)
     }
 
     pub fn loaded(&self) -> impl Iterator<Item = &M> {
@@ -107,6 +114,7 @@ impl<M: Kind> Shards<M> {
 
     pub fn review(&mut self, env: &mut Env, host: &mut Host) {
         for (_, ended) in self.shards.extract_if(.., |_, it| it.leading(host.replicas).is_none()) {
+            self.ended_at.insert(ended.id.index, env.view.now());
             env.out.cancel(ended.wake_timer);
             for waiter in ended.tickets.into_values() {
                 env.out.wake(

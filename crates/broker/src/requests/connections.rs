@@ -12,6 +12,7 @@ use hawser_access::{Rights, User};
 use hawser_coordinator::transactions::Source;
 use hawser_model::metadata::{Access, AccessVersion};
 use hawser_model::{Instant, Map};
+use hawser_protocol::kafka::messages::ApiKey;
 
 use crate::event::ConnectionId;
 
@@ -30,12 +31,22 @@ pub struct Connection {
 
 impl Connections {
     pub fn open(&mut self, id: ConnectionId, client: IpAddr, user: User, since: Instant) {
-        let source = Source { connection: id.0, opened_at: since };
+        let source = Source { connection: id.0, opened_at: since, is_bystander: false };
         self.open.insert(id, Connection { client, user, source, rights: None });
     }
 
     pub fn close(&mut self, id: ConnectionId) {
         self.open.remove(&id);
+    }
+
+    /// Notes whether a request shows that its connection was not opened for a transaction coordinator.
+    pub fn note_use(&mut self, id: ConnectionId, key: ApiKey) {
+        use ApiKey::*;
+        if matches!(key, Metadata | FindCoordinator | Produce | Fetch | TxnOffsetCommit)
+            && let Some(connection) = self.open.get_mut(&id)
+        {
+            connection.source.is_bystander = true;
+        }
     }
 
     /// A connection and its current rights. `None` if the connection has closed, or if its login has

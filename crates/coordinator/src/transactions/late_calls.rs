@@ -10,27 +10,34 @@
 //! opened later. So it was sent after that EndTxn. Any other connection is closed: a producer that
 //! still uses it repeats the call on a new one, and nobody repeats a late call.
 //!
-//! Nothing here is written to the log. A new coordinator trusts only the connections that are opened
-//! after it has loaded, since its predecessors' last EndTxn came before that.
+//! Nothing here is written to the log. A new coordinator trusts the connections that are opened after
+//! it has loaded, since its predecessors' last EndTxn came before that. It also trusts those that
+//! were in use [for other purposes](Source::is_bystander), because KafkaJS never repeats an EndTxn.
 
 use hawser_model::{Instant, ProducerIdentity};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::transaction::Protocol;
 
-use super::state::{Call, Phase, State};
+use super::state::Call;
 
 /// The refusal of a request that may be late. It is never sent: the broker closes the connection.
 pub const MAY_BE_LATE: ErrorCode = ErrorCode::NetworkException;
 
 /// The client's connection on which a request has come.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug)]
 pub struct Source {
     pub connection: u64,
     pub opened_at: Instant,
+    /// The client has used the connection for other requests, and this broker was no earlier
+    /// coordinator of its transactions while the connection was open. So the client had no reason to
+    /// send it a call before the present coordinator took over.
+    pub is_bystander: bool,
 }
 
 #[derive(Debug, Default)]
 pub struct LateCalls {
+    /// `None` if the transactional id has had no other coordinator.
+    loaded_at: Option<Instant>,
     last_end: Option<End>,
     /// An InitProducerId on a connection that was opened before this may be an earlier try of the
     /// running producer's own, and would fence it.
@@ -41,20 +48,17 @@ pub struct LateCalls {
 struct End {
     producer: ProducerIdentity,
     at: Instant,
-    /// `None` if an earlier coordinator received it.
-    source: Option<Source>,
+    connection: u64,
 }
 
 impl LateCalls {
     /// For a new transactional id, whose first InitProducerId has come from `source`.
     pub fn after_start(source: Option<Source>) -> Self {
-        Self { last_end: None, newest_start: source.map(|it| it.opened_at).unwrap_or_default() }
+        Self { newest_start: source.map(|it| it.opened_at).unwrap_or_default(), ..Self::default() }
     }
 
-    pub fn after_load(state: &State, now: Instant) -> Self {
-        let has_begun = !matches!(state.phase, Phase::Idle { last: None });
-        let end = End { producer: state.producer, at: now, source: None };
-        Self { last_end: has_begun.then_some(end), newest_start: now }
+    pub fn after_load(now: Instant) -> Self {
+        Self { loaded_at: Some(now), ..Self::default() }
     }
 
     /// Calls of any producer but the `current` one pass, to be refused by their epoch.
@@ -65,24 +69,27 @@ impl LateCalls {
         source: Source,
         now: Instant,
     ) -> Result<(), ErrorCode> {
+        let follows_load = source.is_bystander || Some(source.opened_at) > self.loaded_at;
+        let follows = |end: &End| end.connection == source.connection || source.opened_at > end.at;
+        let last_end = self.last_end.as_ref().filter(|end| end.producer == current);
+        let is_timely = follows_load && last_end.is_none_or(follows);
         match *call {
-            Call::Init { former: None, .. } if source.opened_at < self.newest_start => {
+            Call::Init { former: None, .. } => {
+                if !follows_load || source.opened_at < self.newest_start {
+                    return Err(MAY_BE_LATE);
+                }
+                self.newest_start = source.opened_at;
+            }
+            Call::Add { producer, .. } | Call::End { producer, protocol: Protocol::V1, .. }
+                if producer == current && !is_timely =>
+            {
                 return Err(MAY_BE_LATE);
             }
-            Call::Init { former: None, .. } => self.newest_start = source.opened_at,
-            Call::Add { producer, .. } if producer == current => self.check(producer, source)?,
             Call::End { producer, protocol: Protocol::V1, .. } if producer == current => {
-                self.check(producer, source)?;
-                self.last_end = Some(End { producer, at: now, source: Some(source) });
+                self.last_end = Some(End { producer, at: now, connection: source.connection });
             }
             _ => {}
         }
         Ok(())
-    }
-
-    fn check(&self, producer: ProducerIdentity, source: Source) -> Result<(), ErrorCode> {
-        let end = self.last_end.as_ref().filter(|end| end.producer == producer);
-        let follows = |end: &End| end.source == Some(source) || source.opened_at > end.at;
-        end.is_none_or(follows).then_some(()).ok_or(MAY_BE_LATE)
     }
 }

@@ -60,7 +60,7 @@ impl Transaction {
     }
 
     pub fn distrust_open_connections(&mut self, context: &Context) {
-        self.late_calls = LateCalls::after_load(&self.state, context.now.instant);
+        self.late_calls = LateCalls::after_load(context.now.instant);
     }
 
     pub fn call(&mut self, context: &mut Context, shared: &mut Shared, caller: Caller, call: Call) {

@@ -34,29 +34,35 @@ plays! {
         transactions_outlive_another_broker,
         writes_on_in_a_re_created_topic, transactions_go_on_in_a_re_created_topic,
         writes_on_after_it_has_expired, transactions_go_on_after_it_has_expired,
+        transactions_go_on_through_aborts_and_moves,
         writes_on_after_an_unclean_election;
     kcat(Kcat): cooperative_group;
     confluent_kafka(ConfluentKafka): cooperative_group, broker_assigned_group,
         transactions_outlive_their_coordinator,
         writes_on_in_a_re_created_topic, transactions_go_on_in_a_re_created_topic,
         writes_on_after_it_has_expired, transactions_go_on_after_it_has_expired,
+        transactions_go_on_through_aborts_and_moves,
         writes_on_after_an_unclean_election;
     franz_go(FranzGo): cooperative_group, broker_assigned_group,
         transactions_outlive_their_coordinator,
         writes_on_in_a_re_created_topic, transactions_go_on_in_a_re_created_topic,
         writes_on_after_it_has_expired, transactions_go_on_after_it_has_expired,
+        transactions_go_on_through_aborts_and_moves,
         writes_on_after_an_unclean_election;
     sarama(Sarama): transactions_outlive_their_coordinator,
         writes_on_in_a_re_created_topic, transactions_go_on_in_a_re_created_topic,
         writes_on_after_it_has_expired, transactions_go_on_after_it_has_expired,
+        transactions_go_on_through_aborts_and_moves,
         writes_on_after_an_unclean_election;
     kafkajs(KafkaJs): transactions_outlive_their_coordinator,
         writes_on_in_a_re_created_topic, transactions_go_on_in_a_re_created_topic,
         writes_on_after_it_has_expired, transactions_go_on_after_it_has_expired,
+        transactions_go_on_through_aborts_and_moves,
         writes_on_after_an_unclean_election;
     // Once its coordinator refuses a connection it drops the request and hangs, also with Kafka.
     kafka_python(KafkaPython): transactions_outlive_another_broker,
         writes_on_in_a_re_created_topic, transactions_go_on_in_a_re_created_topic,
         writes_on_after_it_has_expired, transactions_go_on_after_it_has_expired,
+        transactions_go_on_through_aborts_and_moves,
         writes_on_after_an_unclean_election;
 }

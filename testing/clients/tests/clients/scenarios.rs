@@ -140,3 +140,37 @@ fn transactions_through_a_death(client: Client, victim: fn(u32) -> u32) -> Resul
     Ledger::parse(&consumer.finish()?)?.check_same_as(&Ledger::read(&cluster, TOPIC)?)?;
     cluster.finish()
 }
+
+/// The producer keeps its connections through aborts, and to brokers that become its coordinator or
+/// its leaders again. So the brokers make it prove that its requests are not late ones.
+pub fn transactions_go_on_through_aborts_and_moves(client: Client) -> Result<()> {
+    let cluster = Subject::start(4)?;
+    let admin = cluster.admin();
+    admin.create_topic(TOPIC, PARTITIONS)?;
+    admin.transaction_coordinator("truck")?;
+    let mut producer = client.producer(&cluster, TOPIC, &["none", "truck"])?;
+
+    let mut committed = Vec::new();
+    for round in 0..5 {
+        let [a, b, c, d] = [0, 30, 60, 90].map(|it| 100 * round + it);
+        producer.write(&format!("begin\n{}abort\n", lines(a..b)))?;
+        producer.write(&format!("begin\n{}commit\n", lines(b..c)))?;
+        producer.write(&format!("begin\n{}", lines(c..d)))?;
+        committed.extend(b..c);
+        retry(|| Ledger::read(&cluster, TOPIC)?.check_holds_exactly(committed.clone()))?;
+        // KafkaJS repeats no EndTxn, which it would have to if an earlier coordinator came back.
+        let commits_first = client == Client::KafkaJs && round > 0;
+        if commits_first {
+            producer.write("commit\nbegin\n")?;
+            let all = || committed.iter().copied().chain(c..d);
+            retry(|| Ledger::read(&cluster, TOPIC)?.check_holds_exactly(all()))?;
+        }
+        admin.move_leaders("__transaction_state")?;
+        admin.move_leaders(TOPIC)?;
+        producer.write("commit\n")?;
+        committed.extend(c..d);
+    }
+    producer.finish()?;
+    retry(|| Ledger::read(&cluster, TOPIC)?.check_holds_exactly(committed.clone()))?;
+    cluster.finish()
+}

@@ -166,18 +166,31 @@ impl Actor {
         let node = self.locate(role).await;
         let mut timeout = self.timeout;
         if let Some(lateness) = self.lateness {
-            if !self.with(move |port| port.sim.is_connected((port.id, node))).await {
-                self.call(node, ApiVersionsRequest::default(), 0, timeout).await?;
-            }
+            self.connect(node).await?;
             if self.dice.chance(lateness) {
-                let delay = self.dice.time(millis(20)..seconds(2));
-                self.with(move |port| port.sim.stall_connection((port.id, node), delay)).await;
+                self.stall(node).await;
                 timeout = timeout.min(millis(10));
             }
         }
         let response = self.call(node, request.clone(), version, timeout).await;
         self.has_stragglers |= response.is_none();
         response
+    }
+
+    /// Sends a request, and gives its connection up without waiting for the answer.
+    pub async fn abandon<C: Call + 'static>(&mut self, role: &Role, request: C, version: i16) {
+        let node = self.locate(role).await;
+        if self.connect(node).await.is_some() {
+            if self.dice.chance(0.7) {
+                self.stall(node).await;
+            }
+            self.call(node, request, version, millis(1)).await;
+        }
+    }
+
+    async fn stall(&mut self, node: NodeId) {
+        let delay = self.dice.time(millis(20)..seconds(2));
+        self.with(move |port| port.sim.stall_connection((port.id, node), delay)).await;
     }
 
     /// Retries as a stock client does. `code` finds the error in an answer.
@@ -198,6 +211,15 @@ impl Actor {
             }
             self.rest(millis(200)).await;
         }
+    }
+
+    /// Like a stock client, it stops believing anything of a broker whose connection has broken.
+    async fn connect(&mut self, node: NodeId) -> Option<()> {
+        if !self.with(move |port| port.sim.is_connected((port.id, node))).await {
+            self.routes.retain(|_, believed| *believed != node);
+            self.call(node, ApiVersionsRequest::default(), 0, self.timeout).await?;
+        }
+        Some(())
     }
 
     pub fn doubt(&mut self, role: &Role) {
@@ -234,6 +256,9 @@ impl Actor {
     async fn find_coordinator(&mut self, key_type: i8, key: StrBytes) -> Option<NodeId> {
         let request = FindCoordinatorRequest::default().with_key_type(key_type).with_key(key);
         let node = self.with(|port| port.any_broker()).await;
+        if self.lateness.is_some() {
+            self.connect(node).await?;
+        }
         NodeId::from_wire(*self.call(node, request, 3, self.timeout).await?.node_id)
     }
 }

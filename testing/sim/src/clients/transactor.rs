@@ -13,7 +13,6 @@ use std::time::Duration;
 
 use hawser_model::{PartitionId, ProducerIdentity, Sequence, Timestamp};
 use hawser_protocol::batch::{Builder, Outcome, Stamp};
-use hawser_protocol::kafka::client::Call;
 use hawser_protocol::kafka::messages::add_partitions_to_txn_request::AddPartitionsToTxnTopic;
 use hawser_protocol::kafka::messages::txn_offset_commit_request::{
     TxnOffsetCommitRequestPartition, TxnOffsetCommitRequestTopic,
@@ -230,17 +229,6 @@ impl Transactor {
         }
     }
 
-    /// Sends a request, and gives its connection up without waiting for the answer.
-    async fn abandon<C: Call + Clone + 'static>(&mut self, role: &Role, request: &C, version: i16) {
-        let (lateness, timeout) = (self.actor.lateness, self.actor.timeout);
-        match self.actor.dice.chance(0.7) {
-            true => self.actor.lateness = Some(1.0),
-            false => self.actor.timeout = millis(1),
-        }
-        self.actor.attempt(role, request, version).await;
-        (self.actor.lateness, self.actor.timeout) = (lateness, timeout);
-    }
-
     /// False if it gave up on the write, which may still land.
     async fn write(
         &mut self,
@@ -271,7 +259,7 @@ impl Transactor {
         let request = request.with_transactional_id(Some(self.name.clone().into()));
         let (leader, version) = (Role::Leader(partition), self.version(3, 12));
         if self.actor.dice.chance(0.05) {
-            self.abandon(&leader, &request, version).await;
+            self.actor.abandon(&leader, request, version).await;
             self.sequences.extend(stamp.sequence.map(|unused| (partition, unused)));
             self.reused.insert(partition);
             return Ok(false);
@@ -340,7 +328,7 @@ impl Transactor {
             .with_topics(vec![topic.with_partitions(vec![partition.with_committed_offset(id.0)])]);
         let (role, version) = (Role::GroupCoordinator(self.name.clone()), self.version(0, 5));
         if self.actor.dice.chance(0.05) {
-            self.abandon(&role, &request, version).await;
+            self.actor.abandon(&role, request, version).await;
             return Ok(false);
         }
         let sent_at = self.actor.now();

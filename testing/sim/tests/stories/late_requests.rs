@@ -6,7 +6,7 @@ use hawser_protocol::batch::Outcome::{Abort, Commit};
 use hawser_protocol::kafka::ErrorCode::{
     CoordinatorLoadInProgress, NetworkException, NotEnoughReplicas,
 };
-use hawser_protocol::kafka::messages::{ProduceRequest, TxnOffsetCommitRequest};
+use hawser_protocol::kafka::messages::{MetadataRequest, ProduceRequest, TxnOffsetCommitRequest};
 use hawser_protocol::peer::transaction::Protocol;
 use hawser_sim::story::Connection;
 
@@ -15,7 +15,14 @@ use crate::stage::*;
 use crate::transactions::{Truck, result, truck};
 
 fn connect(sim: &mut Sim, partition: PartitionId) -> Connection {
-    sim.open(sim.leader(partition).unwrap())
+    connect_to(sim, sim.leader(partition).unwrap())
+}
+
+/// A connection that has been used for metadata, as those of most clients have.
+fn connect_to(sim: &mut Sim, node: NodeId) -> Connection {
+    let connection = sim.open(node);
+    sim.request_on(&connection, &MetadataRequest::default(), 9).unwrap();
+    connection
 }
 
 fn write(sim: &mut Sim, on: &Connection, request: &ProduceRequest) -> Result<u64, ErrorCode> {
@@ -83,6 +90,18 @@ fn a_late_end_is_kept_out_although_its_producer_went_back_to_an_older_connection
 
     assert_eq!(sim.request_on(&abandoned, &end, 3).err(), Some(NetworkException));
     assert_eq!(sim.request_on(&older, &truck.end_request(Abort), 3).unwrap().error_code, 0);
+}
+
+#[test]
+fn a_new_coordinator_takes_an_end_on_a_connection_that_was_open_for_other_purposes() {
+    let (mut sim, truck) = under_way();
+    let heir = if sim.leader(truck.log) == Some(A) { B } else { A };
+    let (unused, used) = (sim.open(heir), connect_to(&mut sim, heir));
+    lead_elsewhere(&mut sim, truck.log, |sim| {
+        let end = truck.end_request(Commit);
+        assert_eq!(sim.request_on(&unused, &end, 3).err(), Some(NetworkException));
+        assert_eq!(sim.request_on(&used, &end, 3).unwrap().error_code, 0);
+    });
 }
 
 #[test]
