@@ -7,6 +7,7 @@ use hawser_harness::{Cluster, PATIENCE, retry_for, wait_until};
 use serde_json::Value;
 
 use crate::client;
+use crate::shell::say;
 
 /// Starts a node whose configuration lists only these controllers.
 fn spawn(cluster: &mut Cluster, id: u32, contacts: &[u32]) -> Result<()> {
@@ -117,5 +118,29 @@ fn one_controller_becomes_five_and_then_another_one_under_writes_and_failures() 
 
     assert!(!written.is_empty());
     client::expect(&bootstrap, &Vec::from_iter(written.iter().map(String::as_str)))?;
+    cluster.finish()
+}
+
+#[test]
+fn a_broker_whose_id_was_listed_as_a_controllers_is_reached_once_that_is_called_off() -> Result<()>
+{
+    let mut cluster = Cluster::builder().brokers(4).controllers(1).start()?;
+    let has_brokers = |cluster: &Cluster, count| {
+        let status = cluster.node(1).post("/admin", &"Status".into());
+        status
+            .is_ok_and(|it| it["Status"]["brokers"].as_array().is_some_and(|it| it.len() == count))
+    };
+    cluster.kill(4)?;
+    cluster.wipe(4)?;
+    wait_until("broker 4 to be removed", || {
+        has_brokers(&cluster, 3) || say(&cluster, "remove-broker 4").is_ok()
+    })?;
+    say(&cluster, "controller add 4 --address 127.0.0.1:1 --no-wait")?;
+    cluster.spawn(4)?;
+    wait_until("broker 4 to register", || has_brokers(&cluster, 4))?;
+
+    say(&cluster, "controller remove 4")?;
+
+    cluster.wait_until_ready(4)?;
     cluster.finish()
 }
