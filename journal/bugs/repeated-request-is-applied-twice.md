@@ -14,4 +14,4 @@ process is kept instead, and nothing at or below it is served. A repeat is recog
 topics already existed. So does a request that first arrives after a later one of its broker has been forgotten. The dropped serials are a new field in
 level 3's snapshots. At level 2 a controller has only those that were dropped since it last loaded a snapshot.
 
-**Tests.** `a_late_repeat_of_a_creation_does_not_bring_a_deleted_topic_back`, which fails with the old `StateMachine::ask`.
+**Tests.** `a_late_repeat_of_a_creation_does_not_bring_a_deleted_topic_back`, which fails if, as before, only short replies to requests that changed something are noted.

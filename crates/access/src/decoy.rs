@@ -26,11 +26,13 @@ pub fn credential(
         |purpose, detail: &[u8]| secret.hash(purpose, &[name.as_bytes(), &[hash as u8], detail]);
     let length = |form: &CredentialForm| match form.salt {
         SaltForm::Base36 => 0,
-        SaltForm::Bytes(length) => length,
+        SaltForm::Hex(length) | SaltForm::Bytes(length) => length,
     };
     // Each form draws its own lot, so a new form moves no name from one old form to another.
     let lot = |form: &CredentialForm| {
-        let detail = [form.iterations.get(), length(form) as u32].map(u32::to_le_bytes);
+        let is_hex = matches!(form.salt, SaltForm::Hex(_));
+        let detail =
+            [form.iterations.get(), length(form) as u32, is_hex.into()].map(u32::to_le_bytes);
         draw("form of a made-up salt", detail.as_flattened())
     };
     let real =
@@ -41,6 +43,9 @@ pub fn credential(
     let random = (0..=u8::MAX).flat_map(|block| draw("made-up salt", &[block]));
     let salt = match form.salt {
         SaltForm::Base36 => in_base_36(random),
+        SaltForm::Hex(length) => {
+            random.take(length).map(|byte| b"0123456789abcdef"[usize::from(byte % 16)]).collect()
+        }
         SaltForm::Bytes(length) => random.take(length).collect(),
     };
     Credential { salt, iterations: form.iterations, stored_key: Vec::new(), server_key: Vec::new() }

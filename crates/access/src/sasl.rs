@@ -170,8 +170,11 @@ mod tests {
             let accounts = accounts.following(Some(&ClusterSecret::new([9; 16])), access);
             accounts.credential(access, name, HASH).1
         };
-        for (real, form) in [(&[200; 64][..], SaltForm::Bytes(64)), (&[b'k'; 25], SaltForm::Base36)]
-        {
+        for (real, form) in [
+            (&[200; 64][..], SaltForm::Bytes(64)),
+            (&[b'k'; 25], SaltForm::Base36),
+            (&[b'c'; 26], SaltForm::Hex(26)),
+        ] {
             let iterations = USUAL_ITERATIONS.saturating_add(1);
             let salted = SaltedPassword::derive(HASH, &Secret::new("diesel"), real, iterations);
             let credential = Some(salted.credential());

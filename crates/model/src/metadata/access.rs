@@ -81,13 +81,17 @@ pub struct CredentialForm {
 pub enum SaltForm {
     /// A number of 130 bits in base 36, as Java's clients make.
     Base36,
+    /// So many hexadecimal digits, as scripts often make.
+    Hex(usize),
     Bytes(usize),
 }
 
 impl Credential {
     pub fn form(&self, hash: ScramHash) -> CredentialForm {
         let is_digit = |byte: &u8| byte.is_ascii_digit() || byte.is_ascii_lowercase();
+        let is_hex = |byte: &u8| is_digit(byte) && byte.is_ascii_hexdigit();
         let salt = match self.salt.len() {
+            length @ 8.. if self.salt.iter().all(is_hex) => SaltForm::Hex(length),
             20..=26 if self.salt.iter().all(is_digit) => SaltForm::Base36,
             length => SaltForm::Bytes(length),
         };
