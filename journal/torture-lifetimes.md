@@ -22,7 +22,7 @@ We could have modelled the cluster's segments and predicted each start. That wou
 | as a tombstone | that lag has passed and then `delete.retention.ms`, and no older record of its key is left. A partition's last record never goes |
 
 Configs count from when they are sent. They stop counting 2 s after every broker has described later ones, and never if their request got no answer.
-Time is the machine's monotonic clock, with 50 ms to spare, and 1/64 of any time for which most clocks were wrong. Producers and group offsets
+Time is the machine's monotonic clock, with 50 ms to spare. Producers and group offsets
 may be forgotten only after their expiry, counted from their last write. Every broker is asked for every start each 20 ms, so that a record which
 goes early is caught even if it is old enough by the end.
 

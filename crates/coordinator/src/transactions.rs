@@ -127,7 +127,7 @@ impl Machine for Transactions {
             transaction.distrust_open_connections(context);
             match self.stale.remove(id) {
                 true => transaction.start_afresh(context, &mut self.shared),
-                false => transaction.schedule(context, &mut self.shared),
+                false => transaction.resume(context, &mut self.shared),
             }
         }
     }

@@ -193,10 +193,6 @@ pub enum Event {
     Outage {
         since: Moment,
     },
-    /// From `since` until now, a majority of the nodes had wrong clocks.
-    MostClocksWrong {
-        since: Moment,
-    },
     /// Something that should have happened by itself did not.
     Stuck {
         waiting_for: String,

@@ -149,16 +149,6 @@ impl Trial {
         Ok(())
     }
 
-    /// The cluster's time may gain a little on the true time meanwhile, and the checks are told so.
-    pub fn with_most_clocks_wrong(&mut self, faults: &[Fault], time: Duration) -> Result<()> {
-        let since = Moment::now();
-        faults.iter().try_for_each(|fault| self.inject(fault))?;
-        self.sleep(time)?;
-        faults.iter().try_for_each(|fault| self.lift(fault))?;
-        self.pen.write(Event::MostClocksWrong { since });
-        Ok(())
-    }
-
     /// `hawser status` and a controller's log must name the node, and the metrics must count it.
     pub fn alarm_about_the_clock_of(&self, node: u32) -> Result<()> {
         let names_it = |text: String| {

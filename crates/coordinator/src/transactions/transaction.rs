@@ -119,6 +119,18 @@ impl Transaction {
         is_finished
     }
 
+    /// A transaction that began while no controller was active is stamped ahead of the cluster
+    /// time. It is stamped again, or each coordinator would give it a whole timeout until then.
+    pub fn resume(&mut self, context: &mut Context, shared: &mut Shared) {
+        match &mut self.state.phase {
+            Phase::Open { since, .. } if *since > context.now.latest => {
+                *since = context.now.latest;
+                self.save(context, shared);
+            }
+            _ => self.schedule(context, shared),
+        }
+    }
+
     pub fn start_afresh(&mut self, context: &mut Context, shared: &mut Shared) {
         self.state.start_afresh(context);
         self.save(context, shared);

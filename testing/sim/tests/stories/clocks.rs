@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use hawser_model::Timestamp;
 use hawser_model::metadata::Topic;
 use hawser_protocol::batch::Builder;
 use hawser_protocol::peer::control::FromController;
@@ -291,9 +292,30 @@ fn after_an_outage_a_transaction_times_out_however_often_its_coordinator_moves()
     let mut truck = Truck::new(&mut sim, "truck", Protocol::V2, scans);
     truck.write(&mut sim, "left open").unwrap();
 
-    // Its timeout is 20 s.
+    keep_moving_the_coordinator(&mut sim, log, seconds(24));
+
+    assert_eq!(truck.bounds(&mut sim), [2, 2]);
+}
+
+#[test]
+fn so_does_one_that_began_while_no_controller_ran() {
+    let (mut sim, scans, _) = three_replicas_in(crate::groups::setup());
+    let log = coordinate(&mut sim, Topic::TRANSACTIONS);
+    let mut truck = Truck::new(&mut sim, "truck", Protocol::V2, scans);
+    controllers(&sim).into_iter().for_each(|node| sim.kill(node, Crash));
+    sim.run_for(seconds(60));
+    truck.write(&mut sim, "left open").unwrap();
+    start_all(&mut sim);
+
+    keep_moving_the_coordinator(&mut sim, log, seconds(30));
+
+    assert_eq!(truck.bounds(&mut sim), [2, 2]);
+}
+
+/// Far more often than a [`Truck`]'s timeout, which is 20 s.
+fn keep_moving_the_coordinator(sim: &mut Sim, log: PartitionId, time: Duration) {
     let began = sim.now();
-    while sim.now() - began < seconds(24) {
+    while sim.now() - began < time {
         sim.run_for(seconds(3));
         let coordinator = sim.leader(log).unwrap();
         sim.kill(coordinator, Crash);
@@ -301,8 +323,30 @@ fn after_an_outage_a_transaction_times_out_however_often_its_coordinator_moves()
         sim.start(coordinator);
         sim.run_until_settled();
     }
+}
 
-    assert_eq!(truck.bounds(&mut sim), [2, 2]);
+#[test]
+fn after_an_outage_an_offset_is_stored_with_the_date_and_expires_on_time_at_the_next_coordinator() {
+    let mut setup = crate::groups::setup();
+    setup.broker.coordinator.offset_retention = seconds(20);
+    let (mut sim, scans, _) = three_replicas_in(setup);
+    let offsets = coordinate(&mut sim, Topic::GROUPS);
+    come_back_a_day_later(&mut sim);
+    let first = sim.leader(offsets).unwrap();
+    commit_offset(&mut sim, first, scans, 17).unwrap();
+
+    // Burrow and its like read the time of a commit from the end of its record.
+    let batch = sim.consume_batches(offsets).pop().unwrap();
+    let value = batch.records().unwrap().iter().last().unwrap().value.unwrap().to_vec();
+    let date = Timestamp::new(i64::from_be_bytes(*value.last_chunk().unwrap()));
+    assert!(date.distance(sim.true_wall_time().plus_millis(DAY_MS)) < seconds(1));
+
+    sim.kill(first, Crash);
+    let next = sim.run_until_led_by_another_than(offsets, first);
+    sim.run_for(seconds(18));
+    assert_eq!(fetch_offset(&mut sim, next, scans), Ok(17));
+    sim.run_for(seconds(25));
+    assert_eq!(fetch_offset(&mut sim, next, scans), Ok(-1));
 }
 
 #[test]

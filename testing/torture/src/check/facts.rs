@@ -12,8 +12,6 @@ use crate::history::{Entry, Event, Log, Moment, PASSING, Partition, Stored, Tag}
 const DAY: Duration = Duration::from_secs(24 * 60 * 60);
 /// Timestamps are rounded, and nodes take a moment to compare their clocks.
 const CLOCK_PRECISION: Duration = Duration::from_millis(50);
-/// While most clocks are wrong, the cluster's time may gain one part in so many.
-const GAIN_RATIO: u32 = 64;
 /// Disks that are read on other machines cannot be dated. They count as read this long after the
 /// last log was served.
 const LATEST_DUMP: Duration = Duration::from_secs(60 * 60);
@@ -30,8 +28,6 @@ pub struct Facts<'a> {
     pub deleted_topics: BTreeSet<&'a str>,
     pub lifetimes: BTreeMap<&'a Partition, Vec<Lifetime<'a>>>,
     pub offset_retention: Duration,
-    /// How far the cluster's time may have run ahead of the true time.
-    clock_gain: Duration,
     /// The transactions of which something is visible where nothing is compacted.
     committed: BTreeSet<&'a Tag>,
     policies: BTreeMap<&'a str, Vec<Policy>>,
@@ -75,12 +71,7 @@ pub struct FinalLog<'a> {
 
 impl<'a> Facts<'a> {
     pub fn gather(entries: &'a [Entry]) -> Self {
-        let mut facts = Self {
-            entries,
-            offset_retention: 7 * DAY,
-            clock_gain: CLOCK_PRECISION,
-            ..Self::default()
-        };
+        let mut facts = Self { entries, offset_retention: 7 * DAY, ..Self::default() };
         entries.iter().for_each(|entry| facts.note_premise(entry));
         entries.iter().for_each(|entry| facts.note_result(entry));
         facts.committed = facts.committed_transactions();
@@ -117,9 +108,6 @@ impl<'a> Facts<'a> {
                 self.policies.entry(topic).or_default()[*serial].replaced = Some(entry.at);
             }
             Event::Expiries { offset, .. } => self.offset_retention = *offset,
-            Event::MostClocksWrong { since } => {
-                self.clock_gain += entry.at.since(*since) / GAIN_RATIO;
-            }
             Event::Deleted { topic } => {
                 self.deleted_topics.insert(topic);
             }
@@ -186,7 +174,7 @@ impl<'a> Facts<'a> {
 
     /// The first moment at which the cluster may hold that `time` has passed since `from`.
     pub fn may_seem_to_pass(&self, from: Moment, time: Duration) -> Moment {
-        from + time.saturating_sub(self.clock_gain)
+        from + time.saturating_sub(CLOCK_PRECISION)
     }
 
     pub fn logs(&self) -> impl Iterator<Item = FinalLog<'_>> {

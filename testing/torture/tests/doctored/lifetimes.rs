@@ -225,21 +225,12 @@ fn group_offsets_may_be_forgotten_only_after_their_expiry_and_fences_never() {
 }
 
 #[test]
-fn while_most_clocks_are_wrong_time_may_gain_one_part_in_sixty_four() {
-    let expire_after = |seconds, were_clocks_wrong| {
-        move |story: &mut Story| {
-            let since = story.now();
-            story.write(RECENT, "van#2", None, DIGEST, None);
-            story.wait(seconds);
-            if were_clocks_wrong {
-                story.say(Event::MostClocksWrong { since });
-            }
-            start_at(story, RECENT, 3);
-        }
-    };
-    allows(expire_after(AGE_SECONDS - 10, true));
-    catches(NothingIsDeletedEarly, expire_after(AGE_SECONDS - 10, false));
-    catches(NothingIsDeletedEarly, expire_after(AGE_SECONDS - 30, true));
+fn a_record_may_not_expire_even_a_hundredth_of_its_retention_early() {
+    catches(NothingIsDeletedEarly, |story: &mut Story| {
+        story.write(RECENT, "van#2", None, DIGEST, None);
+        story.wait(AGE_SECONDS - 10);
+        start_at(story, RECENT, 3);
+    });
 }
 
 #[test]

@@ -86,7 +86,9 @@ fn the_active_controller_is_a_year_ahead_and_so_is_its_successor() -> Result<()>
 fn every_clock_is_ten_days_ahead_for_ten_seconds() -> Result<()> {
     let faults: Vec<_> = (1..=3).chain(CONTROLLERS).map(|node| days_ahead(node, 10)).collect();
     tell(with_drawn_topics(4), |trial| {
-        trial.with_most_clocks_wrong(&faults, seconds(10))?;
+        faults.iter().try_for_each(|fault| trial.inject(fault))?;
+        trial.sleep(seconds(10))?;
+        faults.iter().try_for_each(|fault| trial.lift(fault))?;
         trial.expiry()
     })
 }
