@@ -6,8 +6,10 @@ Fixed. A broken promise. The review's R13.
 
 **Cause.** The scrub checked what the index listed, and a lost index was rebuilt as an empty one.
 
-**Fix.** If a sealed file is shorter than the catalog says, or the scrub has to rebuild its index, each segment with batches in it is looked up in the indexes. What they lack becomes a gap.
+**Fix.** The scrub also follows the frames between the runs that the index lists, up to the file's end. If one is missing, each segment with batches in it is looked up in the indexes. What they lack becomes a gap.
 
-**Cost.** None on a sound disk. If a reader has already rebuilt the index of a file that was blanked and kept its size, the other replicas' gaps still show only when they are read or sorted.
+**Cost.** The scrub reads the whole journal, and not only its batches.
 
 **Tests.** `the_scrub_finds_a_journal_file_that_is_lost_together_with_its_index`, which finds no gap without the fix.
+A first fix suspected only the indexes that the scrub itself had rebuilt. `damage_to_all_three_disks_costs_no_batch_that_is_intact_on_one` showed that to be too little (`SIM_SEED` 8 and 9),
+and `the_scrub_finds_the_batches_that_an_index_rebuilt_by_a_reader_lacks` pins it down.

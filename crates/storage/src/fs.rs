@@ -22,7 +22,7 @@ use std::time::Duration;
 pub use aligned::{AlignedBuffer, BLOCK_BYTES};
 pub use bad_sectors::BadSectorFileSystem;
 pub use faulty::{Fault, FaultyFileSystem};
-pub use memory::{Image, MemoryFileSystem};
+pub use memory::{Damage, Image, MemoryFileSystem};
 pub use overlay::OverlayFileSystem;
 pub use real::RealFileSystem;
 pub use shortage::{RetryingFileSystem, is_shortage};

@@ -5,6 +5,7 @@
 //! All that it does follows from the calls made and the seeds given, so a test replays exactly.
 
 mod content;
+mod damage;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -17,6 +18,7 @@ use rand::{Rng, SeedableRng};
 use rustix::io::Errno;
 
 use self::content::Content;
+pub use self::damage::Damage;
 use super::{Access, BLOCK_BYTES, Claim, File, FileSystem, Space};
 
 const DEFAULT_CAPACITY_BYTES: u64 = 1 << 40;

@@ -183,8 +183,9 @@ impl Scrub {
                 let mut files = sealed.chain([cx.catalog.head().file]);
                 match files.find(|file| (at.file..=head).contains(file)) {
                     Some(file) => {
-                        let bytes = cx.catalog.contents.sealed.get(&file).copied().unwrap_or(0);
-                        return Target::Journal(JournalCheck::new(at.max(file.at(0)), bytes));
+                        let end = cx.catalog.contents.sealed.get(&file).copied();
+                        let end = end.unwrap_or(cx.catalog.head().byte);
+                        return Target::Journal(JournalCheck::new(at.max(file.at(0)), end));
                     }
                     None => (ReplicaId::new(0), None),
                 }

@@ -237,6 +237,24 @@ fn the_scrub_finds_a_journal_file_that_is_lost_together_with_its_index() {
 }
 
 #[test]
+fn the_scrub_finds_the_batches_that_an_index_rebuilt_by_a_reader_lacks() {
+    let mut rig = settled(Rig::keeping_in(".journal", quiet()));
+    (0..3).for_each(|_| rig.checkpoint());
+    let (journal, at) = rig.find(".journal", 40);
+    rig.memory.blank_block(&journal, at);
+    rig.remove(&journal.replace("journal", "index"));
+    assert_eq!(rig.read(0..1), Ok(batches(0..1)));
+    rig.pass(rig.options.tick);
+    rig.lose_outlines();
+    rig.options.scrub_bytes_per_second = Options::tiny().scrub_bytes_per_second;
+    assert_eq!(rig.restart().replicas[0].missing, []);
+
+    rig.pass(3 * A_PASS_OF_THE_SCRUB);
+
+    assert!(rig.take_corruption().iter().any(|lost| lost.contains(&Offset::new(40))));
+}
+
+#[test]
 fn every_intact_batch_can_be_salvaged_from_a_disk_with_no_checkpoint() {
     for level in [FeatureLevel::OLDEST, FeatureLevel::NEWEST] {
         let mut rig = settled(Rig::at_level(level, quiet()));

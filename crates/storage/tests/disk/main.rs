@@ -2,6 +2,7 @@
 
 mod compaction;
 mod corrupt;
+mod damage;
 mod faults;
 mod forgery;
 mod golden;

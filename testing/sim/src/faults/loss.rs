@@ -121,6 +121,10 @@ impl Losses {
             }
         }
         for _ in 0..sim.dice.size(1..=4) {
+            if matches!(bay, Bay::Data(..)) && sim.dice.chance(0.5) {
+                sim.damage_any_file(bay);
+                continue;
+            }
             let kinds = ["", "", ".segment", ".index", ".state", ".journal", ".checkpoint"];
             let kind = sim.dice.one_of(kinds);
             // A controller's spare file is never read.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use hawser_model::{DiskId, NodeId};
-use hawser_storage::fs::{Access, Fault, FileSystem, Image};
+use hawser_storage::fs::{Access, Damage, Fault, FileSystem, Image};
 use tracing::info;
 
 use super::{Bay, Death, Sim};
@@ -174,6 +174,31 @@ impl Sim {
         for bit in first..first + count {
             self.drive(bay).files.flip_bit(name, position as u64 * 8 + bit % 8);
         }
+        self.confess_damage(bay, name);
+    }
+
+    /// Harms some written part of some file, in any way.
+    pub fn damage_any_file(&mut self, bay: Bay) {
+        let (found, damage) = (self.pick_byte(bay, ""), self.dice.one_of(Damage::ALL));
+        if let Some((name, position)) = found {
+            self.damage(bay, &name, position as u64, damage);
+        }
+    }
+
+    pub fn damage(&mut self, bay: Bay, name: &str, position: u64, damage: Damage) {
+        info!("{damage:?} at byte {position} of {name} on {bay:?}");
+        self.coverage().count(match damage {
+            Damage::FlippedBit => "damage: flipped bit",
+            Damage::BlankBlock => "damage: blank block",
+            Damage::UnreadableBlock => "damage: unreadable block",
+            Damage::CutAtBlock | Damage::CutToNothing => "damage: file cut short",
+            Damage::Deletion => "damage: file deleted",
+        });
+        self.drive(bay).files.damage(name, position, damage);
+        self.confess_damage(bay, name);
+    }
+
+    fn confess_damage(&mut self, bay: Bay, name: &str) {
         if name.ends_with(".outline") {
             self.shorten_outline(bay);
         }

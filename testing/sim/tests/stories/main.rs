@@ -6,6 +6,7 @@ mod clocks;
 mod compaction;
 mod consumers;
 mod controllers;
+mod damage;
 mod disks;
 mod groups;
 mod in_sync;

@@ -13,13 +13,14 @@ use crate::name::{JournalId, JournalPosition, Name};
 use crate::segment::Segment;
 
 /// Checks a journal file run by run, as its index lists them. That checks the index too, and tells
-/// which replica a corrupt batch belongs to.
+/// which replica a corrupt batch belongs to. Between the runs it follows the frames' headers, since
+/// an index that was rebuilt lacks the batches whose headers are destroyed.
 pub struct JournalCheck {
     pub at: JournalPosition,
     /// The runs that are left, the next one last. `None` until the index has been read.
     runs: Option<Vec<(ReplicaId, Stretch)>>,
-    /// The file's size according to the catalog, if it is sealed.
-    sealed_bytes: u64,
+    /// Where the file ends, according to the catalog.
+    end: u64,
     /// Whether the index may lack batches that the catalog has in this file.
     pub is_suspect: bool,
 }
@@ -33,12 +34,12 @@ pub struct SegmentCheck {
 }
 
 impl JournalCheck {
-    pub fn new(at: JournalPosition, sealed_bytes: u64) -> Self {
-        Self { at, runs: None, sealed_bytes, is_suspect: false }
+    pub fn new(at: JournalPosition, end: u64) -> Self {
+        Self { at, runs: None, end, is_suspect: false }
     }
 
     pub fn is_done(&self) -> bool {
-        self.runs.as_ref().is_some_and(Vec::is_empty)
+        self.runs.as_ref().is_some_and(Vec::is_empty) && self.at.byte >= self.end
     }
 
     /// Checks about this many more bytes, and returns how many it did check.
@@ -60,16 +61,20 @@ impl JournalCheck {
                 runs.sort_unstable_by_key(|(_, stretch)| std::cmp::Reverse(stretch.bytes.start));
                 runs
             });
-            self.is_suspect |=
-                self.runs.is_none() || files.folder.size(Name::Journal(file))? < self.sealed_bytes;
         }
-        let Some(runs) = self.runs.as_mut().filter(|runs| !runs.is_empty()) else { return Ok(0) };
-        let mut scanner =
-            Scanner::open(&files.folder, Name::Journal(file), Access::Direct, runs[0].1.bytes.end)?;
+        let Some(runs) = &mut self.runs else { return Ok(0) };
+        let end = runs.first().map_or(self.end, |(_, last)| last.bytes.end.max(self.end));
+        let mut scanner = Scanner::open(&files.folder, Name::Journal(file), Access::Direct, end)?;
         scanner.read_ahead_bytes = bytes;
-        while self.at.byte < from + bytes
-            && let Some((replica_id, mut stretch)) = runs.pop()
-        {
+        while self.at.byte < from + bytes {
+            let next_run = runs.last().map_or(end, |(_, next)| next.bytes.start);
+            if self.at.byte < next_run {
+                let frame = scanner.frame_at(self.at.byte)?;
+                self.is_suspect |= frame.is_none();
+                self.at.byte = frame.map_or(next_run, |frame| frame.body.end.min(next_run));
+                continue;
+            }
+            let Some((replica_id, mut stretch)) = runs.pop() else { break };
             let site = Site::Journal(file.at(stretch.bytes.start), file.at(stretch.bytes.end - 1));
             check(&mut scanner, &mut stretch, u64::MAX, (replica_id, site), found)?;
             self.at.byte = stretch.bytes.end;

@@ -108,7 +108,7 @@ fn run_seeds_with(trouble: Trouble, options: &Options, time_per_operation: Durat
     });
 }
 
-fn for_each_seed(run: impl Fn(u64) + RefUnwindSafe) {
+pub fn for_each_seed(run: impl Fn(u64) + RefUnwindSafe) {
     let number = |name| std::env::var(name).ok().map(|text| text.parse::<u64>().unwrap());
     for seed in number("SEED").map_or(0..number("SEEDS").unwrap_or(300), |seed| seed..seed + 1) {
         assert!(std::panic::catch_unwind(|| run(seed)).is_ok(), "SEED={seed} failed");

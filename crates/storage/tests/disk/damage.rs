@@ -1,0 +1,158 @@
+//! Any damage to any file costs only the batches that it hits, as the seed chooses them.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use hawser_format::FeatureLevel;
+use hawser_model::Offset;
+use hawser_protocol::batch::Batch;
+use hawser_storage::fs::Damage;
+use hawser_storage::{Inspection, Options, Salvage};
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
+use crate::model::for_each_seed;
+use crate::rig::{REPLICA, Rig, batches, quiet, value};
+
+const MOST_BATCHES_AT_ONCE: u64 = 39;
+/// No frame has more bytes than this before its record's value, or after it.
+const FRAMING_BYTES: (u64, u64) = (200, 8);
+
+/// A disk with batches in every state, and where its log ends.
+fn used_disk(random: &mut SmallRng) -> (Rig, u64) {
+    let level = *[FeatureLevel::OLDEST, FeatureLevel::NEWEST].choose(random).unwrap();
+    let sort_delay = Duration::from_secs(*[1, 1 << 30].choose(random).unwrap());
+    let (mut rig, mut end) = (Rig::at_level(level, Options { sort_delay, ..quiet() }), 0);
+    for _ in 0..random.random_range(1..12) {
+        let from = end;
+        end += random.random_range(1..=MOST_BATCHES_AT_ONCE);
+        rig.append(from..end);
+        match random.random_range(0..8) {
+            0 => rig.seal(),
+            1 => rig.checkpoint(),
+            2 => rig.save(end, &vec![3; random.random_range(1..6000)]),
+            3 => _ = rig.restart(),
+            _ => {}
+        }
+    }
+    rig.pass(3 * rig.options.tick);
+    rig.memory.crash();
+    (rig, end)
+}
+
+/// Each place that holds a batch, stale ones included.
+fn places(rig: &Rig, end: u64) -> Vec<(u64, String, Range<u64>)> {
+    let mut places = Vec::new();
+    for name in [rig.files(".journal"), rig.files(".segment")].concat() {
+        let bytes = rig.contents(&name);
+        for (offset, value) in (0..end).map(|offset| (offset, value(offset))) {
+            for at in memchr::memmem::find_iter(&bytes, &value).map(|at| at as u64) {
+                let (before, after) = FRAMING_BYTES;
+                let frame = at.saturating_sub(before)..at + value.len() as u64 + after;
+                places.push((offset, name.clone(), frame));
+            }
+        }
+    }
+    places
+}
+
+/// Returns the offsets of the batches that are hit, and says what it did.
+fn strike(rig: &Rig, end: u64, count: usize, random: &mut SmallRng) -> (BTreeSet<u64>, String) {
+    let (places, mut hit, mut story) = (places(rig, end), BTreeSet::new(), String::new());
+    let files = Vec::from_iter(rig.memory.files().into_iter().map(|(name, _)| {
+        let written = rig.contents(&name).iter().rposition(|&byte| byte != 0).unwrap_or(0);
+        (name, written as u64)
+    }));
+    for _ in 0..count {
+        let (name, written) = files.choose(random).unwrap();
+        let (position, damage) = (random.random_range(0..=*written), Damage::ALL.choose(random));
+        let (damage, reach) = damage.map(|&it| (it, it.reach(position))).unwrap();
+        rig.memory.damage(name, position, damage);
+        let is_hit = |frame: &Range<u64>| frame.start < reach.end && reach.start < frame.end;
+        hit.extend(places.iter().filter(|it| it.1 == *name && is_hit(&it.2)).map(|it| it.0));
+        story += &format!("{damage:?} at {position} of {name}; ");
+    }
+    (hit, story)
+}
+
+#[track_caller]
+fn assert_has_the_rest(found: &[Batch], end: u64, hit: &BTreeSet<u64>, story: &str) {
+    let offsets = BTreeSet::from_iter(found.iter().map(|batch| batch.header.base.get()));
+    let lacking = Vec::from_iter((0..end).filter(|it| !hit.contains(it) && !offsets.contains(it)));
+    assert!(lacking.is_empty(), "after {story}the intact batches {lacking:?} are lost");
+}
+
+fn dump(rig: &Rig) -> Vec<Batch> {
+    let (disk, mut found) = (Inspection::of_files(Arc::new(rig.memory.clone())).unwrap(), vec![]);
+    for replica in &disk.recovered.replicas {
+        disk.read(replica, Offset::ZERO, |batch| found.push(batch.clone())).unwrap();
+    }
+    found
+}
+
+fn salvage(rig: &Rig) -> Vec<Batch> {
+    rig.memory.crash();
+    let (disk, mut found) = (Salvage::of_files(Arc::new(rig.memory.clone())).unwrap(), Vec::new());
+    disk.read(REPLICA, |batch| found.push(batch.clone())).unwrap();
+    found
+}
+
+/// Reads each batch that the disk serves, and then repairs the others.
+fn read_and_repair(rig: &mut Rig, end: u64) -> Vec<Batch> {
+    let found = Vec::from_iter((0..end).flat_map(|at| rig.read(at..at + 1).unwrap_or_default()));
+    rig.fill(0..end);
+    rig.options = Options::tiny();
+    rig.restart();
+    rig.pass(Duration::from_secs(15));
+    rig.fill(0..end);
+    assert_eq!(rig.read(0..end), Ok(batches(0..end)));
+    found
+}
+
+fn committed(rig: &mut Rig) -> Option<u64> {
+    Some(rig.try_restart().ok()?.replicas.first()?.committed.get())
+}
+
+#[test]
+fn one_damaged_file_costs_only_the_batches_that_are_hit() {
+    for_each_seed(|seed| {
+        let random = &mut SmallRng::seed_from_u64(seed);
+        let (mut rig, end) = used_disk(random);
+        let (mut hit, story) = strike(&rig, end, 1, random);
+        let dumped = dump(&rig);
+
+        let found = rig.restart();
+        let kept = found.replicas.first().map_or(0, |it| it.committed.get());
+        // A group commit in which the journal has been cut off is set aside as a whole.
+        if story.starts_with("CutAtBlock") && found.lossy {
+            assert_has_the_rest(&salvage(&rig), end, &hit, &story);
+            hit.extend(kept..end.min(kept + MOST_BATCHES_AT_ONCE));
+            rig.restart();
+        }
+        assert_has_the_rest(&dumped, end, &hit, &story);
+        assert_has_the_rest(&read_and_repair(&mut rig, kept), end, &hit, &story);
+    });
+}
+
+#[test]
+fn after_any_damage_a_disk_serves_nothing_wrong_and_every_intact_batch_can_be_salvaged() {
+    for_each_seed(|seed| {
+        let random = &mut SmallRng::seed_from_u64(seed);
+        let (mut rig, end) = used_disk(random);
+        let (hit, story) = strike(&rig, end, random.random_range(2..8), random);
+
+        // Recovery must destroy nothing, and so comes first.
+        let kept = committed(&mut rig);
+        assert_has_the_rest(&salvage(&rig), end, &hit, &story);
+
+        if let Some(kept) = kept {
+            rig.restart();
+            let served = read_and_repair(&mut rig, kept);
+            assert!(served.iter().all(|batch| batches(0..end).contains(batch)));
+            assert_has_the_rest(&served, kept, &hit, &story);
+        }
+    });
+}
