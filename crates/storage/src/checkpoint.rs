@@ -9,6 +9,7 @@
 mod repair;
 
 use std::io;
+use std::sync::Arc;
 
 use bytes::{Buf, BufMut};
 use hawser_format::Format;
@@ -16,7 +17,7 @@ use hawser_format::Format;
 use crate::catalog::Contents;
 use crate::checksum::{checksum, long_checksum};
 use crate::folder::Label;
-use crate::fs::{Access, FileSystem, if_found, unless_full};
+use crate::fs::{Access, File, FileSystem, if_found, unless_full};
 use crate::name::CHECKPOINT_FILES;
 use crate::opening::OpenError;
 
@@ -63,8 +64,7 @@ impl CheckpointFiles {
     /// Reads the newer intact checkpoint, and writes nothing. Returns `None` if neither file
     /// exists.
     pub fn load(fs: &dyn FileSystem) -> Result<Option<Loaded>, OpenError> {
-        let [a, b] = CHECKPOINT_FILES.map(|name| if_found(fs.read(name)));
-        let copies = match [a?, b?] {
+        let copies = match read_copies(fs)? {
             [None, None] => return Ok(None),
             copies => copies.map(Option::unwrap_or_default),
         };
@@ -78,12 +78,7 @@ impl CheckpointFiles {
     }
 
     pub fn are_intact(fs: &dyn FileSystem) -> io::Result<bool> {
-        for name in CHECKPOINT_FILES {
-            if open_envelope(&if_found(fs.read(name))?.unwrap_or_default()).is_none() {
-                return Ok(false);
-            }
-        }
-        Ok(true)
+        Ok(read_copies(fs)?.iter().all(|copy| copy.as_deref().and_then(open_envelope).is_some()))
     }
 
     pub fn encode(&mut self, label: &Label, contents: &Contents) -> Vec<u8> {
@@ -140,6 +135,27 @@ fn overwrite(fs: &dyn FileSystem, file_index: usize, bytes: &[u8]) -> io::Result
     }
     file.sync()?;
     if is_new { fs.sync_folder() } else { Ok(()) }
+}
+
+/// Reads no further than either envelope says that the contents go, since damage may have made a
+/// file larger than the memory. `None` for a file that is gone.
+fn read_copies(fs: &dyn FileSystem) -> io::Result<[Option<Vec<u8>>; 2]> {
+    /// Enough to repair most checkpoints whose size is wrong in both copies.
+    const LEAST_BYTES: u64 = 16 << 20;
+    let [a, b] = CHECKPOINT_FILES.map(|name| if_found(fs.open(name, Access::Buffered)));
+    let (files, mut most_bytes) = ([a?, b?], LEAST_BYTES);
+    for file in files.iter().flatten() {
+        let mut size = [0; 8];
+        file.read_at((ENVELOPE_BYTES - size.len()) as u64, &mut size)?;
+        let end = u64::from_le_bytes(size).saturating_add((ENVELOPE_BYTES + TRAILER_BYTES) as u64);
+        most_bytes = most_bytes.max(end);
+    }
+    let read = |file: Arc<dyn File>| {
+        let mut bytes = vec![0; file.size()?.min(most_bytes) as usize];
+        file.read_at(0, &mut bytes).map(|_| bytes)
+    };
+    let [a, b] = files.map(|file| file.map(read).transpose());
+    Ok([a?, b?])
 }
 
 fn with_trailer(mut whole: Vec<u8>) -> Vec<u8> {

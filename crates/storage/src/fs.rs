@@ -62,7 +62,11 @@ pub trait FileSystem: Send + Sync {
     /// A whole file.
     fn read(&self, name: &str) -> io::Result<Vec<u8>> {
         let file = self.open(name, Access::Buffered)?;
-        let mut bytes = vec![0; usize::try_from(file.size()?).map_err(io::Error::other)?];
+        let (size, mut bytes) = (usize::try_from(file.size()?).unwrap_or(usize::MAX), Vec::new());
+        bytes
+            .try_reserve_exact(size)
+            .map_err(|_| io::Error::other(format!("{name} is too large")))?;
+        bytes.resize(size, 0);
         let read = file.read_at(0, &mut bytes)?;
         bytes.truncate(read);
         Ok(bytes)

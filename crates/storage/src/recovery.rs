@@ -16,7 +16,7 @@ use std::sync::Arc;
 
 use hawser_model::{DiskId, Now};
 
-use self::abandon::{abandon_journal, set_later_files_aside};
+use self::abandon::{abandon_journal, set_later_files_aside, set_unknown_segments_aside};
 pub use self::verify::walk_past_gaps;
 use crate::catalog::{Catalog, Log};
 use crate::checkpoint::{CheckpointFiles, Loaded};
@@ -114,6 +114,9 @@ pub fn open(
     let recovered = report::report(&files, &mut catalog, checkpointed)?;
     catalog.unreported.clear();
     collect_garbage(listed, &mut catalog);
+    if catalog.contents.lossy || catalog.contents.damaged_end {
+        set_unknown_segments_aside(folder, &mut catalog)?;
+    }
     keep_standby(folder, &files.options)?;
 
     let mut commits = Commits::new(open, checkpointed, next_file, &catalog, now.instant);

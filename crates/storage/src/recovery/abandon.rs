@@ -88,6 +88,16 @@ pub fn set_later_files_aside(
     folder.fs.sync_folder()
 }
 
+/// Keeps the segment files that the catalog does not name from being removed. The part of the journal
+/// that was lost may have named them, and they may hold the only copy of their batches.
+pub fn set_unknown_segments_aside(folder: &Folder, catalog: &mut Catalog) -> io::Result<()> {
+    for name in catalog.garbage.extract_if(.., |name| matches!(name, Name::Segment(..))) {
+        let renamed = folder.fs.rename(&name.to_string(), &format!("{name}.aside"));
+        unless_full(if_found(renamed).map(drop))?;
+    }
+    folder.fs.sync_folder()
+}
+
 /// Copies what a journal file holds from this position on, unless that is all zeros. False if there
 /// is no space for it, so that it must stay where it is.
 fn copy_aside(folder: &Folder, from: JournalPosition) -> io::Result<bool> {

@@ -9,7 +9,7 @@ use hawser_format::FeatureLevel;
 use hawser_model::Offset;
 use hawser_protocol::batch::Batch;
 use hawser_storage::fs::Damage;
-use hawser_storage::{Inspection, Options, Salvage};
+use hawser_storage::{Change, Inspection, Options, Salvage, SavedState};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -135,6 +135,22 @@ fn one_damaged_file_costs_only_the_batches_that_are_hit() {
         assert_has_the_rest(&dumped, end, &hit, &story);
         assert_has_the_rest(&read_and_repair(&mut rig, kept), end, &hit, &story);
     });
+}
+
+#[test]
+fn a_segment_that_only_a_lost_part_of_the_journal_named_is_set_aside() {
+    let mut rig = Rig::new();
+    let (at, start, state) = (Offset::new(10), Offset::ZERO, SavedState::Full("state".into()));
+    rig.write(Change::Jump { replica_id: REPLICA, at, start, state });
+    rig.checkpoint();
+    rig.fill(0..10);
+    rig.lose_outlines();
+    rig.remove(&rig.files(".journal").pop().unwrap());
+
+    assert!(rig.restart().lossy);
+    rig.pass(Duration::from_secs(3));
+
+    assert_eq!(salvage(&rig), batches(0..10));
 }
 
 #[test]

@@ -177,6 +177,16 @@ fn an_open_journal_file_that_is_deleted_is_restored_before_the_next_write_is_ack
 }
 
 #[test]
+fn a_checkpoint_file_that_has_become_larger_than_any_memory_is_still_read() {
+    let folder = tempfile::tempdir().unwrap();
+    run(RealFileSystem::new(folder.path()), |_| {});
+    let file = fs::File::options().write(true).open(folder.path().join("a.checkpoint")).unwrap();
+    file.set_len(1 << 43).unwrap();
+
+    run(RealFileSystem::new(folder.path()), |_| {});
+}
+
+#[test]
 fn a_hung_disk_still_takes_commands_and_does_them_when_it_wakes() {
     let folder = tempfile::tempdir().unwrap();
     let faulty = FaultyFileSystem::new(Arc::new(RealFileSystem::new(folder.path())));
