@@ -65,7 +65,9 @@ impl Key {
         match name {
             Name::Journal(id) if id == from.file => Some(from.byte),
             Name::Journal(id) | Name::Outline(id) => (id > from.file).then_some(0),
-            Name::Segment(_, id) | Name::State(_, id) => (id >= self.files_from).then_some(0),
+            Name::Segment(_, id) | Name::State(_, id) | Name::Twin(_, id) => {
+                (id >= self.files_from).then_some(0)
+            }
             Name::Index(_) | Name::ScrubBookmark | Name::Standby => None,
         }
     }

@@ -35,6 +35,8 @@ pub enum Name {
     Outline(JournalId),
     Segment(ReplicaId, FileId),
     State(ReplicaId, FileId),
+    /// A second copy of that file of producer state, byte for byte.
+    Twin(ReplicaId, FileId),
     ScrubBookmark,
     /// A small file that the journal can go on in when there is no space for a new one.
     Standby,
@@ -74,18 +76,19 @@ impl Name {
             "outline" => Self::Outline(JournalId(number.ok()?)),
             "segment" => Self::Segment(replica_id.ok()?, FileId(number.ok()?)),
             "state" => Self::State(replica_id.ok()?, FileId(number.ok()?)),
+            "twin" => Self::Twin(replica_id.ok()?, FileId(number.ok()?)),
             _ if stem == "standby" => Self::Standby,
             _ => Self::ScrubBookmark,
         };
         (name.to_string() == text).then_some(name)
     }
 
-    /// A number that no other file of the disk has.
+    /// A number that no other file of the disk has, but for its twin.
     pub fn serial(self) -> u64 {
         match self {
             Self::Journal(file) => file.0 << 2,
             Self::Index(file) => file.0 << 2 | 1,
-            Self::Segment(_, file) | Self::State(_, file) => file.0 << 2 | 2,
+            Self::Segment(_, file) | Self::State(_, file) | Self::Twin(_, file) => file.0 << 2 | 2,
             Self::Outline(file) => (file.0 + 2) << 2 | 3,
             Self::ScrubBookmark => 3,
             Self::Standby => 7,
@@ -101,6 +104,7 @@ impl fmt::Display for Name {
             Self::Outline(file) => write!(f, "{:08}.outline", file.0),
             Self::Segment(replica_id, file) => write!(f, "{replica_id}-{:08}.segment", file.0),
             Self::State(replica_id, file) => write!(f, "{replica_id}-{:08}.state", file.0),
+            Self::Twin(replica_id, file) => write!(f, "{replica_id}-{:08}.twin", file.0),
             Self::ScrubBookmark => write!(f, "scrub"),
             Self::Standby => write!(f, "standby"),
         }

@@ -167,7 +167,9 @@ fn retire_ids(listed: &BTreeSet<Name>, catalog: &mut Catalog) -> JournalId {
     for &name in listed {
         match name {
             Name::Journal(id) | Name::Index(id) | Name::Outline(id) => next = next.max(id.next()),
-            Name::Segment(_, id) | Name::State(_, id) => catalog.retire_file_id(id),
+            Name::Segment(_, id) | Name::State(_, id) | Name::Twin(_, id) => {
+                catalog.retire_file_id(id)
+            }
             Name::ScrubBookmark | Name::Standby => {}
         }
     }

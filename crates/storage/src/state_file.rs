@@ -1,4 +1,11 @@
 //! A file of saved producer state: a full state and then deltas, each in a frame.
+//!
+//! # Invariant
+//!
+//! A keyed file has a *twin* with the same bytes, since a replica that loses its producer state may
+//! not lead. Both are durable before the catalog learns of a piece, but a full disk gives the twin
+//! up until the scrub can make it again. A file without a key has none:
+//! the previous release would not keep it up to date.
 
 use std::io;
 
@@ -7,7 +14,7 @@ use hawser_model::ReplicaId;
 
 use crate::folder::Folder;
 use crate::frame::{self, Scanner};
-use crate::fs::Access;
+use crate::fs::{Access, is_full, unless_full};
 use crate::name::{FileId, Name};
 use crate::record::Entry;
 
@@ -21,6 +28,11 @@ hawser_format::schema! {
     struct StateFile { 0 id: FileId, 1 bytes: u64 }
 }
 
+/// The file and its twin.
+pub fn names(replica_id: ReplicaId, id: FileId) -> [Name; 2] {
+    [Name::State(replica_id, id), Name::Twin(replica_id, id)]
+}
+
 impl StateFile {
     /// Writes and fsyncs pieces at the end of the file, and returns the file with its new size.
     pub fn append(
@@ -29,25 +41,84 @@ impl StateFile {
         replica_id: ReplicaId,
         pieces: &[Bytes],
     ) -> io::Result<Self> {
-        let (name, mut frames) = (Name::State(replica_id, self.id), BytesMut::new());
+        let (salt, mut frames) = (folder.salt(Name::State(replica_id, self.id)), BytesMut::new());
         for piece in pieces {
-            frame::encode(folder.salt(name), self.bytes, &Entry::Bare, piece, &mut frames);
+            frame::encode(salt, self.bytes, &Entry::Bare, piece, &mut frames);
         }
-        folder.write(name, self.bytes, &frames)?;
+        let copies = self.copies(folder, replica_id);
+        folder.write(copies[0], self.bytes, &frames)?;
+        if let Some(&twin) = copies.get(1) {
+            match folder.write(twin, self.bytes, &frames) {
+                // It may hold other pieces there, from an attempt that no checkpoint recorded.
+                Err(error) if is_full(&error) => {
+                    folder.remove(twin).and_then(|()| folder.fs.sync_folder())?
+                }
+                written => drop(written?),
+            }
+        }
         Ok(Self { bytes: self.bytes + frames.len() as u64, ..self })
     }
 
-    /// `None` if any piece is corrupt. One flipped bit in a piece is repaired.
+    /// `None` if some piece is corrupt in both copies. It repairs the file from its twin.
     pub fn read(self, folder: &Folder, replica_id: ReplicaId) -> io::Result<Option<Vec<Bytes>>> {
-        let name = Name::State(replica_id, self.id);
-        let mut scanner = Scanner::open(folder, name, Access::Direct, self.bytes)?;
-        scanner.read_ahead_bytes = self.bytes;
-        let (mut pieces, mut position) = (Vec::new(), 0);
+        let copies = self.copies(folder, replica_id);
+        self.read_copy(folder, copies[0], copies.get(1).copied())
+    }
+
+    /// Reads both copies, and repairs each from the other. False if some piece is lost.
+    pub fn scrub(self, folder: &Folder, replica_id: ReplicaId) -> io::Result<bool> {
+        if let [file, twin] = self.copies(folder, replica_id)[..] {
+            self.read_copy(folder, twin, Some(file))?;
+        }
+        Ok(self.read(folder, replica_id)?.is_some())
+    }
+
+    fn copies(self, folder: &Folder, replica_id: ReplicaId) -> Vec<Name> {
+        let [file, twin] = names(replica_id, self.id);
+        if folder.salt(file).scheme(0).is_keyed() { vec![file, twin] } else { vec![file] }
+    }
+
+    fn read_copy(
+        self,
+        folder: &Folder,
+        name: Name,
+        other: Option<Name>,
+    ) -> io::Result<Option<Vec<Bytes>>> {
+        let open = |name| {
+            let mut scanner = Scanner::open(folder, name, Access::Direct, self.bytes)?;
+            scanner.read_ahead_bytes = self.bytes;
+            io::Result::Ok(scanner)
+        };
+        let (mut scanner, mut other) = (open(name)?, other.map(open).transpose()?);
+        let (mut pieces, mut repairs, mut position) = (Vec::new(), Vec::new(), 0);
         while position < self.bytes {
-            let Some((piece, end)) = scanner.body_at(position)? else { return Ok(None) };
+            let mut found = scanner.body_at(position)?;
+            if let (None, Some(other)) = (&found, &mut other) {
+                found = other.body_at(position)?;
+                repairs.extend(found.as_ref().map(|(piece, _)| (position, piece.clone())));
+            }
+            let Some((piece, end)) = found else { return Ok(None) };
             pieces.push(piece);
             position = end;
         }
-        scanner.write_back(folder, name).map(|()| Some(pieces))
+        scanner.write_back(folder, name)?;
+        if !repairs.is_empty() {
+            unless_full(repair(folder, name, &repairs))?;
+        }
+        Ok(Some(pieces))
     }
+}
+
+/// Writes each piece again at its position.
+fn repair(folder: &Folder, name: Name, pieces: &[(u64, Bytes)]) -> io::Result<()> {
+    let disk = folder.label.disk;
+    tracing::warn!(%disk, file = %name, "found corruption: repairing it from its other copy");
+    let file = folder.open_or_create(name)?;
+    for (position, piece) in pieces {
+        let mut frame = BytesMut::new();
+        frame::encode(folder.salt(name), *position, &Entry::Bare, piece, &mut frame);
+        file.write_at(*position, &frame)?;
+    }
+    file.sync()?;
+    folder.fs.sync_folder()
 }

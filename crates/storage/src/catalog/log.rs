@@ -21,6 +21,7 @@ use crate::name::{FileId, JournalId, JournalPosition, Name};
 use crate::policy::SegmentLimits;
 use crate::record::LogEntry;
 use crate::segment::{Origin, Segment, Unsorted};
+use crate::state_file::names;
 
 /// Keeps the checkpoint small when much of a disk is corrupt.
 const MOST_CORRUPT_HEADERS: usize = 1000;
@@ -131,14 +132,14 @@ impl Log {
 
     pub fn files(&self, replica_id: ReplicaId) -> impl Iterator<Item = Name> {
         let segments = self.history.segments().values().map(move |it| it.name(replica_id));
-        segments.chain(self.saved.file.map(|file| Name::State(replica_id, file.id)))
+        segments.chain(self.saved.file.into_iter().flat_map(move |file| names(replica_id, file.id)))
     }
 
     /// Hands over the files that the log has stopped referring to.
     pub(super) fn take_garbage(&mut self, replica_id: ReplicaId) -> impl Iterator<Item = Name> {
         let segments =
             self.history.released.0.drain(..).map(move |id| Name::Segment(replica_id, id));
-        segments.chain(self.saved.replaced.0.drain(..).map(move |id| Name::State(replica_id, id)))
+        segments.chain(self.saved.replaced.0.drain(..).flat_map(move |id| names(replica_id, id)))
     }
 
     /// Appends a batch, and commits the log up to `uncommitted` offsets before that batch's end.

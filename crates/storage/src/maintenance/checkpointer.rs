@@ -141,7 +141,7 @@ impl Job {
             }
             Self::State { replica_id, file, pieces } => {
                 let before = std::mem::replace(file, file.append(folder, *replica_id, pieces)?);
-                Ok(Cost::of_write(file.bytes - before.bytes))
+                Ok(Cost::of_write(2 * (file.bytes - before.bytes)))
             }
             Self::Catalog { files, bytes, .. } => {
                 files.write(&*folder.fs, bytes)?;

@@ -273,8 +273,7 @@ impl Job {
                 self.bytes = check.advance(files, most_bytes, &mut self.corruption)?
             }
             Target::State(replica_id, file) => {
-                (self.bytes, self.is_intact) =
-                    (file.bytes, file.read(folder, *replica_id)?.is_some());
+                (self.bytes, self.is_intact) = (2 * file.bytes, file.scrub(folder, *replica_id)?);
             }
             Target::Suspect(walk) => {
                 walk.collect(files)?;

@@ -7,10 +7,11 @@ use std::ops::Range;
 use hawser_model::{Offset, ReplicaId};
 use hawser_protocol::batch::Batch;
 
-use crate::catalog::Catalog;
+use crate::catalog::{Catalog, Log};
 use crate::files::Files;
+use crate::folder::Folder;
 use crate::frame::Scanner;
-use crate::fs::Access;
+use crate::fs::{Access, unless_full};
 use crate::maintenance::SegmentCheck;
 use crate::name::{JournalId, Name};
 use crate::record::{LogEntry, Record};
@@ -79,15 +80,38 @@ pub fn load_tails(files: &Files, catalog: &mut Catalog) -> io::Result<Vec<Record
             batch.batch_bytes = batch.batch_bytes.or(marker.map(|it| it.size() as u64));
         }
         let end = log.tail().last().map_or(log.committed, |batch| batch.header.end());
-        records.extend(
-            (end < log.end()).then(|| Record::of_replica(replica_id, LogEntry::LostTail(end))),
-        );
+        if end < log.end() {
+            unless_full(set_tail_aside(&files.folder, replica_id, log, end))?;
+            records.push(Record::of_replica(replica_id, LogEntry::LostTail(end)));
+        }
     }
     for record in &records {
         let replica_id = record.entry.replica_id().expect("it is a replica's");
         catalog.apply_to(replica_id, record.clone()).expect("any tail may be cut");
     }
     Ok(records)
+}
+
+/// Copies the frames of the intact batches that follow a corrupt uncommitted one, for a salvage.
+fn set_tail_aside(
+    folder: &Folder,
+    replica_id: ReplicaId,
+    log: &Log,
+    end: Offset,
+) -> io::Result<()> {
+    let (mut frames, mut last) = (Vec::new(), None);
+    for batch in log.uncommitted.iter().filter(|it| it.header.base > end && it.body.0.is_some()) {
+        let (name, from) = (Name::Journal(batch.position.file), batch.position.byte);
+        let mut scanner = Scanner::open(folder, name, Access::Buffered, from + batch.frame_bytes)?;
+        frames.extend_from_slice(&scanner.bytes(from..scanner.end)?);
+        last = Some(name);
+    }
+    let Some(name) = last else { return Ok(()) };
+    let aside = folder
+        .fs
+        .create(&format!("{name}.tail-of-{replica_id}-from-{end}.aside"), Access::Buffered)?;
+    aside.write_at(0, &frames)?;
+    aside.sync().and_then(|()| folder.fs.sync_folder())
 }
 
 /// Visits every intact batch in a range, and turns those that are corrupt into gaps.

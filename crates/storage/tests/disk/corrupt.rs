@@ -304,14 +304,28 @@ fn a_corrupt_index_gives_no_wrong_answer_and_is_rebuilt() {
 fn corrupted_state_is_reported_as_lost() {
     let mut rig = settled(Rig::new());
     assert_eq!(rig.restart().replicas[0].state.as_ref().unwrap().saved, [&LARGE_STATE[..]]);
-    rig.overwrite(&rig.files(".state")[0], 1000, &[0]);
+    [".state", ".twin"].iter().for_each(|kind| rig.overwrite(&rig.files(kind)[0], 1000, &[0]));
     assert!(rig.restart().replicas[0].state.is_none());
+}
+
+#[test]
+fn producer_state_outlasts_the_loss_of_either_copy_and_then_of_the_other() {
+    let mut rig = settled(Rig::with(Options::tiny()));
+    let [state, twin] = [".state", ".twin"].map(|kind| rig.files(kind).remove(0));
+
+    rig.remove(&twin);
+    rig.pass(A_PASS_OF_THE_SCRUB);
+    rig.overwrite(&state, 512, &[0; 512]);
+    assert_eq!(rig.restart().replicas[0].state.as_ref().unwrap().saved, [&LARGE_STATE[..]]);
+
+    rig.remove(&twin);
+    assert_eq!(rig.restart().replicas[0].state.as_ref().unwrap().saved, [&LARGE_STATE[..]]);
 }
 
 #[test]
 fn the_scrub_asks_for_corrupted_state_to_be_saved_again() {
     let mut rig = settled(Rig::with(Options::tiny()));
-    rig.overwrite(&rig.files(".state")[0], 1000, &[0]);
+    [".state", ".twin"].iter().for_each(|kind| rig.overwrite(&rig.files(kind)[0], 1000, &[0]));
 
     rig.pass(A_PASS_OF_THE_SCRUB);
 

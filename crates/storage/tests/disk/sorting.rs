@@ -197,6 +197,22 @@ fn corruption_in_an_uncommitted_batch_from_before_the_checkpoint_is_a_lost_tail(
 
     assert!(found.lost_tail);
     assert_eq!(found.uncommitted, batches(0..2));
+    rig.checkpoint();
+    assert!((3..40).all(|offset| rig.try_find(".aside", offset).is_some()));
+}
+
+/// Expected to fail: see `journal/bugs/corrupt-uncommitted-batch-ends-the-log.md`.
+#[test]
+#[should_panic(expected = "the log ends early")]
+fn the_batches_after_a_corrupt_uncommitted_one_stay_in_the_log() {
+    let mut rig = Rig::new();
+    append_uncommitted(&mut rig, 0..40);
+    rig.checkpoint();
+    rig.corrupt_record(".journal", 2);
+
+    let found = rig.restart().replicas.remove(0);
+
+    assert!(found.uncommitted.ends_with(&batches(3..40)), "the log ends early");
 }
 
 #[test]

@@ -160,7 +160,8 @@ impl Sim {
 
     /// A broker corrects one flipped bit in a frame, so there it takes two.
     pub fn corrupt_byte(&mut self, bay: Bay, name: &str, position: usize) {
-        let has_frames = [".journal", ".segment", ".state"].iter().any(|it| name.ends_with(it));
+        let has_frames =
+            [".journal", ".segment", ".state", ".twin"].iter().any(|it| name.ends_with(it));
         self.flip_bits(bay, name, position, if has_frames { 2 } else { 1 });
     }
 

@@ -33,7 +33,7 @@ enum Flip {
     BeyondRecognition(usize),
     /// A bit that the seed chooses, in a file whose name ends like this.
     Anywhere(&'static str),
-    /// Two bits of the file of producer state.
+    /// Two bits of each copy of the producer state.
     State,
 }
 
@@ -130,7 +130,20 @@ impl Story {
             Flip::Anywhere(kind) => {
                 return assert!(self.sim.flip_any_bit(disk, kind), "there is no {kind}");
             }
-            Flip::State => return assert!(self.sim.corrupt(disk, ".state"), "there is no state"),
+            Flip::State => {
+                let files = self.sim.drive(disk).files.files().into_iter();
+                let copies =
+                    files.filter(|(name, _)| name.ends_with(".state") || name.ends_with(".twin"));
+                let copies = Vec::from_iter(copies);
+                assert!(!copies.is_empty(), "there is no state");
+                // The hidden log that holds the metadata is left alone.
+                let is_own =
+                    |name: &str| !name.starts_with(&hawser_storage::METADATA_COPY.to_string());
+                let own = copies.iter().filter(|(name, _)| is_own(name));
+                return own.for_each(|(name, size)| {
+                    self.sim.corrupt_byte(disk, name, *size as usize / 2)
+                });
+            }
             Flip::Body(place) => (&batches[place], Vec::new()),
             Flip::FrameHeader(place) => (&batches[place], vec![1 + place]),
             Flip::BeyondRecognition(place) => (&batches[place], vec![1, 2]),
