@@ -92,26 +92,27 @@ Only reasoned about: moving the log's start past the last gap. That is simpler, 
 ## The model check
 
 `testing/model-check` tries every order of events for one partition on three brokers. It calls the real
-election, proposal, move and commit functions; logs and messages are modelled. It checks that the leader
-has every acknowledged record, that no offset is acknowledged twice differently, and that two disks had
-each record. And that no witness bars a sound holder.
+election, proposal, move and commit functions; logs and messages are modelled. It checks that no
+acknowledged record is dropped while a holder's disk has it, open or not, and that no offset is acknowledged with two records, unless every holder's disk
+went back. It also checks that two disks had each record, and that no witness bars a sound holder. "Early" images are those from before the first write.
 
 | writes | last epoch | restarts | bad disks | move | states | run |
 |---|---|---|---|---|---|---|
-| 2 | 2 | 1 | none | | 754,000 | in the tests |
-| 1 | 2 | 1 | one old | | 1,121,000 | in the tests |
-| 1 | 2 | 1 | one old | yes | 798,000 | in the tests |
-| 1 | 2 | 0 | one old, two that fail under living brokers | | 956,000 | in the tests |
-| 2 | 3 | 0 | the same | | 53 million | once |
-| 2 | 4 | 3 | none | | 19 million | once, before witnesses |
+| 2 | 2 | 1 | none | | 896,000 | in the tests |
+| 1 | 2 | 1 | one old | | 1,420,000 | in the tests, also with a move |
+| 1 | 2 | 1 | two lost | yes | 632,000 | in the tests |
+| 1 | 2 | 1 | two old, early | | 2.0 million | in the tests |
+| 2 | 2 | 0 | one old, early, and two lost | | 3.6 million | in the tests |
+| 1 | 2 | 0 | one old, early, and two that fail under living brokers | | 4.4 million | in the tests |
+| 1 | 2 | 1 | two old | | 6.9 million | once |
+| 2 | 2 | 0 | two old, early, with `comparison_wait` (offsets only) | | 4.5 million | once |
+| 2 | 4 | 3 | none | | 19 million | once, before witnesses and skips |
 | 2 | 3 | 1 | one old | | 32 million | the same |
 | 2 | 3 | 1 | one old | yes | 22 million | the same |
 
-No promise was broken, nor with two disks lost. Beside failed disks, an old one must lose nothing that their
-brokers knew to be committed. With an old disk and a second that is old, or lost with its broker, it finds the loss
-described above, and a test keeps that so.
+No promise was broken. Beside failed disks, an old one must lose nothing that their brokers knew to be committed, even once they are removed.
 
-It has teeth. The tests leave out nine rules in turn, and each gives a counterexample. Two more need
+It has teeth. The tests leave out thirteen rules in turn, and each gives a counterexample. Two more need
 wider bounds and were run once: comparing by length alone (found after 14 million states), and followers
 not recording the epoch that they follow (22 million).
 

@@ -17,16 +17,22 @@ pub struct Bounds {
     /// Disks that are restored from an older image.
     #[arg(long, default_value_t = 1)]
     pub old_disks: u8,
-    /// Disks that are lost or emptied, with all that their brokers knew.
+    /// Images are taken only before the first write, which makes for far fewer states.
+    #[arg(long)]
+    pub early_images: bool,
+    /// Disks that are lost or emptied, with all that their brokers knew. The controller may not
+    /// notice for any time.
     #[arg(long, default_value_t = 0)]
     pub lost_disks: u8,
-    /// Disks that fail under a broker that lives on. Beside an old disk, only the records that such
-    /// a broker knew to be committed are promised.
+    /// Disks that fail under a broker that lives on. Each may be opened again later, or be removed.
     #[arg(long, default_value_t = 0)]
     pub failed_disks: u8,
     /// Starts with two replicas, one of which is moved to the third broker, perhaps and back.
     #[arg(long)]
     pub moving: bool,
+    /// The operator has set `controller.comparison_wait`, and so accepts a loss but no reused offset.
+    #[arg(long)]
+    pub impatient: bool,
 }
 
 /// A rule to leave out, to show that the check notices.
@@ -43,6 +49,10 @@ pub enum Weakness {
     CompareByLengthAlone,
     IgnoreFinalCommits,
     WitnessTheUncommitted,
+    ElectWithoutEveryHolder,
+    ResumeWithoutASkip,
+    VouchByAFollowersHighWatermark,
+    EndAMoveUnasked,
 }
 
 #[derive(Clone, Copy, clap::Parser)]

@@ -3,12 +3,14 @@
 //! The controller's decisions are the real ones ([`hawser_controller::rules`]), and so is the
 //! commit rule ([`hawser_replication::commit`]). Logs, disks and messages are modelled:
 //!
-//! - The controller may suspect any brokers at any moment, and lose patience at any moment.
+//! - The controller may suspect any brokers at any moment, and may take any time to notice a
+//!   lost disk or to hear from one that is opened late.
 //! - A leader acts on stale metadata and stale acknowledgements for as long as it likes, and may
 //!   propose to drop anyone. Followers may hold records that it has not synced.
 //! - A broker may restart cleanly or not, with its disk intact, emptied, or restored to any earlier
 //!   state without the controller noticing.
 //! - A disk may fail under a broker that lives on, and remembers what it had heard to be committed.
+//!   The disk may then be opened again, or be removed.
 //!
 //! Time, gaps and producer state are left to the simulator.
 
@@ -29,7 +31,7 @@ impl Model for Check {
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
-        state.replica_actions(actions);
+        state.replica_actions(self.bounds, actions);
         state.controller_actions(actions);
     }
 
@@ -39,22 +41,26 @@ impl Model for Check {
             Action::Copy(broker, action) => next.act_as_replica(self, broker, action),
             Action::Controller(action) => next.act_as_controller(self, action),
         }
+        let is_harmful = matches!(action, Action::Controller(it) if it.harms_a_disk());
+        let held = if is_harmful { next.records_held() } else { state.records_held() };
+        let is_promised = next.judge(self.bounds, held);
         next.forget_the_irrelevant();
         let is_in_bounds = next.metadata.epoch <= self.bounds.last_epoch;
-        (next != *state && is_in_bounds && !is_beyond_the_promise(self, &next)).then_some(next)
+        (next != *state && is_in_bounds && is_promised).then_some(next)
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
-            Property::always("the leader has every acknowledged record", |_, state: &State| {
-                state.leader_has(state.acknowledged)
-            }),
+            Property::always(
+                "no record is dropped while a holder's disk has it",
+                |_, state: &State| !state.promises.has_dropped_a_record,
+            ),
             Property::always("no witness bars a sound holder", |check: &Self, state: &State| {
                 state.left.old_disks < check.bounds.old_disks
                     || state.holders_reach_known_committed()
             }),
-            Property::always("an offset is acknowledged with one record", |_, state: &State| {
-                !state.has_contradicted_itself
+            Property::always("no offset is used twice", |_, state: &State| {
+                !state.promises.has_reused_an_offset
             }),
             Property::always(
                 "two disks had each acknowledged record",
@@ -67,12 +73,4 @@ impl Model for Check {
             ),
         ]
     }
-}
-
-/// An old disk leads beside a failed one, and lacks only records that no witness knew of.
-fn is_beyond_the_promise(check: &Check, state: &State) -> bool {
-    state.left.old_disks < check.bounds.old_disks
-        && state.left.failed_disks < check.bounds.failed_disks
-        && !state.leader_has(state.acknowledged)
-        && state.leader_has(state.acknowledged.up_to(state.witnessed))
 }

@@ -8,9 +8,11 @@ const NO_BAD_DISKS: Bounds = Bounds {
     last_epoch: 2,
     restarts: 1,
     old_disks: 0,
+    early_images: false,
     lost_disks: 0,
     failed_disks: 0,
     moving: false,
+    impatient: false,
 };
 const ONE_OLD_DISK: Bounds = Bounds { old_disks: 1, ..NO_BAD_DISKS };
 
@@ -46,18 +48,33 @@ fn the_promises_hold_through_a_move_and_its_cancellation() {
 
 #[test]
 fn an_old_disk_loses_no_record_that_the_broker_of_a_failed_one_knew_to_be_committed() {
-    let bounds = Bounds { restarts: 0, failed_disks: 2, ..ONE_OLD_DISK };
+    let bounds = Bounds { restarts: 0, failed_disks: 2, early_images: true, ..ONE_OLD_DISK };
     holds(bounds);
     breaks(bounds, Some(IgnoreFinalCommits));
     breaks(bounds, Some(WitnessTheUncommitted));
+    breaks(bounds, Some(VouchByAFollowersHighWatermark));
 }
 
-/// The limit of the design: if every replica that is compared is old, and none else remembers,
-/// nothing can tell.
 #[test]
-fn an_old_disk_beside_another_bad_one_can_lose_a_record() {
-    breaks(Bounds { restarts: 0, lost_disks: 1, ..ONE_OLD_DISK }, None);
-    breaks(Bounds { restarts: 0, old_disks: 2, ..ONE_OLD_DISK }, None);
+fn old_disks_wait_for_an_intact_one_that_opens_late() {
+    let bounds = Bounds { old_disks: 2, early_images: true, ..NO_BAD_DISKS };
+    holds(bounds);
+    breaks(bounds, Some(ElectWithoutEveryHolder));
+}
+
+#[test]
+fn no_offset_is_used_twice_when_the_only_disks_at_hand_are_old() {
+    let bounds =
+        Bounds { writes: 2, restarts: 0, lost_disks: 2, early_images: true, ..ONE_OLD_DISK };
+    holds(bounds);
+    breaks(bounds, Some(ResumeWithoutASkip));
+}
+
+#[test]
+fn no_move_drops_the_last_replica_for_disks_whose_loss_is_yet_to_be_noticed() {
+    let bounds = Bounds { moving: true, lost_disks: 2, ..NO_BAD_DISKS };
+    holds(bounds);
+    breaks(bounds, Some(EndAMoveUnasked));
 }
 
 #[test]

@@ -1,11 +1,15 @@
 //! What the controller does: the real rules, given every view of the brokers that it might have.
 
 use hawser_controller::rules::{self, Environment, Health, Reopening, Report};
-use hawser_model::metadata::{Move, MoveReason, Partition, Replica, ReplicaState};
+use hawser_model::metadata::{
+    CommitBound, Evidence, Move, MoveReason, OffsetSkip, Partition, Replica, ReplicaState,
+};
 use hawser_model::{DiskId, LeaderEpoch, LogPosition, NodeId, ReplicaId};
 use hawser_protocol::peer::control::{self, FinalCommit};
 
-use super::{Action, Broker, Disk, ModelReplica, Position, State, brokers};
+use super::log::{Position, SmallOffset};
+use super::replica::Reign;
+use super::{Action, Broker, Condition, Disk, ModelReplica, State, brokers};
 use crate::check::{BROKERS, Check, Weakness};
 
 const ORIGINAL: [Broker; 2] = [0, 1];
@@ -18,12 +22,16 @@ pub struct Metadata {
     pub leader: Option<Broker>,
     pub replica_states: [Option<ReplicaState>; BROKERS],
     pub known_committed: Position,
+    /// The end of the latest skip, or 0.
+    pub skipped_to: SmallOffset,
+    commit_bounds: [Option<Position>; BROKERS],
     target: Option<[Broker; 2]>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ControllerAction {
-    /// Thinks these brokers away. The others have reported, if the partition has no leader.
+    /// Thinks these brokers away, or gone if their disks are lost. The others have reported, if the
+    /// partition has no leader.
     Review {
         away: [bool; BROKERS],
     },
@@ -32,6 +40,8 @@ pub enum ControllerAction {
     Restart(Broker, Restart),
     LoseDisk(Broker),
     FailDisk(Broker),
+    /// A failed disk is opened again.
+    Reopen(Broker),
     CancelMove,
 }
 
@@ -41,6 +51,7 @@ pub enum Proposal {
     Drop(Broker),
     Join(Broker),
     ReleaseSuspects,
+    EndMove,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -57,6 +68,13 @@ struct Outlook {
     gone: [bool; BROKERS],
     away: [bool; BROKERS],
     reports: [Option<Report>; BROKERS],
+    is_impatient: bool,
+}
+
+impl ControllerAction {
+    pub fn harms_a_disk(self) -> bool {
+        matches!(self, Self::LoseDisk(_) | Self::Restart(_, Restart::Old))
+    }
 }
 
 impl State {
@@ -69,23 +87,30 @@ impl State {
         if self.metadata.target == Some(TARGET) {
             offer(ControllerAction::CancelMove);
         }
-        for (broker, replica) in
-            brokers().zip(&self.replicas).filter(|(_, replica)| !replica.is_lost)
-        {
+        for (broker, replica) in brokers().zip(&self.replicas) {
+            if replica.condition == Condition::Failed {
+                offer(ControllerAction::Reopen(broker));
+                offer(ControllerAction::LoseDisk(broker));
+            }
+            if !replica.is_open() {
+                continue;
+            }
             if let Some(reign) = replica.reign.filter(|reign| reign.is_current) {
                 let about = |other: Broker| match self.metadata.replica_states[usize::from(other)]?
                 {
                     ReplicaState::InSync => Some(Proposal::Drop(other)),
                     _ => reign.is_level(other).then_some(Proposal::Join(other)),
                 };
-                let proposals = brokers().filter_map(about).chain([Proposal::ReleaseSuspects]);
+                let ends_move = self.have_followers_answered(reign).then_some(Proposal::EndMove);
+                let proposals =
+                    brokers().filter_map(about).chain([Proposal::ReleaseSuspects]).chain(ends_move);
                 proposals.map(ControllerAction::Grant).for_each(&mut offer);
             }
             if self.left.restarts > 0 {
                 offer(ControllerAction::Restart(broker, Restart::Clean));
                 offer(ControllerAction::Restart(broker, Restart::Unclean));
             }
-            if self.image.is_some_and(|(of, disk)| of == broker && disk != replica.disk) {
+            if replica.image.is_some_and(|disk| disk != replica.disk) {
                 offer(ControllerAction::Restart(broker, Restart::Old));
             }
             if self.left.lost_disks > 0 {
@@ -97,13 +122,22 @@ impl State {
         }
     }
 
+    fn have_followers_answered(&self, reign: Reign) -> bool {
+        brokers().zip(&self.replicas).zip(self.metadata.replica_states).all(|((id, it), state)| {
+            state != Some(ReplicaState::InSync) || (it.is_open() && reign.is_level(id))
+        })
+    }
+
     pub fn act_as_controller(&mut self, check: &Check, action: ControllerAction) {
         let mut partition = self.metadata.partition();
-        let mut outlook =
-            Outlook { gone: self.replicas.map(|it| it.is_lost), ..Outlook::default() };
+        let mut outlook = Outlook {
+            away: self.replicas.map(|it| it.condition == Condition::Failed),
+            is_impatient: check.bounds.impatient || check.has(Weakness::ElectWithoutEveryHolder),
+            ..Outlook::default()
+        };
         match action {
             ControllerAction::Review { away } => {
-                outlook.away = away;
+                outlook.away.iter_mut().zip(away).for_each(|(known, away)| *known |= away);
                 self.take_reports(check, &mut outlook);
             }
             ControllerAction::Grant(proposal) => {
@@ -117,16 +151,24 @@ impl State {
                 }
             }
             ControllerAction::LoseDisk(broker) => {
-                self.left.lost_disks -= 1;
-                self.lose_disk(broker, &mut outlook);
+                self.left.lost_disks -= u8::from(self.replica_mut(broker).is_open());
+                *self.replica_mut(broker) =
+                    ModelReplica { condition: Condition::Lost, ..Default::default() };
             }
             ControllerAction::FailDisk(broker) => {
                 self.left.failed_disks -= 1;
-                let replica = self.lose_disk(broker, &mut outlook);
-                self.witnessed = self.witnessed.max(replica.committed.end);
-                let committed = final_commit(check, replica).unpack();
-                let report = FinalCommit { replica_id: replica_id(broker), committed, bound: None };
-                rules::take_final_commit(&mut partition, report);
+                let replica = *self.replica_mut(broker);
+                *self.replica_mut(broker) =
+                    ModelReplica { condition: Condition::Failed, reign: None, ..replica };
+                outlook.away[usize::from(broker)] = true;
+                self.promises.witnessed = self.promises.witnessed.max(replica.committed.end);
+                rules::take_final_commit(&mut partition, final_commit(check, broker, replica));
+            }
+            ControllerAction::Reopen(broker) => {
+                self.replica_mut(broker).condition = Condition::Open;
+                outlook.away[usize::from(broker)] = false;
+                self.forget_memory_of(broker);
+                rules::reopen(&mut partition, replica_id(broker), Reopening::Unclean);
             }
             ControllerAction::CancelMove => {
                 let original =
@@ -136,6 +178,9 @@ impl State {
         }
         rules::review(&mut partition, &outlook);
         rules::advance_move(&mut partition, &outlook);
+        if check.has(Weakness::EndAMoveUnasked) {
+            rules::end_move(&mut partition, &outlook);
+        }
         let metadata = Metadata::of(&partition);
         if metadata != self.metadata || matches!(action, ControllerAction::Grant(Proposal::Join(_)))
         {
@@ -144,26 +189,19 @@ impl State {
         }
     }
 
-    fn lose_disk(&mut self, broker: Broker, outlook: &mut Outlook) -> ModelReplica {
-        outlook.gone[usize::from(broker)] = true;
-        std::mem::replace(
-            self.replica_mut(broker),
-            ModelReplica { is_lost: true, ..Default::default() },
-        )
-    }
-
     /// To report, a replica must have learnt that there is no leader, and so stops following any.
     fn take_reports(&mut self, check: &Check, outlook: &mut Outlook) {
         if self.metadata.leader.is_some() {
             return;
         }
         for (slot, replica) in self.replicas.iter_mut().enumerate() {
-            let state = self.metadata.replica_states[slot].filter(|_| !replica.is_lost);
+            let state = self.metadata.replica_states[slot].filter(|_| replica.is_open());
             if outlook.away[slot] {
-                outlook.gone[slot] |= check.has(Weakness::ElectALoneDoubtfulReplica);
+                outlook.gone[slot] = replica.condition == Condition::Lost
+                    || check.has(Weakness::ElectALoneDoubtfulReplica);
             } else if matches!(state, Some(ReplicaState::Doubtful | ReplicaState::Behind)) {
                 (replica.epoch, replica.reign) = (self.metadata.epoch, None);
-                outlook.reports[slot] = Some(report(check, replica.disk));
+                outlook.reports[slot] = Some(report(check, replica.disk, &self.metadata));
             }
         }
     }
@@ -186,31 +224,37 @@ impl State {
                     || check.has(Weakness::AdmitARestartedJoiner);
                 join.extend(is_admitted.then(|| replica_id(broker)));
             }
-            Proposal::ReleaseSuspects => {}
+            Proposal::ReleaseSuspects | Proposal::EndMove => {}
         }
         let proposal = control::Proposal {
             partition: Default::default(),
             version: partition.version,
             join: Vec::new(),
             keep,
-            keeps_holders: false,
-            ends_move: true,
+            keeps_holders: matches!(proposal, Proposal::Join(_) | Proposal::EndMove),
+            ends_move: proposal == Proposal::EndMove,
         };
         rules::grant(partition, &proposal, &join, outlook);
+    }
+
+    /// It learns the latest epoch before it does anything else.
+    fn forget_memory_of(&mut self, broker: Broker) {
+        (self.replica_mut(broker).epoch, self.replica_mut(broker).reign) =
+            (self.metadata.epoch, None);
+        self.replica_mut(broker).committed = Position::default();
+        self.reigns().for_each(|reign| reign.follower_restarted(broker));
     }
 
     fn restart(&mut self, check: &Check, broker: Broker, how: Restart) -> Reopening {
         if how == Restart::Old {
             self.left.old_disks -= 1;
-            self.replica_mut(broker).disk = self.image.take().expect("there is an image").1;
+            let replica = self.replica_mut(broker);
+            (replica.disk, replica.went_back) =
+                (replica.image.take().expect("there is an image"), true);
         } else {
             self.left.restarts -= 1;
         }
-        // It registers before it does anything else, and so learns the latest epoch.
-        (self.replica_mut(broker).epoch, self.replica_mut(broker).reign) =
-            (self.metadata.epoch, None);
-        self.replica_mut(broker).committed = Position::default();
-        self.reigns().for_each(|reign| reign.follower_restarted(broker));
+        self.forget_memory_of(broker);
         match how == Restart::Clean || check.has(Weakness::TrustAnUncleanDisk) {
             true => Reopening::Intact,
             false => Reopening::Unclean,
@@ -219,21 +263,30 @@ impl State {
 }
 
 /// What a running replica remembers could only bar more of the old disks, so it is left out.
-fn report(check: &Check, disk: Disk) -> Report {
+fn report(check: &Check, disk: Disk, metadata: &Metadata) -> Report {
     let mut position = disk.position();
     if check.has(Weakness::CompareByLengthAlone) {
         position.epoch = 0;
     }
     let (position, committed) = (position.unpack(), LogPosition::default());
-    Report { position, committed, complete: true, reaches_commit_bound: false }
+    let mut bounds = metadata.commit_bounds.into_iter().flatten();
+    let reaches_commit_bound = bounds.any(|bound| disk.log.has_record_ending_at(bound));
+    Report { position, committed, complete: true, reaches_commit_bound }
 }
 
-fn final_commit(check: &Check, replica: ModelReplica) -> Position {
-    match check.weakness {
+fn final_commit(check: &Check, broker: Broker, replica: ModelReplica) -> FinalCommit {
+    let committed = match check.weakness {
         Some(Weakness::IgnoreFinalCommits) => Position::default(),
         Some(Weakness::WitnessTheUncommitted) => replica.disk.position(),
         _ => replica.committed,
-    }
+    };
+    let bound = match replica.reign {
+        Some(reign) => reign.commit_bound(),
+        None if check.has(Weakness::VouchByAFollowersHighWatermark) => replica.committed,
+        None => replica.disk.log.last(),
+    };
+    let (committed, bound) = (committed.unpack(), Some(bound.unpack()));
+    FinalCommit { replica_id: replica_id(broker), committed, bound }
 }
 
 fn replica_id(broker: Broker) -> ReplicaId {
@@ -242,14 +295,29 @@ fn replica_id(broker: Broker) -> ReplicaId {
 
 impl Metadata {
     pub fn new(replica_states: [Option<ReplicaState>; BROKERS], moving: bool) -> Self {
-        let (known_committed, target) = (Position::default(), moving.then_some(TARGET));
-        Self { epoch: 0, leader: Some(0), replica_states, known_committed, target }
+        let (known_committed, skipped_to, commit_bounds) = Default::default();
+        let target = moving.then_some(TARGET);
+        Self {
+            epoch: 0,
+            leader: Some(0),
+            replica_states,
+            known_committed,
+            skipped_to,
+            commit_bounds,
+            target,
+        }
     }
 
     fn of(partition: &Partition) -> Self {
         let broker = |id: ReplicaId| id.get() as Broker;
         let state = |slot| Some(partition.replica(replica_id(slot as Broker))?.state);
+        let bound = |slot| {
+            let mut bounds = partition.evidence.commit_bounds.iter();
+            Some(Position::of(bounds.find(|it| it.holder == replica_id(slot as Broker))?.last))
+        };
         Self {
+            skipped_to: partition.skips.last().map(|it| SmallOffset::of(it.to)).unwrap_or_default(),
+            commit_bounds: std::array::from_fn(bound),
             epoch: partition.epoch.get() as u8,
             leader: partition.leader.map(broker),
             replica_states: std::array::from_fn(state),
@@ -268,6 +336,12 @@ impl Metadata {
             target: target.map(replica_id).to_vec(),
             reason: MoveReason::Requested,
         };
+        let bound = |(broker, last): (Broker, Option<Position>)| {
+            Some(CommitBound { holder: replica_id(broker), last: last?.unpack() })
+        };
+        let commit_bounds = brokers().zip(self.commit_bounds).filter_map(bound).collect();
+        let (epoch, from, is_written_off) = Default::default();
+        let skip = OffsetSkip { epoch, from, to: self.skipped_to.unpack(), is_written_off };
         Partition {
             version: Default::default(),
             epoch: LeaderEpoch::new(self.epoch.into()),
@@ -277,8 +351,8 @@ impl Metadata {
             known_committed: self.known_committed.unpack(),
             start: Default::default(),
             written_off: None,
-            evidence: Default::default(),
-            skips: Vec::new(),
+            evidence: Evidence { commit_bounds, damaged_ends: Vec::new() },
+            skips: Vec::from_iter((self.skipped_to != SmallOffset::default()).then_some(skip)),
             moving: self.target.map(moving).map(Box::new),
         }
     }
@@ -297,9 +371,9 @@ impl Environment for Outlook {
         self.reports[replica.id.get() as usize]
     }
 
-    /// Patience only ever puts an election off, which the model may do anyway.
+    /// The wait only ever puts an election off, which the model may do anyway.
     fn has_comparison_wait_expired(&self) -> bool {
-        true
+        self.is_impatient
     }
 
     fn leader_count(&self, _: &Replica) -> u32 {

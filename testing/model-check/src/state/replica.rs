@@ -4,8 +4,9 @@ use hawser_model::Offset;
 use hawser_model::metadata::ReplicaState;
 use hawser_replication::commit;
 
-use super::{Action, Broker, Log, Position, Record, State, brokers};
-use crate::check::{BROKERS, Check, Weakness};
+use super::log::{Log, Position, Record};
+use super::{Action, Broker, State, brokers};
+use crate::check::{BROKERS, Bounds, Check, Weakness};
 
 /// What a leader holds in memory. It outlives its epoch for as long as the leader is not told.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -39,15 +40,19 @@ pub enum ReplicaAction {
 }
 
 impl State {
-    pub fn replica_actions(&self, actions: &mut Vec<Action>) {
+    pub fn replica_actions(&self, bounds: Bounds, actions: &mut Vec<Action>) {
+        let images = self.replicas.iter().filter(|replica| replica.image.is_some()).count();
+        let is_early = self.left.writes == bounds.writes && self.metadata.epoch == 0;
+        let may_take_an_image =
+            images < self.left.old_disks.into() && (is_early || !bounds.early_images);
         for (broker, replica) in
-            brokers().zip(&self.replicas).filter(|(_, replica)| !replica.is_lost)
+            brokers().zip(&self.replicas).filter(|(_, replica)| replica.is_open())
         {
             let mut offer = |action| actions.push(Action::Copy(broker, action));
             if replica.reign.map_or(self.metadata.leader == Some(broker), |it| !it.is_current) {
                 offer(ReplicaAction::Learn);
             }
-            if self.image.is_none() && self.left.old_disks > 0 {
+            if may_take_an_image && replica.image.is_none() {
                 offer(ReplicaAction::Image);
             }
             for (leader, other) in brokers().zip(&self.replicas).filter(|it| it.0 != broker) {
@@ -69,18 +74,18 @@ impl State {
         match (action, &mut replica.reign) {
             (ReplicaAction::Learn, _) => self.learn(check, broker),
             (ReplicaAction::Follow(leader), _) => self.follow(check, broker, leader),
-            (ReplicaAction::Image, _) => self.image = Some((broker, replica.disk)),
+            (ReplicaAction::Image, _) => replica.image = Some(replica.disk),
             (ReplicaAction::Append, Some(reign)) => {
-                reign.log.push(Record { epoch: reign.epoch, value: self.left.writes });
                 self.left.writes -= 1;
+                reign.log.append(reign.epoch, self.left.writes);
             }
             (ReplicaAction::Sync, Some(reign)) => {
                 replica.disk.log = reign.log;
-                reign.durable[usize::from(broker)] = Some(reign.log.end);
+                reign.durable[usize::from(broker)] = Some(reign.log.length);
             }
             (_, None) => unreachable!("only a leader is offered {action:?}"),
         }
-        self.commit();
+        self.commit(check);
     }
 
     /// Clears what can no longer make a difference, so that states which differ only there meet.
@@ -88,7 +93,6 @@ impl State {
         let latest = self.metadata.epoch;
         for reign in self.reigns().filter(|reign| reign.epoch < latest) {
             reign.is_outdated = [false; BROKERS];
-            reign.committed = 0;
             if reign.ceiling.is_none() {
                 reign.awaited = [false; BROKERS];
             }
@@ -99,28 +103,24 @@ impl State {
         for replica in &mut self.replicas {
             let shunned = reigning.iter().flatten().filter(|&&epoch| epoch < replica.epoch);
             replica.epoch = shunned.max().map_or(0, |epoch| epoch + 1);
-            if self.left.failed_disks == 0 {
+            if self.left.failed_disks == 0 || !replica.is_open() {
                 replica.committed = Position::default();
             }
         }
     }
 
     /// Every leader acknowledges all that it may, as soon as it may.
-    fn commit(&mut self) {
+    fn commit(&mut self, check: &Check) {
         for replica in &mut self.replicas {
             let Some(reign) = &mut replica.reign else { continue };
             let awaited = reign.durable.iter().zip(reign.awaited).filter(|(_, awaited)| *awaited);
             let ends = awaited.map(|(end, _)| end.map(|end| Offset::new(end.into())));
             let limit = commit::limit(reign.ceiling, ends).map_or(0, |limit| limit.get() as u8);
-            reign.committed = reign.committed.max(limit);
-            if limit > replica.committed.end {
-                replica.committed = Position { epoch: reign.epoch, end: limit };
-            }
-            let committed = reign.log.up_to(reign.committed);
-            if committed.starts_with(self.acknowledged) {
-                self.acknowledged = committed;
-            } else if !self.acknowledged.starts_with(committed) {
-                self.has_contradicted_itself = true;
+            if limit > reign.committed {
+                reign.committed = limit;
+                let committed = reign.log.up_to(limit);
+                replica.committed = Position { epoch: reign.epoch, ..committed.last() };
+                self.promises.acknowledge(check.bounds, committed);
             }
         }
     }
@@ -134,10 +134,13 @@ impl State {
             return;
         }
         replica.disk.adopted = metadata.epoch;
-        let (epoch, log) = (metadata.epoch, replica.disk.log);
-        let fresh = Reign { epoch, log, epoch_start: log.end, ..Reign::default() };
+        let (epoch, mut log) = (metadata.epoch, replica.disk.log);
+        if log.last().end < metadata.skipped_to && !check.has(Weakness::ResumeWithoutASkip) {
+            log.push(Record { epoch, value: None, end: metadata.skipped_to });
+        }
+        let fresh = Reign { epoch, log, epoch_start: log.length, ..Reign::default() };
         let reign = replica.reign.get_or_insert(fresh);
-        reign.durable[usize::from(broker)] = Some(log.end);
+        reign.durable[usize::from(broker)] = Some(replica.disk.log.length);
         reign.is_current = true;
         reign.ceiling = match check.has(Weakness::CommitBelowTheMinimum) {
             true => Some(Offset::MAX),
@@ -156,23 +159,21 @@ impl State {
     fn follow(&mut self, check: &Check, broker: Broker, leader: Broker) {
         let mut reign = self.replica_mut(leader).reign.expect("only a leader is followed");
         let replica = self.replica_mut(broker);
-        let (common, log) = (replica.disk.log.common_end(&reign.log), &mut replica.disk.log);
+        let (common, log) = (replica.disk.log.common_length(&reign.log), &mut replica.disk.log);
         let may_adopt = replica.disk.adopted != reign.epoch && common >= reign.epoch_start;
         let is_hasty = check.has(Weakness::FollowWithoutAdopting);
-        if common < log.end || (may_adopt && !is_hasty) {
+        if common < log.length || (may_adopt && !is_hasty) {
             *log = log.up_to(common);
         } else if let Some(&next) = reign.log.records().get(usize::from(common)) {
             log.push(next);
         }
         (replica.epoch, replica.reign) = (reign.epoch, None);
-        let has_adopted = log.end >= reign.epoch_start;
+        let has_adopted = log.length >= reign.epoch_start;
         if has_adopted && !is_hasty {
             replica.disk.adopted = reign.epoch;
         }
-        reign.durable[usize::from(broker)] = (has_adopted || is_hasty).then_some(log.end);
-        let told = log.up_to(reign.committed);
-        replica.committed =
-            replica.committed.max(Position { epoch: told.last_epoch(), end: told.end });
+        reign.durable[usize::from(broker)] = (has_adopted || is_hasty).then_some(log.length);
+        replica.committed = replica.committed.max(log.up_to(reign.committed).last());
         reign.is_outdated[usize::from(broker)] = false;
         self.replica_mut(leader).reign = Some(reign);
     }
@@ -182,6 +183,12 @@ impl Reign {
     /// Whether a replica has, by its last word, all that this leader has committed.
     pub fn is_level(&self, broker: Broker) -> bool {
         self.durable[usize::from(broker)] >= Some(self.committed)
+    }
+
+    /// The last record that can have been committed.
+    pub fn commit_bound(&self) -> Position {
+        let knows_high_watermark = self.committed >= self.epoch_start;
+        self.log.up_to(if knows_high_watermark { self.committed } else { self.log.length }).last()
     }
 
     pub fn follower_restarted(&mut self, follower: Broker) {
