@@ -10,6 +10,7 @@ hold other records, and the status said Healthy. With one replica, a blanked jou
 **Fix.** A leader that could not be compared with every holder, whose journal is damaged at its end, or that an unclean election chose, skips ten billion offsets.
 The skip is recorded in the metadata, and the leader fills it with about ten batches that hold no records. Those are replicated and read like any others, so no
 stored format changes. A consumer is given each as an empty batch at its last offset, because some clients go by an empty batch's first.
+A producer whose sequence is ahead of the log is believed once it has retried the same batch, since librdkafka would never write again after a refusal.
 
 **Cost.** Offsets leap after such an election even if nothing was lost, and lag counts the leap until a consumer has passed it. The new leader gives no end offset until the
 skip is committed. It needs feature level 3.

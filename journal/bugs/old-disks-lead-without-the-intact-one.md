@@ -10,10 +10,12 @@ holders sufficed after `controller.comparison_wait`, 30 s.
 
 **Fix.** A comparison waits for every holder that is not known to be gone. The first timer is removed, and the second is off unless an operator sets it.
 A broker that outlives its disk now says where the commits must end, and a replica that has that batch leads at once. `hawser remove-disk` is the operator's
-word that a disk is gone. See [who may lead](../who-may-lead.md).
+word that a disk is gone. A replica that returns after all is compared before it is deleted or cut. If it knows of a commit that the leader lacks, it is kept
+and the status shows it. See [who may lead](../who-may-lead.md).
 
 **Cost.** Availability: if a broker or a disk does not come back from a crash of all holders, its partitions wait for an operator. That includes two followers' disks that fail
 while the leader loses power with records that only they had. New fields in the metadata, at level 3.
 
 **Tests.** `an_old_disk_does_not_lead_while_the_intact_ones_cannot_be_opened` fails with the planted bug `give-up-on-an-unopened-disk`, and
 `two_old_disks_do_not_outvote_the_intact_one_however_late_it_is` with `elect-without-every-holder`.
+`a_replica_that_returns_with_a_skipped_commit_is_kept_and_reported_until_it_is_given_up` fails with `delete-without-comparing`.

@@ -193,6 +193,7 @@ impl ControllerLink {
             disks: Vec::new(),
             unreadable: Vec::new(),
             final_commits: Vec::new(),
+            passed_over: Vec::new(),
             proposals: Vec::new(),
             candidates: Vec::new(),
             replicas: Vec::new(),

@@ -10,6 +10,7 @@
 
 mod assigning;
 mod disk_events;
+mod passed_over;
 mod reports;
 mod scanning;
 mod settling;
@@ -39,6 +40,7 @@ use crate::stream::{Feeds, Pulls};
 use crate::tail_budget::TailBudget;
 use crate::view::View;
 use crate::waiter::{InDoubt, Outcome, ReplicaTask, Waiter};
+use passed_over::PassedOver;
 use reports::Reports;
 use settling::Agenda;
 
@@ -50,6 +52,7 @@ pub struct ReplicaManager {
     replicas: Replicas,
     /// The replicas that the metadata neither lists nor is known to have dropped.
     set_aside: BTreeMap<ReplicaId, Box<Hosted>>,
+    passed_over: PassedOver,
     disks: Disks,
     feeds: Feeds,
     pulls: Pulls,

@@ -178,6 +178,7 @@ impl StateMachine {
             return;
         }
         self.progress.take_reports(pending, &heartbeat.replicas);
+        self.progress.take_passed_over(id, &heartbeat.passed_over);
         if !self.sessions.was_sent_since_takeover(heartbeat) {
             return;
         }

@@ -24,6 +24,9 @@ impl ReplicaManager {
         affected.sort_unstable();
         affected.dedup();
         self.reconcile_each(env, affected);
+        for (slot, replica_id) in self.passed_over.take_given_up(&env.view.cluster) {
+            self.disks.get_mut(slot).writes().stage(Change::Delete { replica_id });
+        }
         self.feeds.retry_parked_follows(&env.view.cluster, &mut self.replicas);
         self.confirmations.recheck();
     }
@@ -73,7 +76,9 @@ impl ReplicaManager {
 
     fn delete(&mut self, env: &mut Env, replica_id: ReplicaId) {
         let Some(dropped) = self.drop_and_write_out(env, replica_id) else { return };
-        self.disks.get_mut(dropped.slot).writes().stage(Change::Delete { replica_id });
+        if !self.passed_over.keeps(&env.view.cluster, &dropped) {
+            self.disks.get_mut(dropped.slot).writes().stage(Change::Delete { replica_id });
+        }
     }
 
     /// Stops hosting a replica, and keeps its records.

@@ -169,6 +169,7 @@ impl ReplicaManager {
 
     fn drop_all_on(&mut self, env: &mut Env, slot: DiskSlot) -> Vec<Hosted> {
         self.set_aside.retain(|_, kept| kept.slot != slot);
+        self.passed_over.forget_disk(slot);
         let dropped = self.replicas.on_disk(slot).into_iter().filter_map(|(_, replica_id)| {
             let hosted = self.drop_replica(env, replica_id)?;
             self.disks.get_mut(slot).note_final_commit(&hosted.replica);

@@ -73,6 +73,7 @@ impl ReplicaManager {
         }
         let offline = self.reports.offline.iter();
         heartbeat.candidates = offline.filter_map(|&it| self.candidate(view, it)).collect();
+        heartbeat.passed_over = self.passed_over.partitions();
         let elapsed = view.now() - self.reports.stats_taken_at;
         if elapsed >= STATS_PERIOD {
             self.reports.stats_taken_at = view.now();

@@ -1,10 +1,10 @@
 //! What brokers report of their replicas: their sizes, how far their backfills have come, and so
 //! whether a move is stalled.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use hawser_model::ReplicaId;
 use hawser_model::metadata::{BrokerState, DiskState, Partition, Replica, ReplicaState};
+use hawser_model::{NodeId, PartitionId, ReplicaId};
 use hawser_protocol::peer::control::ReplicaReport;
 
 use super::index::{Size, place};
@@ -15,6 +15,8 @@ use crate::rules::{self, Health};
 pub struct ReplicaProgress {
     /// The latest reports of the replicas that are backfilling or in conflict.
     reports: BTreeMap<ReplicaId, ReplicaReport>,
+    /// For each broker, the partitions of which it keeps a replica that an election passed over.
+    passed_over: BTreeMap<NodeId, Vec<PartitionId>>,
 }
 
 impl ReplicaProgress {
@@ -24,6 +26,35 @@ impl ReplicaProgress {
 
     pub fn reports(&self) -> impl Iterator<Item = &ReplicaReport> {
         self.reports.values()
+    }
+
+    pub fn take_passed_over(&mut self, broker: NodeId, partitions: &[PartitionId]) {
+        match partitions {
+            [] => self.passed_over.remove(&broker),
+            _ => self.passed_over.insert(broker, partitions.to_vec()),
+        };
+    }
+
+    /// The partition's replicas that have stopped following, since their leader lacks a commit.
+    pub fn in_conflict<'a>(&self, partition: &'a Partition) -> impl Iterator<Item = &'a Replica> {
+        partition.replicas.iter().filter(|it| self.report(it.id).is_some_and(|it| it.in_conflict))
+    }
+
+    /// The brokers that keep committed records which the partition's leader has skipped, in a
+    /// replica that the partition still lists or in one that it has dropped.
+    pub fn keepers_of_skipped_records(
+        &self,
+        pending: &PendingImage,
+        id: PartitionId,
+    ) -> Vec<NodeId> {
+        let partition = pending.partition(id);
+        let listed = self.in_conflict(partition).map(|replica| replica.node);
+        let dropped =
+            self.passed_over.iter().filter(|(_, kept)| kept.contains(&id)).map(|it| *it.0);
+        let is_due = partition.retained_skips().any(|skip| !skip.is_written_off);
+        let keepers =
+            listed.chain(dropped).filter(|&it| is_due && pending.cluster().broker(it).is_some());
+        BTreeSet::from_iter(keepers).into_iter().collect()
     }
 
     /// Every busy replica reports every second, so the usual case must cost next to nothing. The

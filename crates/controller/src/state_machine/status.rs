@@ -159,9 +159,13 @@ impl StatusSources<'_> {
                 partition: id.index,
                 from: skip.from.end.get(),
                 to: skip.to.get(),
+                kept_on: self.progress.keepers_of_skipped_records(self.pending, id),
             })
         });
-        skips.take(LONGEST_LIST).collect()
+        let mut skips: Vec<_> = skips.collect();
+        skips.sort_by_key(|skip| skip.kept_on.is_empty());
+        skips.truncate(LONGEST_LIST);
+        skips
     }
 
     /// What will bring a replica, or its replacement, into sync.

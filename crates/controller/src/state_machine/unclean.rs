@@ -162,7 +162,7 @@ fn write_off_leaders_gaps(
 ) -> Outcome<String> {
     let gaps = gaps_that_no_replica_can_fill(pending, progress, id);
     if gaps.is_empty() {
-        return reject_as_needless(pending, id);
+        return write_off_skipped_records(pending, progress, id);
     }
     let loss = describe_gaps(&gaps);
     let away = pending.partition(id).replicas.iter().filter(|it| !pending.is_running(it));
@@ -174,6 +174,31 @@ fn write_off_leaders_gaps(
         written_off.gaps = with_earlier_gaps(&gaps, Some(written_off), Offset::MAX);
     });
     Ok(format!("{} keeps its leader, and {loss}", pending.name(id)))
+}
+
+/// Gives up the committed records that a leader has skipped, and that returning replicas keep.
+fn write_off_skipped_records(
+    pending: &mut PendingImage,
+    progress: &ReplicaProgress,
+    id: PartitionId,
+) -> Outcome<String> {
+    let partition = pending.partition(id);
+    let skip = partition.retained_skips().find(|skip| !skip.is_written_off);
+    let keepers = progress.keepers_of_skipped_records(pending, id);
+    let Some((from, keeper)) = skip.map(|skip| skip.from.end).zip(keepers.first()) else {
+        return reject_as_needless(pending, id);
+    };
+    let fresh = (pending.cluster().next_replica().get()..).map(ReplicaId::new);
+    let replacements: Vec<_> = progress.in_conflict(partition).map(|it| it.id).zip(fresh).collect();
+    pending.revise(id, |partition, _| {
+        replacements.iter().for_each(|&(old, fresh)| replace(partition, old, fresh));
+        partition.skips.iter_mut().for_each(|skip| skip.is_written_off = true);
+    });
+    Ok(format!(
+        "{} keeps its leader, and the acknowledged records that it skipped from offset {from} on \
+         are lost: the replicas that have them, such as that on broker {keeper}, are deleted",
+        pending.name(id)
+    ))
 }
 
 fn reject_as_needless(pending: &PendingImage, id: PartitionId) -> Outcome<String> {

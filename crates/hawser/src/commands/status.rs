@@ -82,6 +82,7 @@ fn health(status: &Status) -> Health {
         Health::Unavailable
     } else if status.totals.under_replicated + status.totals.poorly_spread > 0
         || !status.missing_controllers.is_empty()
+        || status.skipped_offsets.iter().any(|skip| !skip.kept_on.is_empty())
         || !status.brokers.iter().all(is_well)
     {
         Health::Degraded
@@ -221,7 +222,14 @@ fn skipped_offsets(status: &Status) -> String {
             format!("{}-{}", skip.topic, skip.partition),
             skip.from.to_string(),
             skip.to.to_string(),
-            "its leader could not be shown to have every acknowledged record".to_owned(),
+            match skip.kept_on.as_slice() {
+                [] => "its leader could not be shown to have every acknowledged record".to_owned(),
+                brokers => format!(
+                    "its leader LACKS acknowledged records, which are kept on broker {}; `hawser \
+                     disk dump` reads them, and `hawser elect-unclean` gives them up",
+                    show::list(brokers)
+                ),
+            },
         ]
     });
     table(["SKIPPED OFFSETS", "FROM", "RESUMED AT", "WHY"], rows)

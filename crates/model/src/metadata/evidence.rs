@@ -68,8 +68,9 @@ impl OffsetSkip {
             && !offset.get().is_multiple_of(Self::BATCH_OFFSETS)
     }
 
-    /// Whether a replica that knows of this commit has records that the elected replica lacked.
+    /// Whether a replica that knows of this commit has records that the elected replica lacked. The
+    /// offset alone must tell if the replica has lost its leader epochs.
     pub fn passes_over(self, committed: LogPosition) -> bool {
-        committed > self.from && committed.epoch < self.epoch
+        (committed > self.from && committed.epoch < self.epoch) || self.lies_amid(committed.end)
     }
 }

@@ -179,6 +179,9 @@ pub struct Heartbeat {
     /// The replicas whose statistics have changed, about once a second. A new controller is sent
     /// all of them.
     pub replicas: Vec<ReplicaReport>,
+    /// The partitions that have dropped a replica which this broker keeps, because it has committed
+    /// records that their leaders lack.
+    pub passed_over: Vec<PartitionId>,
     /// A copy of the metadata on one of the `opened_disks`, if the broker's own does not include it.
     pub metadata_copy: Option<Witness>,
 }
@@ -373,6 +376,7 @@ hawser_format::schema! {
         10 final_commits: Vec<FinalCommit>, 11 proposals: Vec<Proposal>,
         12 candidates: Vec<Candidate>, 13 replicas: Vec<ReplicaReport>,
         14 metadata_copy: Option<Witness> [since 3, ignorable],
+        17 passed_over: Vec<PartitionId> [since 3, ignorable],
     }
     struct OpenedDisk {
         0 disk: DiskId, 1 path: String, 2 disk_session: Nonce, 3 position: u64,

@@ -141,8 +141,8 @@ impl Checks {
         (history.start, history.deleted_end, history.given_up) = (offset, offset, Some(offset));
     }
 
-    /// For a story in which an operator elects a replica whose log ends at `offset`. No producer
-    /// with a sequence may have written from there on.
+    /// For a story in which an operator elects a replica whose log ends at `offset`. A producer
+    /// that wrote from there on must go on after its last batch.
     pub fn expect_loss_from(&mut self, partition: PartitionId, offset: Offset) {
         let history = self.histories.entry(partition).or_default();
         history.committed.split_off(&offset);
@@ -151,6 +151,11 @@ impl Checks {
         for bound in [gapless_end, told_end, start, told_start, deleted_end] {
             *bound = offset.min(*bound);
         }
+    }
+
+    /// Whether a story has had some partition lose committed records.
+    pub(super) fn has_lost_records(&self) -> bool {
+        self.histories.values().any(|history| history.given_up.is_some())
     }
 
     /// For a story in which each producer goes on in `new` with the sequence that was due in `old`.

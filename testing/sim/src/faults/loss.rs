@@ -6,7 +6,7 @@ mod witnessed;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use hawser_model::metadata::{Partition, Replica, ReplicaState};
+use hawser_model::metadata::{DiskState, Partition, Replica, ReplicaState};
 use hawser_model::{DiskId, NodeId};
 use hawser_protocol::peer::admin::{Operation, Place, Request};
 use hawser_storage::fs::Fault;
@@ -264,7 +264,10 @@ impl Losses {
 /// After a crash of all its holders, a partition waits for a dead disk until an operator says that
 /// it is gone. A partition that has a holder which kept running must need no such help.
 fn remove_if_awaited(sim: &mut Sim, bay: Bay) {
-    let (broker, Some(disk)) = (bay.node(), sim.drive(bay).id) else { return };
+    let broker = bay.node();
+    let mut disks = sim.cluster().broker(broker).into_iter().flat_map(|it| &it.disks);
+    let failed = disks.find(|(_, it)| it.path == bay.path() && it.state == DiskState::Failed);
+    let Some((&disk, _)) = failed else { return };
     let is_waiting = |partition: &Partition| {
         let (here, others): (Vec<&_>, Vec<&_>) =
             partition.holders().partition(|it| it.disk == disk);

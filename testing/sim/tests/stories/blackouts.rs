@@ -163,3 +163,62 @@ fn an_unclean_election_names_the_offset_from_which_an_old_leader_may_differ() {
     assert!(told.contains("records from offset 1 on may be lost"), "{told}");
     assert!(sim.write(&Parcel::plain(scans, "new")) > 1 << 32);
 }
+
+#[test]
+fn a_producer_whose_last_batches_were_skipped_goes_on_but_one_that_skips_a_sequence_does_not() {
+    let (mut sim, scans, mut truck) = three_replicas();
+    let (mut van, disks) = (sim.sender(scans), [A, B, C].map(|node| sim.disk_holding(scans, node)));
+    sim.write(&truck.pack("first"));
+    let backup = back_up_unnoticed(&mut sim, scans, A);
+    [truck.pack("lost"), van.pack("lost too")].iter().for_each(|parcel| _ = sim.write(parcel));
+    sim.kill(A, Blackout);
+    sim.clear_all();
+    sim.restore_image(disks[0], &backup);
+    disks[1..].iter().for_each(|&disk| sim.wipe(disk));
+    sim.checks.expect_loss_from(scans, Offset::new(1));
+    start_all(&mut sim);
+    sim.run_for(seconds(15));
+
+    for other_records in ["a", "b", "c", "d"] {
+        assert!(sim.write_at(A, &{ truck }.pack(other_records)).is_err());
+    }
+    [truck.pack("next"), van.pack("next too")].iter().for_each(|parcel| _ = sim.write(parcel));
+
+    truck.pack("never sent");
+    let refused = sim.write_at(A, &truck.pack("out of order"));
+    assert_eq!(refused, Err(ErrorCode::OutOfOrderSequenceNumber));
+    assert_eq!(sim.consume(scans), ["first", "next", "next too"]);
+}
+
+#[test]
+fn a_replica_that_returns_with_a_skipped_commit_is_kept_and_reported_until_it_is_given_up() {
+    for is_replaced in [false, true] {
+        let (mut sim, scans, _) = three_replicas_in(Setup { brokers: 4, ..Setup::default() });
+        let intact = sim.replica_on(scans, C).unwrap();
+        let backups = [A, B].map(|node| back_up_unnoticed(&mut sim, scans, node));
+        sim.write(&Parcel::plain(scans, "only on C"));
+        sim.write(&Parcel::plain(scans, "which knows that it is committed"));
+        sim.controller_settings().comparison_wait = Some(seconds(1));
+        sim.kill(A, Blackout);
+        sim.clear_all();
+        for (node, backup) in [A, B].into_iter().zip(&backups) {
+            sim.restore_image(sim.disk_holding(scans, node), backup);
+        }
+        sim.checks.expect_loss_from(scans, Offset::ZERO);
+        start_all_but(&mut sim, C);
+        sim.write(&Parcel::plain(scans, "after the skip"));
+        if is_replaced {
+            reassign(&mut sim, scans, [A, B, D]);
+            sim.run_until_settled();
+        }
+
+        sim.start(C);
+        sim.run_for(seconds(5));
+        assert_eq!(sim.checks.durable_end(intact.disk, intact.id), Some(Offset::new(2)));
+        assert_eq!(status(&mut sim, A).skipped_offsets[0].kept_on, [C]);
+
+        assert!(elect_unclean(&mut sim, scans).contains("from offset 0 on are lost"));
+        sim.audit();
+        assert_eq!(status(&mut sim, A).skipped_offsets[0].kept_on, []);
+    }
+}

@@ -130,6 +130,15 @@ fn decide_on_new(
         _ if is_early && !follows_unfit && may_have_overtaken(leading, now) => {
             return Err(ErrorCode::NotLeaderOrFollower);
         }
+        _ if is_early
+            && !follows_unfit
+            && may_follow_skipped_records(leading.log, named, batch) =>
+        {
+            if !refusals.repeats_start_of_retry(origin, named.id, &batch.fingerprints) {
+                return Err(ErrorCode::NotLeaderOrFollower);
+            }
+            append
+        }
         Verdict::Forgotten if !follows_unfit => {
             Decision::Reject(ErrorCode::UnknownProducerId, None)
         }
@@ -194,6 +203,19 @@ fn due_sequence(log: &Log, stamp: Stamp) -> Sequence {
 fn may_have_lost_state(origin: &Origin, Named { topic, partition, .. }: Named) -> bool {
     partition.written_off.is_some()
         || topic.recreation.zip(origin.sent_id).is_some_and(|(it, id)| id.may_predate(it))
+}
+
+/// Whether the batches before this one may be among records that an election has skipped. Some
+/// clients never write again after a refusal. In a transaction it is right, though: the producer
+/// must abort, or it would commit only a part.
+fn may_follow_skipped_records(log: &Log, named: Named, batch: &Submitted) -> bool {
+    let skip = named.partition.retained_skips().last();
+    let Some((skip, stamp)) = skip.zip(batch.contents.producer) else { return false };
+    let has_resumed = log.producer(stamp.id).is_some_and(|it| it.latest_batch() >= Some(skip.to));
+    batch.contents.kind == Kind::Plain
+        && !has_resumed
+        && !log.in_transaction(stamp.id)
+        && stamp.sequence.is_some_and(|sequence| sequence.is_after(due_sequence(log, stamp)))
 }
 
 /// Whether the producer may still have to resend earlier batches that it had sent to the previous

@@ -2,7 +2,7 @@
 //! pipelined behind the refused ones, and of the retries.
 
 use hawser_model::{Instant, Map, PartitionId, ProducerId, Sequence};
-use hawser_protocol::batch::Stamp;
+use hawser_protocol::batch::{Fingerprints, Stamp};
 use hawser_protocol::kafka::{ErrorCode, TopicRef};
 
 use super::failed_sends::FailedSends;
@@ -78,6 +78,17 @@ impl Refusals {
         {
             errors.record_inherited(writer, sequence);
         }
+    }
+
+    /// Whether this very batch has begun two retries. If not, the caller must refuse it.
+    pub fn repeats_start_of_retry(
+        &mut self,
+        origin: &Origin,
+        partition: PartitionId,
+        batch: &Fingerprints,
+    ) -> bool {
+        self.begins_retry(origin, partition)
+            && origin.stamp.is_none_or(|it| self.resume_points.is_repeated(partition, it, batch))
     }
 
     /// Whether this batch begins a retry. If not, the caller must refuse it.

@@ -12,7 +12,7 @@
 //! is accepted.
 
 use hawser_model::{PartitionId, Sequence};
-use hawser_protocol::batch::Stamp;
+use hawser_protocol::batch::{Fingerprint, Fingerprints, Stamp};
 
 use super::generations::Generations;
 use crate::event::ConnectionId;
@@ -25,6 +25,8 @@ pub struct ResumePoints(Generations<Refused>);
 struct Refused {
     sequence: Sequence,
     connection: ConnectionId,
+    /// The batch with which the last retry began, if the caller wants to see it twice.
+    first: Option<Fingerprint>,
 }
 
 impl ResumePoints {
@@ -42,8 +44,22 @@ impl ResumePoints {
             // A late batch on a connection that the client has since replaced is not a retry.
             return connection >= last.connection && !sequence.is_after(last.sequence);
         }
-        self.0.insert(writer, Refused { sequence, connection });
+        self.0.insert(writer, Refused { sequence, connection, first: None });
         false
+    }
+
+    /// Whether a batch that begins a retry also began the one before. A producer whose earlier
+    /// batches were lost sends the same records until they are taken. One that has merely skipped a
+    /// sequence number need not.
+    pub fn is_repeated(
+        &mut self,
+        partition: PartitionId,
+        stamp: Stamp,
+        batch: &Fingerprints,
+    ) -> bool {
+        let last = self.0.get((partition, stamp.id, stamp.epoch));
+        last.and_then(|it| it.first.replace(batch.stored()))
+            .is_some_and(|first| batch.matches(first))
     }
 
     /// Records a retriable error. It must be called for every one, whatever its cause.
@@ -52,7 +68,7 @@ impl ResumePoints {
             && let Some(sequence) = stamp.sequence
             && connection >= last.connection
         {
-            *last = Refused { sequence, connection };
+            *last = Refused { sequence, connection, ..*last };
         }
     }
 }

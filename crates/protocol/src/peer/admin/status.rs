@@ -43,6 +43,8 @@ pub struct SkippedOffsets {
     pub from: u64,
     /// The offset at which the log resumes.
     pub to: u64,
+    /// The brokers that keep a replica with committed records which the partition's leader lacks.
+    pub kept_on: Vec<NodeId>,
 }
 
 /// The cluster's feature level, and the levels that its nodes support.
@@ -188,7 +190,9 @@ hawser_format::schema! {
         12 skipped_offsets: Vec<SkippedOffsets> [since 3, ignorable],
         15 other_topic_defaults: Vec<NodeId> [since 3, ignorable],
     }
-    struct SkippedOffsets { 0 topic: String, 1 partition: u32, 2 from: u64, 3 to: u64 }
+    struct SkippedOffsets {
+        0 topic: String, 1 partition: u32, 2 from: u64, 3 to: u64, 4 kept_on: Vec<NodeId>,
+    }
     struct FeatureStatus {
         0 level: FeatureLevel, 1 controllers: Vec<(NodeId, Option<FeatureLevels>)>,
         2 brokers: Vec<(NodeId, FeatureLevels)>,
