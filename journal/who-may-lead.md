@@ -19,6 +19,7 @@ The leader is, in this order (`crates/controller/src/rules/election.rs`):
 2. Otherwise any replica that reaches a [commit bound](#witnesses).
 3. Otherwise the doubtful holder that has come furthest (epoch, then length), once every holder that is
    not known to be gone has reported. It must not be short of any commit that a [witness](#witnesses) knew of.
+   A complete replica that is no holder, but whose log extends that one's, leads in its place.
    Two reports suffice only after `controller.comparison_wait`, which is unset by default.
 4. Otherwise nobody, and `hawser status` says for whom the partition waits.
 

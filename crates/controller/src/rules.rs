@@ -60,6 +60,8 @@ pub struct Report {
     /// The committed position, as far as this replica knows.
     pub committed: LogPosition,
     pub complete: bool,
+    /// Whether its disk has all of its log.
+    pub is_fsynced: bool,
     /// Whether it has the batch that one of the partition's commit bounds names.
     pub reaches_commit_bound: bool,
 }

@@ -38,6 +38,12 @@ impl Coverage {
     }
 
     /// Adds the counts of other runs.
+    /// Adds what a second cluster of the same run has done.
+    pub fn add_to_this_run(&mut self, other: &Self) {
+        self.add(other);
+        self.counts.values_mut().for_each(|count| count.runs = 1);
+    }
+
     pub fn add(&mut self, other: &Self) {
         for (key, more) in &other.counts {
             let count = self.counts.entry(*key).or_default();

@@ -17,6 +17,7 @@ pub mod faults;
 pub mod log;
 mod long_move;
 mod plan;
+mod ruin;
 mod run;
 mod setup;
 pub mod world;

@@ -12,6 +12,7 @@ use crate::coverage::Coverage;
 use crate::dice::Dice;
 use crate::faults::Storm;
 use crate::plan::{Plan, Workload};
+use crate::ruin;
 use crate::world::{Keys, Sim, audit};
 
 /// How long each stage of recovery may take once faults have stopped, beyond what it would take to
@@ -20,6 +21,9 @@ const RECOVERY_BOUND: Duration = seconds(90);
 const LONGEST_AWAITED_RETENTION: Duration = seconds(10);
 /// Stamps may be five seconds ahead after an outage, and each step of an expiry takes up to one.
 const MOST_EXPIRY_DELAY: Duration = seconds(10);
+
+/// One seed in this many goes on to a [`ruin`] of a second cluster.
+const RUIN_ONE_IN: u64 = 4;
 
 pub struct Outcome {
     pub trace: u64,
@@ -56,7 +60,16 @@ pub fn run(seed: u64) -> Outcome {
         sim.checks.transactions_are_over()
     });
     see_records_expire(&mut sim, &mut storm);
-    Outcome { trace: sim.trace(), simulated: sim.now(), coverage: sim.checks.coverage }
+    let mut outcome =
+        Outcome { trace: sim.trace(), simulated: sim.now(), coverage: sim.checks.coverage };
+    if seed.is_multiple_of(RUIN_ONE_IN) {
+        info!("a new cluster is ruined");
+        let ruined = ruin::run(Dice::new(!seed));
+        outcome.trace ^= ruined.trace();
+        outcome.simulated += ruined.now();
+        outcome.coverage.add_to_this_run(&ruined.checks.coverage);
+    }
+    outcome
 }
 
 fn add_clients(sim: &mut Sim, workload: Workload) {

@@ -7,6 +7,7 @@ use std::time::Duration;
 use hawser_model::{CompactionMarks, Instant, NodeId};
 use hawser_protocol::peer::Message;
 use hawser_protocol::peer::backfill::{Chunk, Provenance, RangeReply, RangeRequest};
+use hawser_replication::LocalReplica;
 use hawser_storage::Priority;
 use slab::Slab;
 
@@ -60,7 +61,8 @@ impl Server {
             && rates.is_turn_for(env, Direction::Serving)
             && let Some(asked) = self.next_to_serve(view, replicas, rates)
         {
-            let Some(hosted) = replicas.get(asked.request.source) else {
+            let source = replicas.get(asked.request.source);
+            let Some(hosted) = source.filter(|it| !is_passed_over(view, &it.replica)) else {
                 asked.reply(env.out, None);
                 continue;
             };
@@ -119,6 +121,13 @@ impl Server {
         });
         self.queue.remove(place?)
     }
+}
+
+/// Whether the replica has committed records that are no part of its partition's log.
+fn is_passed_over(view: &View, replica: &LocalReplica) -> bool {
+    let mut skips =
+        view.cluster.partition(replica.partition).into_iter().flat_map(|it| it.retained_skips());
+    skips.any(|skip| skip.passes_over(replica.log.committed_position()))
 }
 
 impl Asked {

@@ -95,6 +95,7 @@ impl ReplicaManager {
             gaps: reported_gaps(&replica.log),
             producer_state_condition: replica.log.producer_state_condition(),
             reaches_commit_bound: replica.reaches_commit_bound(partition),
+            is_fsynced: replica.log.on_disk().end == replica.log.end(),
         })
     }
 

@@ -74,16 +74,32 @@ pub fn compare(partition: &Partition, environment: &impl Environment) -> Compari
     let is_enough =
         awaited.is_empty() || (compared >= 2 && environment.has_comparison_wait_expired());
     if is_enough && best.state.is_holder() && position >= known_committed {
+        let (id, furthest) = extension_of(position, &reported).unwrap_or((best.id, position));
         // A leader never leaves fewer holders than min ISR, so any that are lacking have lost data.
         let is_proven = compared == partition.holders().count()
             && partition.has_enough_holders()
             && !has_damaged_end(&best)
-            && reported.iter().all(|(_, other)| other.position <= position)
-            && partition.skips.last().is_none_or(|skip| skip.to <= position.end);
-        Comparison::Winner(Winner { id: best.id, position, is_proven })
+            && reported
+                .iter()
+                .all(|(_, it)| it.position <= LogPosition { end: furthest.end, ..position })
+            && partition.skips.last().is_none_or(|skip| skip.to <= furthest.end);
+        Comparison::Winner(Winner { id, position: furthest, is_proven })
     } else if awaited.is_empty() && position < known_committed {
         Comparison::Short { best, end: position.end, committed: known_committed.end }
     } else {
         Comparison::Awaiting(awaited)
     }
+}
+
+/// The replica that goes furthest beyond the best holder, which is at `position`. Its log is a part
+/// of the same leader's or a later one's, so it has every committed record that the holder has. If
+/// the holder's disk went back, it may have more.
+fn extension_of(
+    position: LogPosition,
+    reported: &[(Replica, Report)],
+) -> Option<(ReplicaId, LogPosition)> {
+    let extensions = reported.iter().filter(|(_, it)| {
+        it.complete && it.is_fsynced && it.position > position && it.position.end > position.end
+    });
+    extensions.map(|(replica, it)| (replica.id, it.position)).max_by_key(|it| it.1)
 }

@@ -376,10 +376,12 @@ impl PendingImage {
         let asked = self.cluster.topic(id.topic).expect("the topic is known").settings.min_isr;
         let capped = |partition: &Partition| partition.replication_factor().min(asked.into()) as u8;
         let view = self.view(id);
-        let is_proven = |it: &&Replica| {
-            it.state.is_holder() || view.report(it).is_some_and(|it| it.reaches_commit_bound)
+        let may_lead = |it: &&Replica| {
+            it.state.is_holder()
+                || view.report(it).is_some_and(|it| it.reaches_commit_bound || it.is_fsynced)
         };
-        let proven: Vec<_> = partition.replicas.iter().filter(is_proven).map(|it| it.id).collect();
+        let candidates: Vec<_> =
+            partition.replicas.iter().filter(may_lead).map(|it| it.id).collect();
         rules::review(partition, &view);
         partition.min_isr = capped(partition);
         rules::advance_move(partition, &view);
@@ -390,7 +392,7 @@ impl PendingImage {
         if self.cluster.feature_level() < EVIDENCE_LEVEL {
             (partition.evidence, partition.skips) = (Evidence::default(), Vec::new());
         }
-        let was_holder = |it: &Replica| !it.state.is_holder() || proven.contains(&it.id);
+        let was_holder = |it: &Replica| !it.state.is_holder() || candidates.contains(&it.id);
         assert!(
             partition.replicas.iter().all(was_holder),
             "the rules made a holder: {partition:?}"
@@ -442,9 +444,9 @@ impl Environment for View<'_> {
     }
 
     fn report(&self, replica: &Replica) -> Option<Report> {
-        let &Candidate { position, committed, complete, reaches_commit_bound, .. } =
+        let &Candidate { position, committed, complete, is_fsynced, reaches_commit_bound, .. } =
             self.candidate(replica)?;
-        Some(Report { position, committed, complete, reaches_commit_bound })
+        Some(Report { position, committed, complete, is_fsynced, reaches_commit_bound })
     }
 
     fn has_comparison_wait_expired(&self) -> bool {

@@ -281,6 +281,8 @@ pub struct Candidate {
     /// The replica has the batch that one of the partition's commit bounds names, and so has been
     /// given every committed record.
     pub reaches_commit_bound: bool,
+    /// The replica's disk has all up to `position`.
+    pub is_fsynced: bool,
 }
 
 pub const MOST_REPORTED_GAPS: usize = 1000;
@@ -402,7 +404,7 @@ hawser_format::schema! {
         0 partition: PartitionId, 1 replica_id: ReplicaId, 2 epoch: LeaderEpoch,
         3 position: LogPosition, 4 committed: LogPosition, 5 complete: bool,
         6 gaps: Vec<Range<Offset>>, 7 producer_state_condition: ProducerStateCondition,
-        8 reaches_commit_bound: bool [since 3, ignorable],
+        8 reaches_commit_bound: bool [since 3, ignorable], 9 is_fsynced: bool [since 3, ignorable],
     }
     enum ProducerStateCondition { 0 Intact, 1 Rebuilding, 2 Rebuilt { 0 hidden_transactions: u64 } }
     struct ReplicaReport {

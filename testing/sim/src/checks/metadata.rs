@@ -226,8 +226,10 @@ impl Checks {
             );
         }
         let given_up = self.history(id).and_then(|history| history.given_up);
-        let survivor =
-            after.leader.filter(|_| given_up.is_some() && after.written_off != before.written_off);
+        let survivor = after.leader.filter(|_| {
+            given_up.is_some()
+                && (after.written_off != before.written_off || after.skips != before.skips)
+        });
         // An unclean election starts the move's target afresh.
         if let Some(moving) =
             before.moving.as_ref().filter(|_| after.moving.is_none() && survivor.is_none())

@@ -20,6 +20,8 @@
 //!   One of three goes for good only once the others have joined: an empty one waits for both.
 //!   One of five goes only once the cluster has been founded, which takes them all.
 //!
+//! The runs of `ruin.rs` have no budget, and judge by what the disks still hold.
+//!
 //! A failure or an older disk is forgiven once the replica is in sync again. Corruption may lie
 //! undiscovered for any time, so it is held against a replica for as long as its partition lists
 //! it.

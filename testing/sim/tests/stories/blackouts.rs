@@ -190,23 +190,31 @@ fn a_producer_whose_last_batches_were_skipped_goes_on_but_one_that_skips_a_seque
     assert_eq!(sim.consume(scans), ["first", "next", "next too"]);
 }
 
+/// A and B have lost three records, and go on without C, as the operator has agreed that they may.
+fn with_records_only_on_c(setup: Setup) -> (Sim, PartitionId) {
+    let (mut sim, scans, _) = three_replicas_in(setup);
+    let backups = [A, B].map(|node| back_up_unnoticed(&mut sim, scans, node));
+    // A follower's disk notes each commit with a later batch.
+    for value in ["only", "on", "C"] {
+        sim.write(&Parcel::plain(scans, value));
+    }
+    sim.controller_settings().comparison_wait = Some(seconds(1));
+    sim.kill(A, Blackout);
+    sim.clear_all();
+    for (node, backup) in [A, B].into_iter().zip(&backups) {
+        sim.restore_image(sim.disk_holding(scans, node), backup);
+    }
+    sim.checks.expect_loss_from(scans, Offset::ZERO);
+    start_all_but(&mut sim, C);
+    sim.write(&Parcel::plain(scans, "after the skip"));
+    (sim, scans)
+}
+
 #[test]
 fn a_replica_that_returns_with_a_skipped_commit_is_kept_and_reported_until_it_is_given_up() {
     for is_replaced in [false, true] {
-        let (mut sim, scans, _) = three_replicas_in(Setup { brokers: 4, ..Setup::default() });
+        let (mut sim, scans) = with_records_only_on_c(Setup { brokers: 4, ..Setup::default() });
         let intact = sim.replica_on(scans, C).unwrap();
-        let backups = [A, B].map(|node| back_up_unnoticed(&mut sim, scans, node));
-        sim.write(&Parcel::plain(scans, "only on C"));
-        sim.write(&Parcel::plain(scans, "which knows that it is committed"));
-        sim.controller_settings().comparison_wait = Some(seconds(1));
-        sim.kill(A, Blackout);
-        sim.clear_all();
-        for (node, backup) in [A, B].into_iter().zip(&backups) {
-            sim.restore_image(sim.disk_holding(scans, node), backup);
-        }
-        sim.checks.expect_loss_from(scans, Offset::ZERO);
-        start_all_but(&mut sim, C);
-        sim.write(&Parcel::plain(scans, "after the skip"));
         if is_replaced {
             reassign(&mut sim, scans, [A, B, D]);
             sim.run_until_settled();
@@ -214,11 +222,49 @@ fn a_replica_that_returns_with_a_skipped_commit_is_kept_and_reported_until_it_is
 
         sim.start(C);
         sim.run_for(seconds(5));
-        assert_eq!(sim.checks.durable_end(intact.disk, intact.id), Some(Offset::new(2)));
+        assert_eq!(sim.checks.durable_end(intact.disk, intact.id), Some(Offset::new(3)));
         assert_eq!(status(&mut sim, A).skipped_offsets[0].kept_on, [C]);
 
         assert!(elect_unclean(&mut sim, scans).contains("from offset 0 on are lost"));
         sim.audit();
         assert_eq!(status(&mut sim, A).skipped_offsets[0].kept_on, []);
     }
+}
+
+#[test]
+fn no_replica_is_backfilled_with_the_records_of_one_that_was_passed_over() {
+    let (mut sim, scans) = with_records_only_on_c(short_memory(4));
+    sim.start(C);
+    sim.run_for(seconds(2));
+
+    sim.lose(|packet| is_backfill(packet) && [A, B].contains(&packet.from));
+    reassign(&mut sim, scans, [A, B, D]);
+    sim.run_for(seconds(60));
+    sim.clear_all();
+
+    sim.run_until_settled();
+    [A, B].into_iter().for_each(|node| sim.stop(node));
+    sim.run_until(|sim| sim.leader(scans) == Some(D));
+    assert_eq!(sim.consume(scans), ["after the skip"]);
+}
+
+#[test]
+fn a_replica_that_is_no_holder_is_not_cut_back_to_an_older_one_that_is() {
+    let (mut sim, scans, _) = three_replicas();
+    let disks = [A, B, C].map(|node| sim.disk_holding(scans, node));
+    let backup = back_up_unnoticed(&mut sim, scans, B);
+    sim.write(&Parcel::plain(scans, "kept"));
+    sim.kill(B, PowerLoss);
+    sim.clear_all();
+    let later = sim.back_up(disks[0]);
+    sim.run_for(seconds(5));
+    sim.kill(A, Blackout);
+
+    // The controllers can tell that A's disk went back, but not that B's did.
+    sim.restore_image(disks[0], &later);
+    sim.restore_image(disks[1], &backup);
+    sim.wipe(disks[2]);
+    start_all(&mut sim);
+
+    assert_eq!(sim.consume(scans), ["kept"]);
 }

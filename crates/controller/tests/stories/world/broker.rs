@@ -214,6 +214,7 @@ impl Broker {
                         producer_state_condition: Default::default(),
                         complete,
                         reaches_commit_bound: false,
+                        is_fsynced: true,
                     });
                 }
             }
