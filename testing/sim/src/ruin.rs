@@ -100,8 +100,8 @@ impl Ruin {
                 sim.run_for(millis(200));
                 sim.kill(broker, Death::Crash);
             }
-            0..=1 => self.write(),
-            2..=5 => {
+            0..=2 => self.write(),
+            3..=5 => {
                 _ = sim.operate(Operation::Reassign {
                     partition,
                     brokers,

@@ -10,6 +10,9 @@ use hawser_protocol::kafka::messages::{DeleteRecordsRequest, TopicName};
 use crate::client::{self, Connection};
 use crate::shell::{command, feed, numbers, say};
 
+/// Where a log of a few records goes on after an unclean election.
+const RESUMED_AT: i64 = 11_000_000_000;
+
 fn delete_before(cluster: &Cluster, offset: i64) -> Result<()> {
     let partitions = vec![DeleteRecordsPartition::default().with_offset(offset)];
     let topic = DeleteRecordsTopic::default().with_name(TopicName("scans".into()));
@@ -25,7 +28,7 @@ fn delete_before(cluster: &Cluster, offset: i64) -> Result<()> {
 }
 
 #[test]
-fn records_that_reuse_deleted_offsets_are_kept_until_they_are_deleted_themselves() -> Result<()> {
+fn records_after_an_unclean_election_are_kept_until_they_are_deleted_themselves() -> Result<()> {
     let mut cluster = Cluster::builder().controllers(1).start()?;
     let produce = |cluster: &Cluster, lines| feed(&mut command(cluster, "produce scans"), lines);
     let holds = |cluster: &Cluster, lines: String| {
@@ -49,7 +52,7 @@ fn records_that_reuse_deleted_offsets_are_kept_until_they_are_deleted_themselves
     cluster.up()?;
     holds(&cluster, numbers(102..120))?;
 
-    delete_before(&cluster, 5)?;
+    delete_before(&cluster, RESUMED_AT + 3)?;
     cluster.kill(client::leader(cluster.bootstrap())?)?;
     holds(&cluster, numbers(105..120))?;
     cluster.finish()

@@ -84,11 +84,6 @@ impl Log {
     /// Whether a backfilled chunk may be stored. If so, the caller must send it to the disk after
     /// the changes that this call queues.
     pub fn admit(&mut self, chunk: &Chunk, source: &Provenance) -> bool {
-        // A source that an election has passed over has other records at the skipped offsets.
-        let is_outdated = |it: &Batch| Some(it.header.epoch) < self.epochs.at(it.header.base);
-        if chunk.batches.iter().any(is_outdated) {
-            return false;
-        }
         let (from, earlier) = (chunk.range.start, self.marks());
         match self.compaction.judge(from, &source.marks) {
             Fit::Fits => {}

@@ -1,6 +1,7 @@
 //! Compares the replicas on the stopped brokers' disks with what their leaders last served.
 
 use std::collections::HashMap;
+use std::ops::Range;
 
 use super::facts::{Facts, FinalLog, FinalReplica};
 use crate::history::{Content, Log, Stored};
@@ -85,7 +86,7 @@ fn last_of_each_key(log: &Log) -> HashMap<Option<&str>, &Stored> {
     log.visible().into_iter().map(|stored| (stored.key(), stored)).collect()
 }
 
-/// Offsets rise, and only compaction leaves gaps in them. Leader epochs never fall.
+/// Offsets rise, and only compaction or a skip leaves gaps in them. Leader epochs never fall.
 fn misshapen(may_compact: bool, log: &Log) -> Option<String> {
     let is_disordered = |pair: &&[Stored]| {
         pair[0].offset >= pair[1].offset || pair[0].leader_epoch > pair[1].leader_epoch
@@ -93,8 +94,18 @@ fn misshapen(may_compact: bool, log: &Log) -> Option<String> {
     if let Some(pair) = log.records.windows(2).find(is_disordered) {
         return Some(format!("{:?} is followed by {:?}", pair[0], pair[1]));
     }
-    let gap = (log.start..log.end).find(|&offset| log.at(offset).is_none());
-    gap.filter(|_| !may_compact).map(|offset| format!("offset {offset} is missing"))
+    let offsets = || log.within(log.start..log.end).iter().map(|stored| stored.offset);
+    let due = std::iter::once(log.start).chain(offsets().map(|offset| offset + 1));
+    let mut gaps = due.zip(offsets().chain([log.end])).filter(|(due, next)| due < next);
+    let gap = gaps.find(|&(due, next)| !is_skip(due..next, due == log.start));
+    gap.filter(|_| !may_compact).map(|(offset, _)| format!("offset {offset} is missing"))
+}
+
+/// A leader skips at least ten billion offsets, and resumes at a whole billion. The log start offset
+/// may lie anywhere among them.
+fn is_skip(gap: Range<i64>, is_at_start: bool) -> bool {
+    const BILLION: i64 = 1_000_000_000;
+    gap.end % BILLION == 0 && (is_at_start || gap.end - gap.start >= 10 * BILLION)
 }
 
 fn difference(may_delete: bool, served: &Log, replica: &Log) -> Option<String> {

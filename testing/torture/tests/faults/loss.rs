@@ -96,7 +96,7 @@ fn a_broker_with_older_disks_waits_for_those_that_outlive_their_disks_and_rememb
         trial.progress()?;
         failures.iter().try_for_each(|failure| trial.inject(failure))?;
         trial.lift(&rewind)?;
-        // Longer than the controller waits for a failed disk whose broker lives on.
+        // No length of time makes a failed disk count as gone.
         trial.outage(seconds(8))?;
         failures.iter().try_for_each(|failure| trial.lift(failure))
     })
@@ -136,7 +136,7 @@ fn an_empty_replica_and_one_that_fell_behind_wait_for_the_one_that_has_it_all() 
         trial.inject(&empty)?;
         trial.lift(&behind)?;
         trial.lift(&empty)?;
-        // Longer than the controller waits for a replica that it could do without.
+        // No length of time makes the controller do without it.
         trial.outage(seconds(35))?;
         trial.lift(&whole)
     })
