@@ -34,7 +34,8 @@ pub struct Segment {
     pub batch_bytes: u64,
     /// The greatest timestamp of any record.
     pub greatest_time: Timestamp,
-    /// The same, but a batch without timestamps counts with the time of its append.
+    /// The same, but a batch without timestamps counts with the time of its append. Only a build of
+    /// feature level 2 reads it.
     pub greatest_known_time: Timestamp,
     /// When the first batch was appended, by the cluster time and not by its records' timestamps.
     pub first_appended_at: Timestamp,

@@ -147,11 +147,15 @@ fn recover(sim: &mut Sim, storm: &mut Storm, goal: impl Fn(&mut Sim) -> Result<(
 
 /// Keeping everything would pass every other check.
 fn see_records_expire(sim: &mut Sim, storm: &mut Storm) {
-    sim.nodes().for_each(|node| sim.skew_clock(node, 0));
-    let (began, mut due) = (sim.now(), sim.checks.due_within(LONGEST_AWAITED_RETENTION));
+    let (mut began, mut due) = (sim.now(), sim.checks.due_within(LONGEST_AWAITED_RETENTION));
     while !due.is_empty() {
         sim.run_for(millis(500));
         storm.mend(sim);
+        // Clocks that are behind keep records for longer, and one may still jump after the storm.
+        for node in Vec::from_iter(sim.checks.time.nodes_with_wrong_clocks()) {
+            sim.skew_clock(node, 0);
+            began = sim.now();
+        }
         due.retain(|&(id, retention, end)| {
             let start = sim.cluster().partition(id).map_or(end, |it| it.start.offset);
             let is_in_time = sim.now() - began <= retention + MOST_EXPIRY_DELAY;

@@ -163,7 +163,7 @@ impl Ages {
         let (age, stamp) = (age.saturating_add(Duration::from_millis(1)), segment.last_appended_at);
         let by_append = self.until(age, stamp, segment);
         let at_most = self.until(age.saturating_add(MOST_TIMESTAMP_LEAD), stamp, segment);
-        let by_date = age.saturating_sub(self.now.earliest_wall - segment.greatest_known_time);
+        let by_date = age.saturating_sub(self.now.earliest_wall - segment.greatest_time);
         match follows_gap {
             true => at_most,
             false => by_append.max(by_date.min(at_most).min(DATE_CHECK_INTERVAL)),

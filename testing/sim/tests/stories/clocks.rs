@@ -370,3 +370,14 @@ fn what_a_leader_writes_as_it_wakes_from_a_suspension_is_kept_for_its_whole_rete
 
     expires_after(&mut sim, scans, seconds(16), seconds(6));
 }
+
+#[test]
+fn a_record_without_a_timestamp_expires_on_time_although_all_clocks_are_behind() {
+    let mut sim = Sim::with(Setup::default());
+    let scans = sim.create_partition_with([A, B, C], &[("retention.ms", "10000")]);
+    skew_all(&mut sim, -DAY_MS);
+    let batch = Builder::new().record(Timestamp::new(-1), None, Some(b"parcel-17")).finish();
+    sim.write(&Parcel::of(scans, batch));
+
+    expires_after(&mut sim, scans, seconds(9), seconds(4));
+}
