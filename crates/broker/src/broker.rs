@@ -174,7 +174,7 @@ impl Broker {
         self.shared.controller.release_answers(&self.shared.view, &mut self.shared.out);
         self.resume_waiters();
         self.shared.controller.tick(&self.shared.view, &mut self.shared.out);
-        self.coordinators.tick();
+        self.coordinators.tick(&mut self.shared.env(), &self.replicas);
     }
 
     /// Works out the consequences of the step's events, and repeats until there are no more.

@@ -6,8 +6,10 @@
 //! are *deferred*: the shard keeps a ticket for them and replies later.
 
 mod add_partitions;
+mod late_commits;
 mod late_writes;
 mod markers;
+mod orphans;
 mod outputs;
 mod pings;
 mod replay;
@@ -27,9 +29,11 @@ use crate::replica_manager::ReplicaManager;
 use crate::waiter::{CoordinatorTask, InternalTopic, Outcome, RequestItem, Waiter};
 use add_partitions::PartitionAdds;
 pub use add_partitions::Writer;
+pub use late_commits::LateCommits;
 pub use late_writes::Contents;
 use late_writes::LateWrites;
 use markers::Markers;
+use orphans::Orphans;
 use outputs::Outputs;
 use pings::Pings;
 pub use shard::Intent;
@@ -42,6 +46,8 @@ pub struct Coordinators {
     producer_ids: ProducerIds,
     partition_adds: PartitionAdds,
     markers: Markers,
+    late_commits: LateCommits,
+    orphans: Orphans,
     pings: Pings,
     needs_review: bool,
     last_ticket: u64,
@@ -72,7 +78,8 @@ impl Coordinator for Transactions {
 
 impl Coordinators {
     pub fn new(key: ProducerIdKey) -> Self {
-        let (shards, outputs, partition_adds, markers, pings) = Default::default();
+        let (shards, outputs, partition_adds, markers, late_commits, orphans, pings) =
+            Default::default();
         let producer_ids = ProducerIds::new(key);
         Self {
             shards,
@@ -80,6 +87,8 @@ impl Coordinators {
             producer_ids,
             partition_adds,
             markers,
+            late_commits,
+            orphans,
             pings,
             needs_review: false,
             last_ticket: 0,
@@ -139,10 +148,22 @@ impl Coordinators {
         waiter: Waiter,
         act: impl FnOnce(&mut M, &mut Context, Ticket),
     ) {
+        let index = coordinating_partition::<M>(env.view, key).map(|partition| partition.index);
+        self.defer(env, replicas, index, waiter, act);
+    }
+
+    fn defer<M: Coordinator>(
+        &mut self,
+        env: &mut Env,
+        replicas: &mut ReplicaManager,
+        index: Result<u32, ErrorCode>,
+        waiter: Waiter,
+        act: impl FnOnce(&mut M, &mut Context, Ticket),
+    ) {
         let ticket = Ticket(self.last_ticket + 1);
         let (shards, host) = &mut self.split(replicas);
-        let shard = coordinating_partition::<M>(env.view, key).and_then(|partition| {
-            M::shards(shards).serving(env.view, host.replicas, partition.index, Intent::Write)
+        let shard = index.and_then(|index| {
+            M::shards(shards).serving(env.view, host.replicas, index, Intent::Write)
         });
         match shard {
             Ok(shard) => shard.run_deferred(env, host, ticket, waiter, act),
@@ -184,6 +205,10 @@ impl Coordinators {
         self.partition_adds.request(env, replicas.replicas(), writer, partition, waiter);
     }
 
+    pub fn late_commits(&mut self) -> &mut LateCommits {
+        &mut self.late_commits
+    }
+
     pub fn late_writes(&mut self) -> &mut LateWrites {
         &mut self.markers.late_writes
     }
@@ -223,6 +248,21 @@ impl Coordinators {
             Message::WriteMarker(delivery) => {
                 self.markers.take_delivery(env, replicas, &mut self.shards.groups, from, delivery);
             }
+            Message::FindUnfinished(id, index, producers) => {
+                let task = CoordinatorTask::AnswerSearch { to: from, id: (id, index).into() };
+                let find = |it: &mut Transactions, context: &mut Context, ticket| {
+                    it.find_unfinished(context, ticket, &producers)
+                };
+                self.defer(env, replicas, Ok(index), task.into(), find);
+            }
+            Message::Unfinished(id, index, producers) => {
+                let found =
+                    self.orphans.take_answer(env.view, replicas.replicas(), (id, index), producers);
+                for (partition, marker) in found {
+                    tracing::warn!(%partition, producer = %marker.producer.id, "aborting a transaction whose coordinator lost its record in an unclean election");
+                    self.append_marker(env, replicas, partition, marker, Waiter::Nobody);
+                }
+            }
             Message::MarkerWritten(receipt) => {
                 // If this broker no longer coordinates the transaction, its successor starts over.
                 let partition =
@@ -260,6 +300,7 @@ impl Coordinators {
                 self.markers.note(env.out, key, place, outcome)
             }
             CoordinatorTask::RepeatAdd { serial } => self.partition_adds.repeat(env, serial),
+            CoordinatorTask::AnswerSearch { to, id } => orphans::answer(env.out, to, *id, outcome),
             CoordinatorTask::EndPing(node) => self.pings.end(env.out, node),
             CoordinatorTask::AdmitWrite => self.partition_adds.admit_next(env, replicas.replicas()),
             CoordinatorTask::AnswerAdd { to, id } => {
@@ -270,7 +311,8 @@ impl Coordinators {
 
     /// Has the shards reviewed on every tick, because a leader can be deposed, or lose its disk,
     /// without any change in the metadata.
-    pub fn tick(&mut self) {
+    pub fn tick(&mut self, env: &mut Env, replicas: &ReplicaManager) {
+        self.orphans.tick(env, replicas.replicas());
         self.needs_review |= !self.shards.groups.is_empty() || !self.shards.transactions.is_empty();
     }
 

@@ -222,7 +222,7 @@ fn handle(
             respond(membership::consumer_heartbeat(cx, &rights, sender.client, header, it))
         }
         OffsetCommit(it) => {
-            offset_commit::handle(cx, &rights, version, it).map(Waiting::OffsetCommit)
+            offset_commit::handle(cx, source, &rights, version, it).map(Waiting::OffsetCommit)
         }
         OffsetFetch(it) => offset_fetch::handle(cx, &rights, version, it).map(Waiting::OffsetFetch),
         OffsetDelete(it) => respond(group_admin::delete_offsets(cx, &rights, it)),

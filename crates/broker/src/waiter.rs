@@ -101,6 +101,11 @@ pub enum CoordinatorTask {
         to: NodeId,
         id: AskId,
     },
+    /// Tells a leader which of its overdue transactions the coordinator of this partition knows.
+    AnswerSearch {
+        to: NodeId,
+        id: Box<(AskId, u32)>,
+    },
     /// Stops waiting for this broker to answer a ping.
     EndPing(NodeId),
 }

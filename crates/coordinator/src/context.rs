@@ -40,6 +40,8 @@ pub enum Reply {
     Joined(JoinGroupResponse),
     Synced(SyncGroupResponse),
     Granted(Granted),
+    /// Those of the producers asked about whose transaction is open, or still awaits a marker.
+    Unfinished(Vec<ProducerId>),
     Refused(ErrorCode),
 }
 

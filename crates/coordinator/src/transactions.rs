@@ -20,7 +20,7 @@ pub use state::Call;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hawser_model::Instant;
+use hawser_model::{Instant, ProducerId};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::transaction::Delivery;
 
@@ -80,6 +80,16 @@ impl Transactions {
         let transaction = self.ids.entry(id).or_insert(new);
         transaction.save(context, &mut self.shared);
         Reply::Granted(transaction.state().granted())
+    }
+
+    /// Replies with those of these producers whose transaction is open, or still awaits a marker.
+    pub fn find_unfinished(&self, context: &mut Context, ticket: Ticket, asked: &[ProducerId]) {
+        let asked = BTreeSet::from_iter(asked);
+        let states = self.ids.values().map(Transaction::state);
+        let unfinished = states.filter(|state| state.unfinished().is_some());
+        let producers = unfinished.map(|it| it.marker().map_or(it.producer, |it| it.producer).id);
+        let found = producers.filter(|id| asked.contains(id)).collect();
+        context.out.replies.push((ticket, Reply::Unfinished(found)));
     }
 
     /// The leaders of these partitions have committed a transaction's marker.

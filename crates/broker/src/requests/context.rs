@@ -18,7 +18,7 @@ use hawser_protocol::kafka::{ErrorCode, Response, TopicRef};
 use hawser_protocol::peer::admin::{self, DeletionReason};
 use hawser_protocol::peer::transaction::Marker;
 
-use crate::coordinators::{self, Contents, Coordinator, Coordinators, Intent, Writer};
+use crate::coordinators::{self, Contents, Coordinator, Coordinators, Intent, LateCommits, Writer};
 use crate::disks::{Disks, Query};
 use crate::env::Env;
 use crate::outbox::Outbox;
@@ -280,6 +280,10 @@ impl Context<'_> {
             partition,
             waiter,
         );
+    }
+
+    pub fn late_commits(&mut self) -> &mut LateCommits {
+        self.coordinators.late_commits()
     }
 
     /// Refuses a transaction's write if it may have been sent for an earlier transaction. It must

@@ -59,7 +59,9 @@ impl Member {
             (_, Reply::Refused(code)) => {
                 respond(SyncGroupResponse::default().with_error_code(code.code()))
             }
-            (_, Reply::Granted(_)) => unreachable!("only a transaction coordinator grants"),
+            (_, Reply::Granted(_) | Reply::Unfinished(_)) => {
+                unreachable!("only a transaction coordinator replies so")
+            }
         }
     }
 }

@@ -105,6 +105,7 @@ fn committed(view: &View, offset: i64, epoch: i32, metadata: Option<&StrBytes>) 
 
 pub fn handle(
     cx: &mut Context,
+    source: Source,
     rights: &Rights,
     version: i16,
     request: OffsetCommitRequest,
@@ -136,7 +137,14 @@ pub fn handle(
         by: Committer::Client { version },
         offsets: offsets.valid,
     };
+    let (group, member) = (commit.group, commit.member);
+    if offsets.permitted.is_ok() && cx.late_commits().may_be_late(group, member, source) {
+        return respond(Response::HangUp);
+    }
     let stored = offsets.permitted.and_then(|()| store(cx, commit));
+    if stored.is_ok() {
+        cx.late_commits().note(group, member, source);
+    }
     cx.complete(OffsetCommit { response, stored, joining: None }, OffsetCommit::into_response)
 }
 

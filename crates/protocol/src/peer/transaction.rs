@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use hawser_model::{PartitionId, ProducerIdentity, TransactionSerial};
+use hawser_model::{PartitionId, ProducerId, ProducerIdentity, TransactionSerial};
 use serde::{Deserialize, Serialize};
 
 use super::control::AskId;
@@ -23,6 +23,11 @@ pub enum Message {
     WriteMarker(Delivery),
     /// The answer: it names those of the partitions that have committed the marker.
     MarkerWritten(Delivery),
+    /// From a leader with overdue transactions, to the coordinator of this partition of
+    /// `__transaction_state`: asks which of these producers have a transaction that it has yet to end.
+    FindUnfinished(AskId, u32, Vec<ProducerId>),
+    /// The answer: those that have.
+    Unfinished(AskId, u32, Vec<ProducerId>),
 }
 
 #[derive(Clone, Debug)]
@@ -79,6 +84,8 @@ hawser_format::schema! {
         1 PartitionsAdded(id: AskId, value: Result<TransactionSerial, i16>),
         2 WriteMarker(delivery: Delivery),
         3 MarkerWritten(delivery: Delivery),
+        4 FindUnfinished(id: AskId, index: u32, producers: Vec<ProducerId>) [since 3],
+        5 Unfinished(id: AskId, index: u32, producers: Vec<ProducerId>) [since 3],
     }
     struct AddPartitions {
         0 transactional_id: Arc<str>, 1 producer: ProducerIdentity, 2 protocol: Protocol,

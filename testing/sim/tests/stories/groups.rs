@@ -96,6 +96,28 @@ fn a_deposed_coordinator_neither_tells_an_old_offset_nor_takes_a_new_one() {
 }
 
 #[test]
+fn a_members_late_commit_does_not_set_its_offset_back() {
+    let (mut sim, scans, _, coordinator) = billing();
+    let target = sim.target(scans);
+    let join = ConsumerGroupHeartbeatRequest::default()
+        .with_group_id(GROUP.into())
+        .with_member_id("member".into())
+        .with_subscribed_topic_names(Some(vec![target.topic.clone()]))
+        .with_rebalance_timeout_ms(1000)
+        .with_topic_partitions(Some(Vec::new()));
+    let epoch = sim.request(coordinator, &join, 1).unwrap().member_epoch;
+    let [late, latest] = [73, 101].map(|offset| {
+        let commit = requests::offset_commit(&GROUP, &target, offset);
+        commit.with_member_id("member".into()).with_generation_id_or_member_epoch(epoch)
+    });
+    let abandoned = sim.open(coordinator);
+    sim.request(coordinator, &latest, 9).unwrap();
+
+    assert_eq!(sim.request_on(&abandoned, &late, 9).err(), Some(ErrorCode::NetworkException));
+    assert_eq!(fetch_offset(&mut sim, coordinator, scans), Ok(101));
+}
+
+#[test]
 fn an_offset_that_is_not_yet_committed_is_not_told() {
     let (mut sim, scans, _, coordinator) = billing();
     commit_offset(&mut sim, coordinator, scans, 10).unwrap();

@@ -171,7 +171,7 @@ impl Truck {
     }
 }
 
-fn is_marker(packet: &Packet) -> bool {
+pub fn is_marker(packet: &Packet) -> bool {
     matches!(packet.message, Some(Message::Transaction(transaction::Message::WriteMarker(_))))
 }
 

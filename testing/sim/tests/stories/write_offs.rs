@@ -13,7 +13,7 @@ use hawser_storage::fs::FileSystem;
 
 use crate::groups::{coordinate, fetch_offset};
 use crate::stage::*;
-use crate::transactions::Truck;
+use crate::transactions::{Truck, is_marker};
 use crate::unclean::elect_unclean;
 
 /// Every batch goes to a segment, and a transaction outlasts an unclean election.
@@ -266,6 +266,37 @@ fn a_transactional_id_works_again_after_its_coordinator_has_lost_its_latest_stat
         truck.end(&mut sim, Commit).unwrap();
         assert_eq!(truck.bounds(&mut sim), [12, 12]);
     }
+}
+
+#[test]
+fn a_transaction_that_its_coordinator_has_lost_is_aborted_and_one_with_a_late_marker_is_not() {
+    let mut setup = crate::groups::setup();
+    setup.brokers = 6;
+    let mut sim = Sim::with(setup);
+    let [log, offsets] = [Topic::TRANSACTIONS, Topic::GROUPS].map(|it| coordinate(&mut sim, it));
+    let unharmed = [D, E, NodeId::new(6)];
+    reassign(&mut sim, log, [A, B, C]);
+    reassign(&mut sim, offsets, unharmed);
+    let [scans, invoices] = [(); 2].map(|()| sim.create_partition(unharmed));
+    sim.run_until_settled();
+    let mut lost = Truck::new(&mut sim, "lost", Protocol::V2, scans);
+    lose_follower(&mut sim, log, C);
+    lost.write(&mut sim, "forgotten").unwrap();
+    lost.commit_offset(&mut sim, offsets, 17);
+    elect_the_stale_replica(&mut sim, log);
+
+    let mut slow = Truck::new(&mut sim, "slow", Protocol::V2, invoices);
+    slow.write(&mut sim, "committed").unwrap();
+    let delay = sim.lose(is_marker);
+    slow.end(&mut sim, Commit).unwrap();
+    sim.run_for(seconds(55));
+
+    assert_eq!(lost.bounds(&mut sim), [2, 2]);
+    let coordinator = sim.leader(offsets).unwrap();
+    assert_eq!(crate::groups::fetch_offset(&mut sim, coordinator, scans), Ok(-1));
+    assert_eq!(slow.bounds(&mut sim), [0, 1]);
+    sim.clear(delay);
+    assert_eq!(slow.bounds(&mut sim), [2, 2]);
 }
 
 #[test]

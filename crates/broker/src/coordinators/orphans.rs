@@ -1,0 +1,137 @@
+//! Aborts the transactions that no coordinator will ever end, because an unclean election in
+//! `__transaction_state` has lost their records.
+//!
+//! A partition does not know a producer's transactional id, so its leader asks every coordinator. It
+//! does so only in a cluster that has had such a loss, and only about transactions that should be
+//! long over.
+//!
+//! # Invariant
+//!
+//! A transaction is aborted here only if it was open before the question was sent, is still open,
+//! and every coordinator has answered that its producer has nothing unfinished. A coordinator knows
+//! a transaction before any partition does, and until each has committed its marker. So one whose
+//! commit is only delayed is never aborted.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use hawser_coordinator::Reply;
+use hawser_format::FeatureLevel;
+use hawser_model::metadata::Topic;
+use hawser_model::{
+    Instant, LeaderEpoch, NodeId, PartitionId, ProducerId, ProducerIdentity, ReplicaId,
+};
+use hawser_protocol::batch;
+use hawser_protocol::peer::control::AskId;
+use hawser_protocol::peer::transaction::{Marker, Message};
+
+use crate::env::Env;
+use crate::outbox::Outbox;
+use crate::replicas::{Leading, Replicas};
+use crate::view::View;
+use crate::waiter::Outcome;
+
+const SINCE: FeatureLevel = FeatureLevel::new(3);
+const SEARCH_INTERVAL: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub struct Orphans {
+    next_search: Instant,
+    serial: u64,
+    /// The overdue transactions that no coordinator has claimed so far.
+    suspects: Vec<Suspect>,
+    /// The partitions of `__transaction_state` whose coordinators have yet to answer.
+    unanswered: BTreeSet<u32>,
+}
+
+#[derive(PartialEq, Eq)]
+struct Suspect {
+    partition: PartitionId,
+    leader: (ReplicaId, LeaderEpoch),
+    /// What would abort it. Its serial is that of the producer's last marker, so it also tells this
+    /// transaction from the next.
+    marker: Marker,
+}
+
+impl Orphans {
+    /// Begins a search if one is due, and gives up the last if that is still unanswered.
+    pub fn tick(&mut self, env: &mut Env, replicas: &Replicas) {
+        let view = env.view;
+        if view.now() < self.next_search || view.cluster.feature_level() < SINCE {
+            return;
+        }
+        self.next_search = view.now() + SEARCH_INTERVAL;
+        let Some(topic) = view.cluster.topic_named(Topic::TRANSACTIONS) else { return };
+        if topic.partitions.iter().all(|partition| partition.losses().next().is_none()) {
+            return;
+        }
+        let open = replicas.all().flat_map(|replica| {
+            let open = replica.log.producer_state().transactions.open();
+            open.map(|(producer, _)| (replica.partition, producer))
+        });
+        self.suspects = open.filter_map(|(id, it)| overdue(view, replicas, id, it)).collect();
+        self.serial += 1;
+        self.unanswered = topic.partitions().map(|(id, _)| id.index).collect();
+        let producers = Vec::from_iter(self.suspects.iter().map(|it| it.marker.producer.id));
+        for (id, _) in topic.partitions().filter(|_| !producers.is_empty()) {
+            let ask = AskId { boot: view.config.boot, serial: self.serial };
+            if let Some(node) = view.leader_of(id) {
+                env.out
+                    .send(node, Message::FindUnfinished(ask, id.index, producers.clone()).into());
+            }
+        }
+    }
+
+    /// Returns the markers to append, once every coordinator has answered.
+    pub fn take_answer(
+        &mut self,
+        view: &View,
+        replicas: &Replicas,
+        (id, index): (AskId, u32),
+        unfinished: Vec<ProducerId>,
+    ) -> Vec<(PartitionId, Marker)> {
+        if id != (AskId { boot: view.config.boot, serial: self.serial }) {
+            return Vec::new();
+        }
+        let unfinished = BTreeSet::from_iter(unfinished);
+        self.suspects.retain(|it| !unfinished.contains(&it.marker.producer.id));
+        self.unanswered.remove(&index);
+        if !self.unanswered.is_empty() {
+            return Vec::new();
+        }
+        let is_unchanged = |it: &Suspect| {
+            overdue(view, replicas, it.partition, it.marker.producer.id).as_ref() == Some(it)
+        };
+        self.suspects.drain(..).filter(is_unchanged).map(|it| (it.partition, it.marker)).collect()
+    }
+}
+
+/// The producer's open transaction in a partition that this broker leads, if its last write there is
+/// older than any transaction may be.
+fn overdue(
+    view: &View,
+    replicas: &Replicas,
+    partition: PartitionId,
+    id: ProducerId,
+) -> Option<Suspect> {
+    let Leading { replica_id, leader, log, .. } =
+        replicas.leading(view.config.id, view.cluster.partition(partition)?).ok()?;
+    let known = log.producer(id).filter(|_| log.in_transaction(id))?;
+    let longest = view.config.settings.coordinator.max_transaction_timeout;
+    let marker = Marker {
+        producer: ProducerIdentity { id, epoch: known.epoch },
+        serial: known.last_marker().unwrap_or_default(),
+        outcome: batch::Outcome::Abort,
+    };
+    let suspect = Suspect { partition, leader: (replica_id, leader.epoch()), marker };
+    (view.clock.cluster_now().age_of(known.last_seen) > longest).then_some(suspect)
+}
+
+/// Sends a coordinator's reply to the leader that asked. After a failure the leader asks again.
+pub fn answer(out: &mut Outbox, to: NodeId, (id, index): (AskId, u32), outcome: Outcome) {
+    if let Outcome::Replied(reply) = outcome
+        && let Reply::Unfinished(producers) = *reply
+    {
+        out.send(to, Message::Unfinished(id, index, producers).into());
+    }
+}
