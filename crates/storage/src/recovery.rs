@@ -24,7 +24,7 @@ use crate::commits::{Commits, Request};
 use crate::disk_format::DiskFormat;
 use crate::files::Files;
 use crate::folder::{Folder, Label};
-use crate::fs::{Access, BadSectorFileSystem, Claim, FileSystem};
+use crate::fs::{Access, BLOCK_BYTES, BadSectorFileSystem, Claim, FileSystem, if_found};
 use crate::journal::mending::mend;
 use crate::journal::replay::{Ending, Replay};
 use crate::journal::{Indexes, OpenFile, keep_standby};
@@ -147,11 +147,10 @@ fn load(fs: &dyn FileSystem, owner: &Owner) -> Result<Option<Loaded>, OpenError>
 fn label(fs: &Arc<dyn FileSystem>, label: Label, options: &Options) -> Result<Loaded, OpenError> {
     let folder = Folder::new(fs.clone(), label, DiskFormat::default());
     // An earlier attempt may have come as far as the first journal file.
-    if folder
-        .list()?
-        .iter()
-        .any(|name| ![Name::Journal(JournalId(0)), Name::Outline(JournalId(0))].contains(name))
-    {
+    let first = [Name::Journal(JournalId(0)), Name::Outline(JournalId(0))];
+    let journal = if_found(fs.read(&first[0].to_string()))?.unwrap_or_default();
+    let is_written = journal.iter().skip(BLOCK_BYTES).any(|&byte| byte != 0);
+    if is_written || folder.list()?.iter().any(|name| !first.contains(name)) {
         let advice = "it holds data but no checkpoint; empty it to use it as a new disk";
         return Err(OpenError::Failed(advice.into()));
     }

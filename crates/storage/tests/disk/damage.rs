@@ -154,6 +154,16 @@ fn a_segment_that_only_a_lost_part_of_the_journal_named_is_set_aside() {
 }
 
 #[test]
+fn a_disk_that_has_only_its_first_journal_file_left_is_not_taken_for_a_new_one() {
+    let mut rig = Rig::new();
+    rig.append(0..10);
+    rig.files("").iter().filter(|it| !it.ends_with(".journal")).for_each(|it| rig.remove(it));
+
+    assert!(rig.try_restart().is_err());
+    assert_eq!(salvage(&rig), batches(0..10));
+}
+
+#[test]
 fn after_any_damage_a_disk_serves_nothing_wrong_and_every_intact_batch_can_be_salvaged() {
     for_each_seed(|seed| {
         let random = &mut SmallRng::seed_from_u64(seed);

@@ -1,0 +1,12 @@
+# A reader sees the rest of a committed transaction of which a batch was given up
+
+Open. A wrong answer. What is left of the review's K9.
+
+**How it shows.** Two disks are lost, and a batch of a committed transaction is damaged in more than one bit on the third. Once an operator has given it up,
+a `read_committed` consumer gets the transaction's other records. One flipped bit no longer does this, since it is corrected.
+
+**Cause.** Readers pass over a range that was given up, and nothing records which transaction it belonged to.
+
+**Fix.** None has been built. The survivor would read its headers back before the election, and report the producer and the first and last offset of each transaction that
+has a batch in a gap. The write-off would keep those, and `read_committed` fetches would leave the batches out. That cannot make the transaction whole or absent in its other partitions,
+whose records may have been read long ago. It also withholds intact, acknowledged records, which `a_corrupt_batch_at_any_position_costs_only_itself` demands, so the operator should be the one to choose.
