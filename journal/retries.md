@@ -33,3 +33,17 @@ read can ask for as much work. The search reads at the priority of backfill, a f
 
 Appending any other batch under a used sequence would let KafkaJS go on at once. It would also double records for sarama, which can pack a retry into
 a batch of another size. So the first such batch is refused, which makes sarama take a new epoch, and only a second one is believed.
+
+## Expired producers
+
+A partition can never know that a producer is gone for good, so it forgets none. Once 8,192 have expired they are written to disk as one *page*, and
+memory keeps four bytes of each. A Bloom filter would have been smaller, but it fills up, and then every newcomer costs a read. The four bytes
+still grow without bound, by a thirtieth of what the table did. A sorted file that storage merges would end that, and could take idle producers too.
+
+A returning producer gets one retriable error while its page is read. Holding its request would let its next batch overtake. What is read stays in the
+leader's cache and never enters the producer state, so followers need no disk to apply a batch.
+
+Each replica archives at its own pace, so one replica's page cannot repair another's. Each page is therefore written to two files. A follower that is
+sent the whole producer state gets the leader's pages first, in place of its own.
+
+Transactional producers are not archived, because a marker is checked in the step in which it arrives. Their ids last as long as their transactional ids, so they are few.

@@ -6,8 +6,8 @@ Fixed. Lost data. The review's K10.
 
 **Cause.** The fingerprint was XXH64, seeded with the public id. Nothing tied an id to a user.
 
-**Fix.** The fingerprint is keyed with a secret in the metadata, and a partition knows an idempotent producer by a keyed hash of its id and user. See [the design](../retries.md).
+**Fix.** The fingerprint is keyed with a secret in the metadata, and a partition knows an idempotent producer by a keyed hash of its id and user. A write into an open transaction must come under the transactional id that the coordinator has vouched for; before, any would do. See [the design](../retries.md).
 
 **Cost.** A metadata record at level 3, and no protection below it. Every idempotent batch is also hashed with SHA-256, which was not measured. With logins, `DescribeProducers` lists the hashed ids.
 
-**Tests.** `a_user_can_neither_fence_anothers_producer_nor_use_up_its_sequence` and `batches_that_were_made_to_collide_are_told_apart_under_the_secret`. Both fail with the binding and the key taken out.
+**Tests.** `a_user_can_neither_fence_anothers_producer_nor_use_up_its_sequence`, `a_user_cannot_write_into_anothers_open_transaction` and `batches_that_were_made_to_collide_are_told_apart_under_the_secret`. They fail with those checks and the key taken out.

@@ -61,8 +61,8 @@ pub struct Settings {
     pub tail_bytes: usize,
     /// How long a producer may be silent in a partition before it counts as expired there.
     pub producer_expiry: Duration,
-    /// How many expired producers keep their whole state in each partition. Only tests change it.
-    pub expired_producers: usize,
+    /// How many expired producers go to disk together, as one page. Only tests change it.
+    pub page_producers: usize,
     /// How many bytes a replica may append before its producer state is saved again. This bounds
     /// the replay during recovery.
     pub replay_bytes: u64,
@@ -73,12 +73,16 @@ pub struct Settings {
     pub coordinator: hawser_coordinator::Settings,
 }
 
+/// How many expired producers a partition keeps whole in memory, of those that cannot go to disk.
+const UNARCHIVED_PRODUCERS: usize = 1 << 17;
+
 impl Settings {
     pub(crate) fn log_limits(&self) -> Limits {
         Limits {
             replay_bytes: self.replay_bytes,
             producer_expiry: self.producer_expiry,
-            expired_producers: self.expired_producers,
+            expired_producers: UNARCHIVED_PRODUCERS,
+            page_producers: self.page_producers,
             piece_entries: self.piece_entries,
         }
     }
@@ -92,7 +96,7 @@ impl Default for Settings {
             stall_timeout: Duration::from_millis(1200),
             tail_bytes: 64 << 20,
             producer_expiry: Duration::from_secs(24 * 3600),
-            expired_producers: 1 << 17,
+            page_producers: 8192,
             replay_bytes: 1 << 20,
             backfill_chunk_bytes: 8 << 20,
             piece_entries: 8192,

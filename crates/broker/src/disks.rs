@@ -227,6 +227,15 @@ impl Disks {
         self.command(hosted.slot, command);
     }
 
+    /// The wait ends with `Outcome::ReadPage` or `Outcome::ReadFailed`.
+    pub fn read_page(&mut self, env: &mut Env, hosted: &Hosted, number: u32, waiter: Waiter) {
+        if self.get(hosted.slot).are_reads_hung(env.view) {
+            return env.out.wake(waiter, Outcome::ReadFailed(ReadError::Missing));
+        }
+        let (id, replica_id) = (self.get_mut(hosted.slot).begin_read(waiter), hosted.replica.id);
+        self.command(hosted.slot, Command::ReadPage { id, replica_id, number });
+    }
+
     /// The part of the range that the replica's disk can be asked for.
     pub fn readable<'a>(
         &self,

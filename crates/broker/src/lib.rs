@@ -33,6 +33,7 @@ mod env;
 mod event;
 #[cfg(test)]
 mod fixtures;
+mod generations;
 mod group_lag;
 mod lifecycle;
 mod log_start;

@@ -10,6 +10,7 @@
 
 mod assigning;
 mod disk_events;
+mod paging;
 mod passed_over;
 mod reports;
 mod scanning;
@@ -20,7 +21,9 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use hawser_model::{Compaction, Instant, NodeId, Offset, PartitionId, ReplicaId, Timestamp};
+use hawser_model::{
+    Compaction, Instant, NodeId, Offset, PartitionId, ProducerId, ReplicaId, Timestamp,
+};
 use hawser_protocol::batch::Submitted;
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::Message;
@@ -117,6 +120,13 @@ impl ReplicaManager {
                 env.out.wake(waiter, Outcome::Committed(Ok(())))
             }
             Some(it) => it.waits.add(&it.replica.log, last, env.view.now(), timeout, waiter),
+        }
+    }
+
+    /// Begins to look a producer up in a page of the replica's archive.
+    pub fn want_archived(&mut self, replica_id: ReplicaId, page: u32, id: ProducerId) {
+        if let Some(hosted) = self.replicas.edit(replica_id) {
+            hosted.replica.log.want_archived(page, id);
         }
     }
 
@@ -222,6 +232,9 @@ impl ReplicaManager {
             }
             (Scan { replica_id, from }, outcome) => {
                 scanning::resume(env, &mut self.replicas, replica_id, from, outcome);
+            }
+            (ReadPage { replica_id, epoch, number }, outcome) => {
+                paging::resume(env, &mut self.replicas, replica_id, (epoch, number), outcome);
             }
             (ResumeBackfill, _) => self.backfills.end_pause(),
             (ServeChunk { key }, outcome) => {

@@ -7,7 +7,9 @@
 //! The few changes that have no consequences to settle each have a method of their own.
 
 use hawser_model::metadata::Partition;
-use hawser_model::{Instant, Map, NodeId, Nonce, Offset, PartitionId, ReplicaId, Retention};
+use hawser_model::{
+    Instant, LeaderEpoch, Map, NodeId, Nonce, Offset, PartitionId, ReplicaId, Retention,
+};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::fetch::Bounds;
 use hawser_protocol::peer::pull::{Follow, Step};
@@ -32,6 +34,8 @@ pub struct Hosted {
     pub settled_weight: u64,
     /// Whether a read of its batch headers is in flight, or waits to be retried.
     pub is_scanning: bool,
+    /// The page of its archive that is being read, and the leader epoch in which that began.
+    pub page_read: Option<(LeaderEpoch, u32)>,
     disk_session: Nonce,
     reported_weight: u64,
     is_touched: bool,
@@ -56,6 +60,7 @@ pub struct Feeder<'a> {
 pub struct Replicas {
     hosted: Map<ReplicaId, Box<Hosted>>,
     touched: Vec<ReplicaId>,
+    to_touch: Vec<ReplicaId>,
 }
 
 impl Hosted {
@@ -71,6 +76,7 @@ impl Hosted {
             settled_bounds: replica.log.bounds(),
             settled_weight: weight,
             is_scanning: false,
+            page_read: None,
             disk_session,
             reported_weight: weight,
             is_touched: false,
@@ -158,6 +164,15 @@ impl Replicas {
 
     pub fn touch(&mut self, replica_id: ReplicaId) {
         self.edit(replica_id);
+    }
+
+    /// For a caller that runs after this step's settling. The replica is touched at the next tick.
+    pub fn touch_later(&mut self, replica_id: ReplicaId) {
+        self.to_touch.push(replica_id);
+    }
+
+    pub fn tick(&mut self) {
+        std::mem::take(&mut self.to_touch).into_iter().for_each(|it| self.touch(it));
     }
 
     pub fn any_touched(&self) -> bool {

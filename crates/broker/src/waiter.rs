@@ -8,6 +8,7 @@
 //!
 //! Each wait ends exactly once, unless it is a timer that is cancelled.
 
+use bytes::Bytes;
 use hawser_coordinator::{Granted, Reply};
 use hawser_model::{Compaction, LeaderEpoch, NodeId, Offset, ReplicaId};
 use hawser_protocol::kafka::ErrorCode;
@@ -63,6 +64,12 @@ pub enum ReplicaTask {
     Scan {
         replica_id: ReplicaId,
         from: Offset,
+    },
+    /// Takes a page of the archive that was read in this leader epoch, or retries a failed read.
+    ReadPage {
+        replica_id: ReplicaId,
+        epoch: LeaderEpoch,
+        number: u32,
     },
     ResumeBackfill,
     /// Sends a chunk that was read for another replica's backfill.
@@ -142,6 +149,7 @@ pub enum Outcome {
     Confirmed(bool),
     Read(Chunk),
     ReadHeaders(Headers),
+    ReadPage(Bytes),
     FoundTime(Option<TimeMatch>),
     ReadFailed(ReadError),
     /// The controller's reply. Without one, the request may still take effect.

@@ -79,8 +79,12 @@ impl Follower {
                     self.state = State::InConflict;
                 }
             }
+            (Step::Page { number, body }, State::Accepted { .. }) => {
+                log.take_leaders_page(number, body, self.incoming.get_or_insert_default());
+            }
             (Step::DiscardPieces, State::Accepted { .. }) => {
-                self.incoming = None;
+                let pages = self.incoming.take().unwrap_or_default().pages;
+                self.incoming = Some(Box::new(Incoming { pages, ..Incoming::default() }));
                 log.discard_pieces();
             }
             (Step::Jump { at, start, producer_state }, State::Accepted { .. }) => {

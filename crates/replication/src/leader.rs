@@ -10,6 +10,7 @@ mod isr;
 mod lag;
 mod subscription;
 
+use bytes::Bytes;
 use hawser_model::metadata::{Partition, Replica, ReplicaState};
 use hawser_model::{BrokerEpoch, ClusterNow, Instant, LeaderEpoch, Offset, ReplicaId, Timestamp};
 use hawser_protocol::batch::{Outcome, Submitted};
@@ -314,6 +315,16 @@ impl Leader {
         let peer = self.peer_mut(replica_id)?;
         let electable = peer.is_electable();
         peer.subscription.as_mut()?.step(log, electable, max_bytes)
+    }
+
+    /// A page of the archive that a follower's jump waits for.
+    pub fn awaited_page(&self, log: &Log) -> Option<u32> {
+        self.peers.iter().find_map(|peer| peer.subscription.as_ref()?.awaited_page(log))
+    }
+
+    pub fn take_page(&mut self, log: &Log, number: u32, body: &Bytes) {
+        let subscriptions = self.peers.iter_mut().filter_map(|peer| peer.subscription.as_mut());
+        subscriptions.for_each(|it| it.take_page(log, number, body));
     }
 
     fn peer_mut(&mut self, replica_id: ReplicaId) -> Option<&mut Peer> {

@@ -7,6 +7,7 @@
 //!
 //! Each edit takes effect here at once and is queued for the disk in the same order.
 
+mod archiving;
 mod compacting;
 mod disk;
 mod jumping;
@@ -25,6 +26,7 @@ use hawser_protocol::batch::Batch;
 use hawser_protocol::kafka::fetch::Bounds;
 use hawser_storage::{Change, RecoveredReplica};
 
+use self::archiving::Lookups;
 pub use self::retry_search::RetrySearch;
 use crate::compaction::Compaction;
 use crate::durability::{Durability, Extent};
@@ -42,8 +44,10 @@ pub struct Limits {
     /// recovery replays.
     pub replay_bytes: u64,
     pub producer_expiry: Duration,
-    /// How many expired producers keep their whole state.
+    /// How many of the expired producers that cannot be archived keep their whole state.
     pub expired_producers: usize,
+    /// How many producers a page of the archive has.
+    pub page_producers: usize,
     /// The most producers, and the most aborted transactions, in one piece of a jump's producer
     /// state.
     pub piece_entries: usize,
@@ -65,6 +69,7 @@ pub struct Log {
     gaps: Gaps,
     pub(crate) compaction: Compaction,
     producer_state: ProducerState,
+    lookups: Lookups,
     /// Set if the saved producer state was corrupt. `producer_state` is then incomplete and must be
     /// neither used nor saved. This rebuild replaces it if an unclean election chooses this
     /// replica.
@@ -135,6 +140,7 @@ impl Log {
             epochs: Epochs::default(),
             uncommitted: Uncommitted::default(),
             producer_state,
+            lookups: Lookups::default(),
             rebuild,
             scanned: start,
             // Any replay makes a save due, or repeated restarts would replay more and more.

@@ -8,6 +8,7 @@
 //! ever rolled back. It outlives the batches themselves, through retention, compaction, restarts
 //! and moves.
 
+mod archive;
 mod bloom_filter;
 mod epochs;
 mod expired;
@@ -24,10 +25,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use hawser_format::{FeatureLevel, Format, Unreadable};
-use hawser_model::{ClusterNow, Offset, ProducerId, Timestamp};
+use hawser_model::{ClusterNow, Offset, ProducerId, Set, Timestamp};
 use hawser_protocol::batch::BatchHeader;
-use hawser_storage::SavedState;
+use hawser_storage::{PAGES_SINCE, SavedState};
 
+use archive::Archive;
 pub use epochs::Epochs;
 use expired::Expired;
 use overtaken::{Overtaken, OvertakenBatch};
@@ -56,6 +58,7 @@ pub struct ProducerState {
     pub epochs: Epochs,
     pub producers: ProducerTable,
     pub transactions: Transactions,
+    pub(crate) archive: Archive,
     pub(crate) expired: Expired,
     pub(crate) overtaken: Overtaken,
     /// No producer that wrote at or after this offset has been dropped from `producers`.
@@ -82,12 +85,15 @@ struct Saved {
     expired: Option<Expired>,
     overtaken: Vec<OvertakenBatch>,
     remembers_from: Offset,
+    /// It goes with `expired`, and is empty wherever that is absent.
+    archive: Archive,
 }
 
 hawser_format::schema! {
     struct Saved {
         0 epochs: Epochs, 1 open: Vec<(ProducerId, Offset)>, 2 aborted: Vec<Aborted>,
         3 expired: Option<Expired>, 4 overtaken: Vec<OvertakenBatch>, 5 remembers_from: Offset,
+        6 archive: Archive [since 3],
     }
 }
 
@@ -128,26 +134,42 @@ impl ProducerState {
     }
 
     /// A producer has expired once it has not written for `expiry`, unless it has a transaction
-    /// open. It may still come back with a retry, so only the longest silent ones are dropped from
-    /// the table, until `kept` are left.
-    pub fn sweep(&mut self, expiry: Duration, kept: usize, now: ClusterNow, committed: Offset) {
+    /// open. It may still come back with a retry. So idempotent ones are archived, whenever they
+    /// fill a page of `page` producers. Of those that cannot be, the latest `kept` stay in the table.
+    /// Returns the numbers and bodies of the new pages, which must be saved.
+    pub fn sweep(
+        &mut self,
+        expiry: Duration,
+        (page, kept): (Option<usize>, usize),
+        now: ClusterNow,
+        committed: Offset,
+    ) -> Vec<(u32, Bytes)> {
         self.swept_at = self.known_until(now);
-        let has_expired = |producer: &Producer| {
+        let has_expired = |producer: &&Producer| {
             (self.swept_at - producer.last_seen).min(now.age_of(producer.last_seen)) > expiry
                 && self.transactions.open_since(producer.id).is_none()
         };
-        let rank = |producer: &Producer| Reverse((producer.last_seen, producer.id));
-        let mut ranks: Vec<_> =
-            self.producers.all().filter(|it| has_expired(it)).map(rank).collect();
-        if ranks.len() <= kept {
-            return;
+        // A marker cannot wait for the disk, so a transactional producer is never archived.
+        let (archivable, mut others): (Vec<&Producer>, Vec<_>) = (self.producers.all())
+            .filter(has_expired)
+            .partition(|it| page.is_some() && it.last_marker().is_none());
+        let (mut pages, mut removed) = (Vec::new(), Set::default());
+        for producers in archivable.chunks_exact(page.unwrap_or(1)) {
+            removed.extend(producers.iter().map(|producer| producer.id));
+            pages.push(self.archive.add(producers.iter().map(|&&producer| producer).collect()));
         }
-        let first_dropped = *ranks.select_nth_unstable(kept).1;
-        let is_dropped = |it: &Producer| has_expired(it) && rank(it) >= first_dropped;
-        if self.producers.remove_where(is_dropped, |producer| self.expired.add(producer)) {
+        if others.len() > kept {
+            others.select_nth_unstable_by_key(kept, |it| Reverse((it.last_seen, it.id)));
+            for producer in &others[kept..] {
+                removed.insert(producer.id);
+                self.expired.add(producer);
+            }
+        }
+        if self.producers.remove_where(|producer| removed.contains(&producer.id)) {
             self.remembers_from = committed;
             self.forget_saves();
         }
+        pages
     }
 
     pub fn trim(&mut self, start: Offset) {
@@ -202,9 +224,11 @@ impl ProducerState {
             expired: expired.cloned(),
             overtaken,
             remembers_from: self.remembers_from,
+            archive: expired.map(|_| self.archive.clone()).unwrap_or_default(),
         };
-        // No field here is newer than the oldest level, so the cluster's level makes no difference.
-        hawser_format::encode_with(FeatureLevel::OLDEST, size, |part| {
+        // Only a cluster of that level has an archive.
+        let level = if saved.archive.pages() > 0 { PAGES_SINCE } else { FeatureLevel::OLDEST };
+        hawser_format::encode_with(level, size, |part| {
             part.begin_array(2);
             saved.write(part);
             part.list(producers.into_iter());
@@ -236,7 +260,7 @@ impl ProducerState {
         self.transactions.restore(saved.open, saved.aborted);
         let is_whole = saved.expired.is_some();
         if let Some(expired) = saved.expired {
-            self.expired = expired;
+            (self.expired, self.archive) = (expired, saved.archive);
         }
         for batch in saved.overtaken {
             self.overtaken.add(batch, self.producers.count());

@@ -8,6 +8,7 @@
 
 mod history;
 mod log;
+mod pages;
 mod saved;
 mod transient;
 
@@ -20,6 +21,7 @@ use hawser_protocol::batch::{BatchHeader, PREFIX_BYTES};
 
 pub use self::log::{Log, Source};
 use self::log::{NewSegments, Uncommitted};
+pub use self::pages::Page;
 use self::transient::Transient;
 use crate::command::METADATA_COPY;
 use crate::disk_format::DiskFormat;

@@ -22,6 +22,9 @@ use hawser_model::{Compaction, CompactionMarks, ProducerId};
 use hawser_protocol::batch::{Batch, BatchHeader};
 use hawser_protocol::peer::backfill::Chunk;
 
+/// The first feature level that has pages.
+pub const PAGES_SINCE: FeatureLevel = FeatureLevel::new(3);
+
 /// A write's sequence number. They begin at 1 each time that a disk is opened.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Ticket(pub u64);
@@ -49,6 +52,8 @@ pub enum Command {
     /// Verifies the first few megabytes of the range, and returns their batch headers. It skips
     /// gaps, and has lower priority than clients' reads.
     ReadHeaders { id: ReadId, replica_id: ReplicaId, range: Range<Offset> },
+    /// Reads a page whose [`Change::SavePage`] is durable.
+    ReadPage { id: ReadId, replica_id: ReplicaId, number: u32 },
     /// Stores a backfilled chunk directly in a segment. Any part of the chunk that is not missing
     /// is ignored. It waits until the writes given before it are durable.
     Fill { replica_id: ReplicaId, chunk: Chunk },
@@ -107,6 +112,9 @@ pub enum Change {
     Adopt { replica_id: ReplicaId, epoch: LeaderEpoch },
     /// Saves the producer state as of `at`, which is a batch boundary and counts as committed.
     Save { replica_id: ReplicaId, at: Offset, state: SavedState },
+    /// Saves a page of the archive of expired producers, which storage does not interpret, and drops
+    /// any later pages. It needs [`PAGES_SINCE`].
+    SavePage { replica_id: ReplicaId, number: u32, page: Bytes },
     /// Moves the log's end up to `at` (or leaves it there) and saves the producer state as of
     /// there. All before `at` counts as committed, and the skipped offsets become a gap. The log
     /// start offset becomes `start` if that is later.
@@ -209,6 +217,11 @@ pub enum Completion {
     ReadHeaders {
         id: ReadId,
         result: Result<Headers, ReadError>,
+    },
+    /// The page is empty if it is corrupt for good.
+    ReadPage {
+        id: ReadId,
+        result: Result<Bytes, ReadError>,
     },
     /// Answers a fill, once it is durable. `stored` is false if the disk had no free space.
     Filled {

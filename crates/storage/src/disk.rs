@@ -70,9 +70,10 @@ impl Disk {
     pub fn submit(&self, command: Command) {
         let queue = match command {
             Command::Write { .. } | Command::SetLevel(_) => Some(WorkQueue::Journal),
-            Command::Read { .. } | Command::ReadHeaders { .. } | Command::FindTime { .. } => {
-                Some(WorkQueue::Reads)
-            }
+            Command::Read { .. }
+            | Command::ReadHeaders { .. }
+            | Command::ReadPage { .. }
+            | Command::FindTime { .. } => Some(WorkQueue::Reads),
             Command::Fill { .. } | Command::Compact { .. } => Some(WorkQueue::Maintenance),
             Command::SetTime(_) | Command::Retain { .. } => None,
         };

@@ -71,8 +71,8 @@ mod walk;
 mod work_queue;
 
 pub use command::{
-    Change, Command, Completion, Headers, METADATA_COPY, Priority, ReadError, ReadId, SavedState,
-    ScrubProgress,
+    Change, Command, Completion, Headers, METADATA_COPY, PAGES_SINCE, Priority, ReadError, ReadId,
+    SavedState, ScrubProgress,
 };
 pub use command::{Compacted, CompactionOrder, Ticket, TimeMatch, TimeQuery};
 pub use disk::Disk;

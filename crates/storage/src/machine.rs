@@ -12,13 +12,13 @@ use std::time::Duration;
 use hawser_model::{Instant, Now};
 
 use crate::catalog::Catalog;
-use crate::command::{Change, Command, Completion};
+use crate::command::{Change, Command, Completion, PAGES_SINCE};
 use crate::commits::{self, Commits, Request};
 use crate::files::Files;
 use crate::maintenance::{self, Context, Maintenance};
 use crate::pacer::{Pacer, Urgency};
 use crate::policy::Policy;
-use crate::reads::{self, Read, Reads, Search, Wanted};
+use crate::reads::{self, PageRead, Read, Reads, Search, Wanted};
 use crate::work_queue::WorkQueue;
 
 pub struct Machine {
@@ -66,6 +66,9 @@ impl Machine {
             Command::ReadHeaders { id, replica_id, range } => {
                 self.reads.add(Read { id, replica_id, range, wanted: Wanted::Headers });
             }
+            Command::ReadPage { id, replica_id, number } => {
+                self.reads.add_page(PageRead::new(id, replica_id, number));
+            }
             Command::FindTime { id, replica_id, range, query } => {
                 self.reads.add_search(Search::new(id, replica_id, range, query), out);
             }
@@ -95,6 +98,8 @@ impl Machine {
                 self.maintenance.compactor.cancel(replica_id);
             }
             Change::Mark { replica_id, .. } => self.maintenance.compactor.cancel(replica_id),
+            // A follower may be sent a page before its own metadata shows the new level.
+            Change::SavePage { .. } => self.commits.raise_to(PAGES_SINCE),
             _ => {}
         }
         if let Change::Delete { replica_id } = change {

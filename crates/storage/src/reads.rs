@@ -5,6 +5,7 @@
 //! A client's read waits for at most one piece of a search, however many searches there are. A read
 //! whose batches moved while it ran is done again, and never answered from the old place.
 
+mod page;
 mod search;
 
 use std::collections::VecDeque;
@@ -15,6 +16,7 @@ use hawser_model::{Map, Offset, ReplicaId};
 use hawser_protocol::batch::{Batch, BatchHeader};
 use hawser_protocol::peer::backfill::Chunk;
 
+pub use self::page::PageRead;
 pub use self::search::Search;
 use self::search::{Piece, Searches};
 use crate::catalog::{Catalog, Log};
@@ -34,6 +36,7 @@ pub struct Reads {
     client_reads: VecDeque<Read>,
     bulk_reads: VecDeque<Read>,
     client_reads_in_a_row: u32,
+    pages: VecDeque<PageRead>,
     searches: Searches,
     /// How many reads go before the next piece of a search: those that were waiting when the last
     /// piece ended.
@@ -63,6 +66,7 @@ pub enum Job {
         batches: Vec<Batch>,
     },
     Search(Piece),
+    Page(PageRead),
 }
 
 impl Reads {
@@ -72,12 +76,20 @@ impl Reads {
         queue.push_back(read);
     }
 
+    /// A broker reads one page of a replica at a time, so these need not take turns with others.
+    pub fn add_page(&mut self, read: PageRead) {
+        self.pages.push_back(read);
+    }
+
     pub fn add_search(&mut self, search: Search, out: &mut Vec<Completion>) {
         self.searches.add(search, out);
     }
 
     /// If the next read needs no I/O, as when it is of a gap, this answers it and returns `None`.
     pub fn next_job(&mut self, catalog: &Catalog, out: &mut Vec<Completion>) -> Option<Job> {
+        if let Some(read) = self.pages.pop_front() {
+            return Some(Job::Page(read.plan(catalog)));
+        }
         if self.reads_before_search == 0 && !self.searches.is_empty() {
             return self.searches.next_piece(catalog, out).map(Job::Search);
         }
@@ -130,6 +142,10 @@ impl Reads {
     ) -> Option<Cost> {
         let (read, mut walk, batches) = match job {
             Job::Read { read, walk, batches } => (read, walk, batches),
+            Job::Page(read) => {
+                out.push(read.answer(catalog));
+                return None;
+            }
             Job::Search(piece) => {
                 self.searches.finish(piece, catalog, out);
                 self.reads_before_search = self.client_reads.len() + self.bulk_reads.len();
@@ -203,6 +219,7 @@ impl Job {
     pub fn run(&mut self, files: &Files) -> io::Result<()> {
         match self {
             Self::Read { walk, batches, .. } => walk.collect(files).map(|found| *batches = found),
+            Self::Page(read) => read.run(files),
             Self::Search(piece) => piece.run(files),
         }
     }

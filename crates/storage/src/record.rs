@@ -68,6 +68,8 @@ pub enum LogEntry {
     SaveFull(Offset),
     /// Its body is a delta of the producer state.
     SaveDelta(Offset),
+    /// Its body is the page with this number.
+    SavePage(u32),
     /// The first part of a jump: moves the end of the log up, leaving a gap. A save follows.
     Skip(Offset),
     Trim(Offset),
@@ -95,6 +97,7 @@ hawser_format::schema! {
         6 SaveDelta(at: Offset), 7 Skip(to: Offset), 8 Trim(start: Offset),
         9 Forget(before: Offset), 10 Mark(marks: CompactionMarks), 11 LostTail(end: Offset),
         12 Stored(from: Offset, segment: Box<Segment>),
+        16 SavePage(number: u32) [since 3],
     }
 }
 
@@ -163,6 +166,10 @@ impl Record {
                     Self::of_replica(replica_id, LogEntry::Adopt(epoch))
                 }
                 Change::Save { replica_id, at, state } => Self::save(replica_id, at, state),
+                Change::SavePage { replica_id, number, page } => {
+                    let entry = Entry::Replica(replica_id, LogEntry::SavePage(number));
+                    Self { entry, body: Some(page) }
+                }
                 Change::Jump { replica_id, at, start, state } => {
                     records.push(Self::of_replica(replica_id, LogEntry::Skip(at)));
                     records.push(Self::save(replica_id, at, state));

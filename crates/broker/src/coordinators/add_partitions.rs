@@ -9,6 +9,8 @@
 //! hanging, however long either message was delayed.
 //!
 //! A producer's later writes to the partition wait behind the first, so they keep their order.
+//! They need not ask again if they come under the transactional id that the coordinator vouched
+//! for. So a user who knows a producer's id cannot write into its transaction.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -22,6 +24,7 @@ use hawser_protocol::peer::transaction::{AddPartitions, Message, Protocol};
 
 use super::topics::coordinator_of;
 use crate::env::Env;
+use crate::generations::Generations;
 use crate::outbox::{Outbox, Timer};
 use crate::replicas::Replicas;
 use crate::view::View;
@@ -36,6 +39,8 @@ pub struct Writer {
     pub transactional_id: Arc<str>,
     pub producer: ProducerIdentity,
     pub protocol: Protocol,
+    /// Whether its user may use every transactional id.
+    pub is_trusted: bool,
 }
 
 type Admission = Result<(), ErrorCode>;
@@ -53,6 +58,16 @@ pub struct PartitionAdds {
     /// The writes whose coordinator has answered, each with the answer if that applies to it. They
     /// are admitted one at a time, so that each is checked against the log with the last one in it.
     released: VecDeque<(Writer, PartitionId, RequestItem, Option<Answer>)>,
+    /// For each open transaction of an untrusted writer, the keyed hash of its transactional id.
+    vouched: Generations<[u8; 16]>,
+}
+
+impl Writer {
+    /// `None` if nothing needs to be checked, or the cluster has no secret yet.
+    fn credential(&self, view: &View) -> Option<[u8; 16]> {
+        let secret = view.cluster.secret().filter(|_| !self.is_trusted)?;
+        Some(secret.hash("transactional id", &[self.transactional_id.as_bytes()]))
+    }
 }
 
 impl PartitionAdds {
@@ -68,7 +83,11 @@ impl PartitionAdds {
     ) {
         let key = (partition, writer.producer.id);
         if !self.queues.contains_key(&key) {
-            if let Some(admission) = admit(env.view, replicas, writer.producer, partition, None) {
+            let vouched = self.vouched.get((partition, writer.producer.id, writer.producer.epoch));
+            let is_owner =
+                writer.credential(env.view).is_none_or(|it| Some(&it) == vouched.as_deref());
+            let admission = admit(env.view, replicas, writer.producer, partition, None);
+            if let Some(admission) = admission.filter(|it| is_owner || it.is_err()) {
                 return env.out.wake(waiter, Outcome::Admitted(admission));
             }
             self.unsent.entry(writer.clone()).or_default().push(partition);
@@ -78,7 +97,7 @@ impl PartitionAdds {
 
     pub fn send(&mut self, env: &mut Env) {
         for (writer, partitions) in std::mem::take(&mut self.unsent) {
-            let Writer { transactional_id, producer, protocol } = writer;
+            let Writer { transactional_id, producer, protocol, .. } = writer;
             // In transactions v1 one partition may be refused and another not, so each is sent
             // alone.
             let together = if protocol == Protocol::V1 { 1 } else { partitions.len() };
@@ -135,7 +154,9 @@ impl PartitionAdds {
             let queue = self.queues.remove(&(partition, request.producer.id));
             let queue = queue.expect("a queue lasts until its request is answered");
             for (place, (writer, waiter)) in queue.into_iter().enumerate() {
-                let applies = writer.producer == request.producer && !(is_final && place > 0);
+                let applies = writer.producer == request.producer
+                    && writer.transactional_id == request.transactional_id
+                    && !(is_final && place > 0);
                 self.released.push_back((writer, partition, waiter, applies.then_some(answer)));
                 out.wake(CoordinatorTask::AdmitWrite, Outcome::Due);
             }
@@ -144,6 +165,9 @@ impl PartitionAdds {
 
     pub fn admit_next(&mut self, env: &mut Env, replicas: &Replicas) {
         let Some((writer, partition, waiter, answer)) = self.released.pop_front() else { return };
+        if let Some((Ok(_), credential)) = answer.zip(writer.credential(env.view)) {
+            self.vouched.insert((partition, writer.producer.id, writer.producer.epoch), credential);
+        }
         let admit = |serial| admit(env.view, replicas, writer.producer, partition, Some(serial));
         match answer.and_then(|answer| answer.map_or_else(|code| Some(Err(code)), admit)) {
             Some(admission) => env.out.wake(waiter, Outcome::Admitted(admission)),

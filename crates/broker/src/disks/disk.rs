@@ -232,6 +232,9 @@ impl Disk {
             Completion::ReadHeaders { id, result } => {
                 return finish_read(id, result.map(Outcome::ReadHeaders));
             }
+            Completion::ReadPage { id, result } => {
+                return finish_read(id, result.map(Outcome::ReadPage));
+            }
             Completion::Searching => self.reads.note_progress(),
             Completion::Durable { position, .. } => self.position = position,
             Completion::CatchingUp => {

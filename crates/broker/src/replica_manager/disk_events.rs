@@ -105,6 +105,7 @@ impl ReplicaManager {
             Completion::Read { .. }
             | Completion::FoundTime { .. }
             | Completion::ReadHeaders { .. }
+            | Completion::ReadPage { .. }
             | Completion::Searching
             | Completion::CatchingUp
             | Completion::Scrubbing(_) => {}

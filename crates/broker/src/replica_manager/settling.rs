@@ -9,9 +9,9 @@
 
 use std::time::Duration;
 
-use hawser_model::{ClusterNow, Instant, ReplicaId, Set};
+use hawser_model::{ClusterNow, FeatureLevel, Instant, ReplicaId, Set};
 
-use super::{ReplicaManager, scanning};
+use super::{ReplicaManager, paging, scanning};
 use crate::clock::Every;
 use crate::env::Env;
 use crate::replicas::{Hosted, Replicas};
@@ -39,6 +39,7 @@ pub struct Agenda {
 impl Agenda {
     pub fn tick(&mut self, replicas: &mut Replicas, now: Instant) {
         self.saving.tick();
+        replicas.tick();
         std::mem::take(&mut self.watched).into_iter().for_each(|it| replicas.touch(it));
         if self.note_commits.is_due(NOTE_COMMITS_EVERY, now) {
             for replica_id in std::mem::take(&mut self.unnoted) {
@@ -65,7 +66,8 @@ impl ReplicaManager {
             self.disks.command(hosted.slot, order);
         }
         needs_watching |= self.settle_role(env, hosted);
-        needs_watching |= self.settle_log(hosted, now);
+        needs_watching |= self.settle_log(hosted, now, env.view.cluster.feature_level());
+        paging::read_if_due(env, &mut self.disks, hosted);
         if needs_watching {
             self.agenda.watched.insert(replica_id);
             hosted.waits.settle(env.out, &hosted.replica, now.instant, |waited| {
@@ -106,10 +108,10 @@ impl ReplicaManager {
 
     /// Passes the log's changes to the disk, to waiting fetches and to backfill. Returns true if a
     /// save of producer state was put off for lack of budget.
-    fn settle_log(&mut self, hosted: &mut Hosted, now: ClusterNow) -> bool {
+    fn settle_log(&mut self, hosted: &mut Hosted, now: ClusterNow, level: FeatureLevel) -> bool {
         let (replica, saving) = (&mut hosted.replica, &mut self.agenda.saving);
         if saving.has_remaining() {
-            saving.spend(replica.log.expire_producers(now));
+            saving.spend(replica.log.expire_producers(now, level));
         }
         if replica.log.is_save_due() && saving.has_remaining() {
             saving.spend(replica.log.save());

@@ -158,6 +158,10 @@ impl Context<'_> {
         self.replicas.await_commit(&mut self.env, replica_id, last, timeout, waiter);
     }
 
+    pub fn want_archived(&mut self, replica_id: ReplicaId, page: u32, id: ProducerId) {
+        self.replicas.want_archived(replica_id, page, id);
+    }
+
     pub fn confirm_leader(&mut self, place: usize, replica_id: ReplicaId) {
         let waiter = self.begin_wait(place).into();
         self.replicas.confirm_leader(&mut self.env, replica_id, waiter);

@@ -176,7 +176,9 @@ pub fn in_transaction(
         let partition = coordinating_partition::<Groups>(cx.view, &request.group_id)?;
         let protocol = Protocol::at(version, TRANSACTIONS_V2_VERSION);
         let transactional_id = request.transactional_id.as_str().into();
-        cx.add_to_transaction(0, Writer { transactional_id, producer, protocol }, partition);
+        let is_trusted = rights.are_unlimited();
+        let writer = Writer { transactional_id, producer, protocol, is_trusted };
+        cx.add_to_transaction(0, writer, partition);
         Ok(Joining { request, version, source, producer, partition, offsets: offsets.valid })
     });
     let stored = joining.as_ref().map(drop).map_err(|&code| code);

@@ -6,7 +6,6 @@
 
 mod decision;
 mod failed_sends;
-mod generations;
 mod ownership;
 mod refusals;
 mod resume_points;
@@ -120,7 +119,7 @@ impl Producers {
                     self.write(cx, place, &origin, batch, None, timeout)
                 }
                 Ok(batch) => {
-                    join_transaction(cx, place, &origin, batch, transactional_id.as_ref(), version)
+                    join_transaction(cx, place, &origin, batch, transactional_id.as_ref(), rights)
                 }
                 Err(refusal) => Ok(self.fail(refusal)),
             };
@@ -251,7 +250,7 @@ fn join_transaction(
     origin: &Origin,
     batch: Submitted,
     transactional_id: Option<&StrBytes>,
-    version: i16,
+    rights: &Rights,
 ) -> Result<Stage, ErrorCode> {
     let (transactional_id, Stamp { id, epoch, .. }) =
         transactional_id.zip(origin.stamp).ok_or(ErrorCode::TransactionalIdAuthorizationFailed)?;
@@ -260,7 +259,8 @@ fn join_transaction(
     let writer = Writer {
         transactional_id: transactional_id.as_str().into(),
         producer: ProducerIdentity { id, epoch },
-        protocol: Protocol::at(version, TRANSACTIONS_V2_VERSION),
+        protocol: Protocol::at(origin.version, TRANSACTIONS_V2_VERSION),
+        is_trusted: rights.are_unlimited(),
     };
     cx.add_to_transaction(place, writer, named.id);
     Ok(Stage::Joining(batch))

@@ -225,8 +225,8 @@ impl Stream {
     ) -> Option<(Item, usize)> {
         let subscriber = self.subscribers.get_mut(&replica_id)?;
         subscriber.is_due = false;
-        let attempt = subscriber.attempt;
-        let mut feeder = replicas.feeder(subscriber.leader)?;
+        let (attempt, own) = (subscriber.attempt, subscriber.leader);
+        let mut feeder = replicas.feeder(own)?;
         let (leader, log) = feeder.state();
         // The follower's next batch may have left memory while it waited in another queue, so that
         // it now needs a jump.
@@ -236,12 +236,19 @@ impl Stream {
             self.offer(peer, pending);
             return None;
         }
-        let (step, size) = feeder.feed(replica_id, FEED_BYTES)?;
+        let fed = feeder.feed(replica_id, FEED_BYTES);
+        let (leader, log) = feeder.state();
+        if leader.awaited_page(log).is_some() {
+            // Settling begins the read.
+            replicas.touch_later(own);
+        }
+        let ((step, size), feeder) = (fed?, replicas.feeder(own)?);
         let (leader, log) = feeder.state();
         match step {
             // A piece that is not the last has hit the limit on producers sent or on producers
             // searched, so it was costly even if it is small.
             Step::Piece(_) => jumping.spend(size.max(JUMP_BYTES_PER_TICK / 2)),
+            Step::Page { .. } => jumping.spend(size),
             Step::Jump { .. } => jumping.spend(size + log.piece_search_cost()),
             _ => {}
         }

@@ -157,6 +157,7 @@ fn size_of_item(item: &Item) -> usize {
     match &item.step {
         Step::Append { batches, .. } => batches.iter().map(Batch::size).sum(),
         Step::Piece(producer_state) | Step::Jump { producer_state, .. } => producer_state.size(),
+        Step::Page { body, .. } => body.len(),
         Step::Accept { .. }
         | Step::Conflict
         | Step::DiscardPieces

@@ -133,6 +133,12 @@ pub enum Step {
     /// A part of the producer state that the next jump completes, when the state is too large for
     /// one step. A later piece overrides an earlier one.
     Piece(ProducerSnapshot),
+    /// A page of the archive of expired producers, for a jump. It replaces any with the same or a
+    /// higher number, and stays valid when the pieces are discarded.
+    Page {
+        number: u32,
+        body: Bytes,
+    },
     /// The pieces sent so far are obsolete. New ones follow.
     DiscardPieces,
     /// The records that the follower needs next are no longer in the leader's memory. The follower
@@ -215,6 +221,7 @@ hawser_format::schema! {
         5 Append { 0 batches: Vec<Batch>, 1 committed: Offset, 2 start: Offset },
         6 Compact(targets: CompactionTargets),
         7 RequestProgress,
+        8 Page { 0 number: u32, 1 body: Bytes } [since 3],
     }
     struct CompactionTargets { 0 goal: Offset, 1 horizon: Offset }
     enum ProducerSnapshot { 0 Whole(encoded: Bytes), 1 Since(offset: Offset, encoded: Bytes) }

@@ -12,6 +12,7 @@
 
 use std::collections::VecDeque;
 
+use bytes::Bytes;
 use hawser_model::Offset;
 use hawser_model::metadata::OffsetSkip;
 use hawser_protocol::batch::{Batch, up_to_bytes};
@@ -132,17 +133,19 @@ impl Subscription {
     }
 
     pub fn pending(&self, log: &Log, electable: bool) -> Option<Pending> {
-        let jump = if electable { Pending::Records } else { Pending::Jump };
+        let jump = Some(if electable { Pending::Records } else { Pending::Jump })
+            .filter(|_| self.awaited_page(log).is_none());
         match self.stage {
             Stage::Accepting { .. } | Stage::Refusing => Some(Pending::Records),
-            Stage::NeedsSnapshot => (log.committed() >= self.next).then_some(jump),
+            Stage::NeedsSnapshot => jump.filter(|_| log.committed() >= self.next),
             Stage::Refused => None,
             Stage::Streaming if self.progress_request == ProgressRequest::Due => {
                 Some(Pending::Records)
             }
             Stage::Streaming if self.next < self.goal(log, electable) => {
-                let pending = if log.is_in_memory(self.next) { Pending::Records } else { jump };
-                (electable || self.unsynced_bytes < LEARNER_WINDOW_BYTES).then_some(pending)
+                let pending =
+                    if log.is_in_memory(self.next) { Some(Pending::Records) } else { jump };
+                pending.filter(|_| electable || self.unsynced_bytes < LEARNER_WINDOW_BYTES)
             }
             Stage::Streaming => {
                 let has_moved = self.last_sent.0 < log.committed().min(self.next)
@@ -150,6 +153,17 @@ impl Subscription {
                 (has_moved || self.last_sent_targets != log.compaction.targets)
                     .then_some(Pending::Bounds)
             }
+        }
+    }
+
+    /// The page of the archive that the follower's jump waits for.
+    pub fn awaited_page(&self, log: &Log) -> Option<u32> {
+        self.transfer.as_ref()?.awaited_page(log.producer_state())
+    }
+
+    pub fn take_page(&mut self, log: &Log, number: u32, body: &Bytes) {
+        if let Some(transfer) = &mut self.transfer {
+            transfer.take_page(log.producer_state(), number, body);
         }
     }
 
@@ -192,11 +206,11 @@ impl Subscription {
                 let batches = up_to_bytes(log.in_memory(unsent)?, max_bytes);
                 self.append(log, batches)
             }
-            (Stage::Streaming, false) | (Stage::NeedsSnapshot, _) => self.jump(log),
+            (Stage::Streaming, false) | (Stage::NeedsSnapshot, _) => self.jump(log)?,
         };
         // Progress reports do not cover pieces of producer state, so a piece would never leave the
         // window.
-        if !electable && size > 0 && !matches!(step, Step::Piece(_)) {
+        if !electable && size > 0 && !matches!(step, Step::Piece(_) | Step::Page { .. }) {
             self.unsynced.push_back((self.next, size));
             self.unsynced_bytes += size;
         }
@@ -210,26 +224,33 @@ impl Subscription {
         (Step::Append { batches, committed: self.last_sent.0, start: log.start() }, size)
     }
 
-    /// The next piece of the producer state. The last piece is sent as the jump itself.
-    fn jump(&mut self, log: &mut Log) -> (Step, usize) {
+    /// The next piece of the producer state. The last piece is sent as the jump itself. `None` if a
+    /// page must be read first.
+    fn jump(&mut self, log: &mut Log) -> Option<(Step, usize)> {
         let mut transfer = match self.transfer.take() {
             Some(transfer) if transfer.must_restart() => {
-                self.transfer = Some(log.begin_transfer(None));
-                return (Step::DiscardPieces, 0);
+                self.transfer = Some(log.begin_transfer(None).after(transfer));
+                return Some((Step::DiscardPieces, 0));
             }
             Some(transfer) => transfer,
             None => log.begin_transfer(self.has_producer_state_until(log)),
         };
+        let page = transfer.next_page();
+        if page.is_some() || transfer.awaited_page(log.producer_state()).is_some() {
+            self.transfer = Some(transfer);
+            let size = page.as_ref()?.1.len();
+            return page.map(|(number, body)| (Step::Page { number, body }, size));
+        }
         let (producer_state, is_last) = transfer.next_piece(log.producer_state());
         let size = producer_state.size();
         if !is_last {
             self.transfer = Some(transfer);
-            return (Step::Piece(producer_state), size);
+            return Some((Step::Piece(producer_state), size));
         }
         self.stage = Stage::Streaming;
         self.next = log.committed();
         self.last_sent = (log.committed(), log.start());
-        (Step::Jump { at: log.committed(), start: log.start(), producer_state }, size)
+        Some((Step::Jump { at: log.committed(), start: log.start(), producer_state }, size))
     }
 
     /// The offset from which changes to the producer state suffice. `None` if the follower has lost

@@ -32,6 +32,9 @@ impl Log {
             self.replica_id
         );
         write.append(&mut self.changes);
+        if std::mem::take(&mut self.lookups.has_queued_page) {
+            self.lookups.writing = Some(ticket);
+        }
         let extent = Extent { end: self.end(), adopted: self.adopted };
         self.durability.writing(ticket, extent);
         true
@@ -39,6 +42,7 @@ impl Log {
 
     pub fn fsynced(&mut self, through: Ticket) {
         self.durability.fsynced(through);
+        self.lookups.writing.take_if(|ticket| *ticket <= through);
     }
 
     pub fn corrupt(&mut self, range: Range<Offset>) {

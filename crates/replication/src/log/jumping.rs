@@ -36,6 +36,15 @@ impl Log {
         incoming.add(piece)
     }
 
+    /// Receives a page of the leader's archive. An empty log saves it at once, as it does a piece.
+    pub(crate) fn take_leaders_page(&mut self, number: u32, body: Bytes, incoming: &mut Incoming) {
+        if self.end() == Offset::ZERO {
+            self.save_page(number, body);
+        } else {
+            incoming.pages.push((number, body));
+        }
+    }
+
     /// Abandons an unfinished jump, and overwrites any of its pieces that were saved.
     pub(crate) fn discard_pieces(&mut self) {
         if self.pieces_saved > 0 {
@@ -83,10 +92,12 @@ impl Log {
         mut incoming: Incoming,
     ) -> Option<(SavedState, Vec<Bytes>)> {
         incoming.add(last.clone())?;
-        let Incoming { mut pieces, whole } = incoming;
+        let Incoming { mut pieces, whole, pages } = incoming;
         match last {
             ProducerSnapshot::Whole(_) => {
                 (self.producer_state, self.rebuild) = (whole, None);
+                pages.into_iter().for_each(|(number, body)| self.save_page(number, body));
+                self.lookups.clear();
                 let saved = std::mem::take(&mut self.pieces_saved);
                 if saved > 0 && saved + 1 == pieces.len() {
                     return Some((SavedState::Delta(pieces.remove(saved)), Vec::new()));

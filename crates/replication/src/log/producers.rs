@@ -2,10 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use hawser_model::{Offset, ProducerId, TransactionSerial};
+use hawser_model::{Offset, ProducerEpoch, ProducerId, Sequence, TransactionSerial};
 use hawser_protocol::batch::{BatchHeader, Kind, Stamp, Submitted};
 
 use super::Log;
+use super::archiving::Archived;
 use crate::producer_state::{Producer, ProducerState, Verdict};
 use crate::uncommitted::Uncommitted;
 
@@ -19,25 +20,47 @@ pub(super) fn is_original(header: &BatchHeader, retry: &Submitted) -> bool {
         && retry.fingerprints.matches(header.fingerprint)
 }
 
+fn begins_later_epoch(stamp: Stamp) -> bool {
+    stamp.epoch > ProducerEpoch::default() && stamp.sequence == Some(Sequence::ZERO)
+}
+
 impl Log {
     /// Checks a batch's producer epoch and sequence against the whole log, committed or not.
     pub fn judge(&self, batch: &Submitted) -> Verdict {
         let Some(stamp) = batch.contents.producer else { return Verdict::Next };
-        let verdict = match self.producer(stamp.id) {
-            Some(producer) => producer.judge(stamp),
-            None => self.producer_state.expired.judge(stamp),
+        let live = self.producer(stamp.id);
+        let verdict = match (live, live.is_none().then(|| self.archived(stamp.id).next()).flatten())
+        {
+            (Some(producer), _) => producer.judge(stamp),
+            (None, Some(Archived::State(producer))) => producer.judge(stamp),
+            (None, Some(Archived::Unread(page))) => Verdict::Unread(page),
+            // The refusal makes the client take a new epoch, and that must be let in.
+            (None, Some(Archived::Lost)) if begins_later_epoch(stamp) => Verdict::Next,
+            (None, Some(Archived::Lost)) => Verdict::Forgotten,
+            (None, Some(Archived::Absent) | None) => self.producer_state.expired.judge(stamp),
         };
-        match verdict {
+        let is_plain = batch.contents.kind == Kind::Plain;
+        let verdict = match verdict {
             Verdict::UnknownProducer => self.producer_state.expired.judge_unknown(stamp.id),
             // No retry crosses a marker, and a producer expires only after its transaction's marker.
-            Verdict::SequenceUsed
-                if batch.contents.kind != Kind::Plain && self.producer(stamp.id).is_none() =>
-            {
-                Verdict::OutOfOrder
-            }
-            Verdict::SequenceUsed => self.find(stamp, batch).map_or(verdict, Verdict::Duplicate),
+            Verdict::SequenceUsed if !is_plain && live.is_none() => Verdict::OutOfOrder,
+            Verdict::OutOfOrder if is_plain && self.has_passed(stamp) => self.judge_earlier(stamp),
             verdict => verdict,
-        }
+        };
+        let original = (verdict == Verdict::SequenceUsed).then(|| self.find(stamp, batch));
+        original.flatten().map_or(verdict, Verdict::Duplicate)
+    }
+
+    /// Checks a sequence from before the producer's latest state began, which may have been when it
+    /// came back from the archive.
+    fn judge_earlier(&self, stamp: Stamp) -> Verdict {
+        let judge = |archived| match archived {
+            Archived::Unread(page) => Some(Verdict::Unread(page)),
+            Archived::State(it) if it.epoch < stamp.epoch => Some(Verdict::OutOfOrder),
+            Archived::State(it) => Some(it.judge(stamp)).filter(|it| *it == Verdict::SequenceUsed),
+            Archived::Lost | Archived::Absent => None,
+        };
+        self.archived(stamp.id).find_map(judge).unwrap_or(Verdict::OutOfOrder)
     }
 
     /// The offset at which this batch is already in the log, if that can be found in memory.
@@ -48,6 +71,7 @@ impl Log {
         let states = [self.producer(stamp.id), self.producer_state.producers.get(stamp.id)];
         let mut latest = self.tail.newest_first().take(MOST_SEARCHED).map(|it| &it.header);
         (states.into_iter().flatten().find_map(|producer| producer.find(fingerprints)))
+            .or_else(|| self.archived_states(stamp.id).find_map(|it| it.find(fingerprints)))
             .or_else(|| latest.find(|it| is_original(it, batch)).map(|header| header.base))
             .or_else(|| self.producer_state.overtaken.find(fingerprints))
             .filter(|&base| self.has_passed(last) && base + u64::from(span) <= self.end())
@@ -58,9 +82,20 @@ impl Log {
         self.last_state(stamp.id).is_some_and(|producer| producer.has_passed(stamp))
     }
 
+    /// Whether this producer has written here, or probably has if it is in an unread page.
+    pub fn may_know(&self, id: ProducerId) -> bool {
+        self.last_state(id).is_some() || self.archived(id).next().is_some()
+    }
+
     /// All that is known of a producer, which may have expired long ago.
     pub fn last_state(&self, id: ProducerId) -> Option<Producer> {
-        self.producer(id).copied().or_else(|| self.producer_state.expired.recall(id))
+        let earlier = || self.archived_states(id).next().or(self.producer_state.expired.recall(id));
+        self.producer(id).copied().or_else(earlier)
+    }
+
+    /// The producer's archived states, newest first, as far as they have been read.
+    fn archived_states(&self, id: ProducerId) -> impl Iterator<Item = Producer> {
+        self.archived(id).map_while(|it| if let Archived::State(it) = it { Some(it) } else { None })
     }
 
     /// A producer's state, including its uncommitted batches.

@@ -1,9 +1,9 @@
 //! Saves a log's producer state often enough that recovery has few batches to replay.
 
-use hawser_model::{ClusterNow, Offset};
-use hawser_storage::{Change, SavedState};
+use hawser_model::{ClusterNow, FeatureLevel, Offset};
+use hawser_storage::{Change, PAGES_SINCE, SavedState};
 
-use super::{LastSave, Log};
+use super::{LastSave, Limits, Log};
 use crate::producer_state::Producer;
 
 /// More changed producers than this do not postpone a save further, since a larger save would stall
@@ -52,16 +52,24 @@ impl Log {
         }
     }
 
-    /// Drops the state of the expired producers that exceed the limit, if a sweep is due.
-    /// Returns the CPU cost, in the unit of [`Self::save`].
-    pub fn expire_producers(&mut self, now: ClusterNow) -> usize {
-        let expiry = self.limits.producer_expiry;
-        if !self.producer_state.is_sweep_due(expiry, now) {
+    /// Takes expired producers out of memory, if a sweep is due. `level` is the cluster's. Returns
+    /// the CPU cost, in the unit of [`Self::save`].
+    pub fn expire_producers(&mut self, now: ClusterNow, level: FeatureLevel) -> usize {
+        let Limits { producer_expiry: expiry, expired_producers, page_producers, .. } = self.limits;
+        if self.producer_state_is_lost() || !self.producer_state.is_sweep_due(expiry, now) {
             return 0;
         }
         let cost = self.producer_state.search_cost();
-        self.producer_state.sweep(expiry, self.limits.expired_producers, now, self.committed);
-        cost
+        let page = (level >= PAGES_SINCE).then_some(page_producers);
+        let pages =
+            self.producer_state.sweep(expiry, (page, expired_producers), now, self.committed);
+        if pages.is_empty() {
+            return cost;
+        }
+        // The pages and the state that lists them go to the disk in one write.
+        let bytes: usize = pages.iter().map(|(_, body)| body.len()).sum();
+        pages.into_iter().for_each(|(number, body)| self.save_page(number, body));
+        cost + bytes + self.save()
     }
 
     /// Saves the whole producer state in place of all earlier saves, as when one of them is

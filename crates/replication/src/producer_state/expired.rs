@@ -1,4 +1,5 @@
-//! What a partition remembers of the expired producers that its table no longer has room for.
+//! What a partition remembers of the expired producers that are neither in its table nor in its
+//! archive: very many transactional ones, or any from before the cluster had archives.
 //!
 //! # Invariant
 //!

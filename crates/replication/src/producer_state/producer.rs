@@ -58,9 +58,10 @@ pub enum Verdict {
     Next,
     /// The producer's state may have been lost, so the expected sequence is not known.
     Unverifiable,
-    /// The sequence is not 0, and so many producers have expired here that this one's state may
-    /// have been dropped.
+    /// The producer has probably written here, and its state has been dropped or is corrupt.
     Forgotten,
+    /// Nothing can be said until this page of the archive has been read.
+    Unread(u32),
     /// The sequence is not 0, and the producer has never written a record to this log.
     UnknownProducer,
     /// The batch is already in the log at this offset, though perhaps not yet committed.

@@ -134,18 +134,12 @@ impl ProducerTable {
     }
 
     /// Returns whether it removed any. If so, the next save must be a full one.
-    pub fn remove_where(
-        &mut self,
-        should_remove: impl Fn(&Producer) -> bool,
-        mut on_removal: impl FnMut(&Producer),
-    ) -> bool {
+    pub fn remove_where(&mut self, should_remove: impl Fn(&Producer) -> bool) -> bool {
         if !self.all().any(&should_remove) {
             return false;
         }
         for producer in std::mem::take(self).all() {
-            if should_remove(producer) {
-                on_removal(producer);
-            } else {
+            if !should_remove(producer) {
                 self.push(*producer);
             }
         }
@@ -242,7 +236,7 @@ mod tests {
                 let found = (0..2000).filter(|&id| table.get(ProducerId::new(id)).is_some());
                 prop_assert_eq!(&found.collect::<BTreeSet<_>>(), &expected);
                 prop_assert_eq!(table.count(), expected.len());
-                table.remove_where(|it| it.id.get().is_multiple_of(divisor), |_| {});
+                table.remove_where(|it| it.id.get().is_multiple_of(divisor));
                 expected.retain(|id| !id.is_multiple_of(divisor));
             }
         }

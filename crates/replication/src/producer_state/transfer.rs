@@ -30,6 +30,10 @@ pub struct Transfer {
     changed: Watch,
     next_aborted: Offset,
     entries_sent: usize,
+    /// How many pages of the archive have been sent. They go first, and only with the whole state.
+    pages_sent: u32,
+    /// The next page, once the disk has read it.
+    page: Option<Bytes>,
 }
 
 /// The follower's side of a transfer. Its own producer state is untouched until the last piece.
@@ -38,6 +42,8 @@ pub struct Incoming {
     pub pieces: Vec<Bytes>,
     /// The state built from the pieces so far. It stays empty if they are only changes.
     pub whole: ProducerState,
+    /// The pages of the archive that have yet to be saved, with their numbers.
+    pub pages: Vec<(u32, Bytes)>,
 }
 
 impl ProducerState {
@@ -53,6 +59,8 @@ impl ProducerState {
             changed: self.producers.watch(),
             next_aborted: since.unwrap_or_default(),
             entries_sent: 0,
+            pages_sent: 0,
+            page: None,
         }
     }
 
@@ -72,6 +80,30 @@ impl Transfer {
     pub fn must_restart(&self) -> bool {
         let is_long = self.entries_sent > MOST_PIECES_OF_CHANGES * self.piece_entries;
         self.changed.has_lapsed() || self.since.is_some() && is_long
+    }
+
+    /// Lets a restarted transfer go on from the pages that `earlier` has sent, which never change.
+    pub fn after(self, earlier: Self) -> Self {
+        Self { pages_sent: earlier.pages_sent, page: earlier.page, ..self }
+    }
+
+    /// The page that must be read before this transfer can go on.
+    pub fn awaited_page(&self, producer_state: &ProducerState) -> Option<u32> {
+        let is_due = self.since.is_none() && self.pages_sent < producer_state.archive.pages();
+        (is_due && self.page.is_none()).then_some(self.pages_sent)
+    }
+
+    pub fn take_page(&mut self, producer_state: &ProducerState, number: u32, body: &Bytes) {
+        if self.awaited_page(producer_state) == Some(number) {
+            self.page = Some(body.clone());
+        }
+    }
+
+    /// The page that has been read, and its number.
+    pub fn next_page(&mut self) -> Option<(u32, Bytes)> {
+        let body = self.page.take()?;
+        self.pages_sent += 1;
+        Some((self.pages_sent - 1, body))
     }
 
     /// Encodes the next piece, and returns whether it is the last.

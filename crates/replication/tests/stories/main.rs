@@ -4,6 +4,7 @@ mod aborted;
 
 use std::time::Duration;
 
+use hawser_model::FeatureLevel;
 use hawser_model::metadata::{LogStart, Partition, Replica, ReplicaState};
 use hawser_model::{
     BrokerEpoch, ClusterNow, DiskId, Instant, LeaderEpoch, NodeId, Nonce, Offset, PartitionEpoch,
@@ -20,8 +21,13 @@ const B: usize = 1;
 const C: usize = 2;
 const SCANS: PartitionId = PartitionId { topic: TopicId::new(1), index: 0 };
 const DAY: Duration = Duration::from_secs(24 * 3600);
-const LIMITS: Limits =
-    Limits { replay_bytes: 1000, producer_expiry: DAY, expired_producers: 0, piece_entries: 1000 };
+const LIMITS: Limits = Limits {
+    replay_bytes: 1000,
+    producer_expiry: DAY,
+    expired_producers: 0,
+    page_producers: 1,
+    piece_entries: 1000,
+};
 
 struct Trio {
     partition: Partition,
@@ -141,7 +147,10 @@ impl Trio {
         for &who in some {
             self.feed(who);
             let log = &mut self.replicas[who].log;
-            log.expire_producers(ClusterNow::exactly(Instant::default(), self.wall));
+            log.expire_producers(
+                ClusterNow::exactly(Instant::default(), self.wall),
+                FeatureLevel::OLDEST,
+            );
             if log.is_save_due() {
                 log.save();
             }

@@ -14,6 +14,7 @@ use hawser_model::{CompactionMarks, LeaderEpoch, Offset, PartitionId, ReplicaId,
 use hawser_protocol::batch::{Batch, BatchHeader, up_to_bytes};
 
 use super::history::History;
+use super::pages::Pages;
 use super::saved::Saved;
 use super::transient::Transient;
 use super::{Corruption, Site};
@@ -40,6 +41,7 @@ pub struct Log {
     pub marks: CompactionMarks,
     /// The saved producer state.
     pub saved: Saved,
+    pub pages: Pages,
     /// The segments, which hold the committed batches.
     pub history: History,
     pub uncommitted: VecDeque<Uncommitted>,
@@ -68,7 +70,7 @@ hawser_format::schema! {
         0 partition: PartitionId, 1 start: Offset, 2 committed: Offset,
         3 adopted: Option<LeaderEpoch>, 4 marks: CompactionMarks, 5 saved: Saved, 6 history: History,
         7 uncommitted: VecDeque<Uncommitted>, 8 is_truncated: bool,
-        9 corrupt: BTreeMap<Offset, BatchHeader>,
+        9 corrupt: BTreeMap<Offset, BatchHeader>, 13 pages: Pages [since 3],
     }
     struct Uncommitted {
         0 header: BatchHeader, 1 position: JournalPosition, 2 frame_bytes: u64,
@@ -132,7 +134,8 @@ impl Log {
 
     pub fn files(&self, replica_id: ReplicaId) -> impl Iterator<Item = Name> {
         let segments = self.history.segments().values().map(move |it| it.name(replica_id));
-        segments.chain(self.saved.file.into_iter().flat_map(move |file| names(replica_id, file.id)))
+        let states = self.saved.file.into_iter().chain(self.pages.files());
+        segments.chain(states.flat_map(move |file| names(replica_id, file.id)))
     }
 
     /// Hands over the files that the log has stopped referring to.
@@ -177,6 +180,12 @@ impl Log {
             LogEntry::SaveFull(at) if at <= end => {
                 self.commit(at, new);
                 self.saved.replace(at, body);
+                if !new.is_replaying {
+                    self.pages.give_up_lost();
+                }
+            }
+            LogEntry::SavePage(number) => {
+                self.saved.replaced.0.extend(self.pages.save(number, body));
             }
             LogEntry::SaveDelta(at) if at <= end => {
                 self.commit(at, new);

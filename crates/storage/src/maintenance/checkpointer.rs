@@ -16,13 +16,14 @@ use bytes::Bytes;
 use hawser_model::ReplicaId;
 
 use super::context::Context;
+use crate::catalog::Log;
 use crate::checkpoint::CheckpointFiles;
 use crate::disk_format::DiskFormat;
 use crate::files::Files;
 use crate::folder::Label;
 use crate::name::{JournalId, Name};
 use crate::pacer::Cost;
-use crate::state_file::StateFile;
+use crate::state_file::{StateFile, names};
 
 /// A producer state that stays in the checkpoint costs no fsync of its own. Each replica may keep an
 /// equal share of one piece (usually 1 MiB) there, but at least this much.
@@ -49,6 +50,7 @@ enum Step {
 pub enum Job {
     Index { head: JournalId, stored: Option<JournalId> },
     State { replica_id: ReplicaId, file: StateFile, pieces: Vec<Bytes> },
+    Page { replica_id: ReplicaId, number: u32, file: StateFile, body: Bytes },
     Catalog { files: CheckpointFiles, bytes: Vec<u8>, head: JournalId },
 }
 
@@ -71,6 +73,13 @@ impl Checkpointer {
             return Job::Index { head, stored: None };
         };
         while let Some(replica_id) = replicas.pop() {
+            let log = cx.catalog.logs().get(&replica_id);
+            if let Some((number, body)) = log.and_then(|log| log.pages.inline().next()) {
+                let body = body.clone();
+                let file = StateFile { id: cx.catalog.new_file_id(), bytes: 0 };
+                replicas.push(replica_id);
+                return Job::Page { replica_id, number, file, body };
+            }
             let new = StateFile { id: cx.catalog.new_file_id(), bytes: 0 };
             let job = cx.catalog.update(replica_id, |log| {
                 let saved = Some(&mut log.saved).filter(|saved| !saved.inline.is_empty())?;
@@ -102,13 +111,22 @@ impl Checkpointer {
                 let share = cx.catalog.options.piece_bytes() / logs.len().max(1) as u64;
                 let large = logs
                     .iter()
-                    .filter(|(_, log)| log.saved.inline_bytes() > share.max(LEAST_INLINE_BYTES));
+                    .filter(|(_, log)| inline_bytes(log) > share.max(LEAST_INLINE_BYTES));
                 self.step = Some(Step::States(large.map(|(&replica_id, _)| replica_id).collect()));
             }
             Job::State { replica_id, file, pieces } if had_space => {
                 cx.catalog.update(replica_id, |log| log.saved.note_written(pieces.len(), file));
             }
             Job::State { .. } => self.step = Some(Step::States(Vec::new())),
+            Job::Page { replica_id, number, file, body } => {
+                let note = |log: &mut Log| had_space && log.pages.note_filed(number, body, file);
+                if cx.catalog.update(replica_id, note) != Some(true) {
+                    cx.catalog.garbage.extend(names(replica_id, file.id));
+                }
+                if !had_space {
+                    self.step = Some(Step::States(Vec::new()));
+                }
+            }
             Job::Catalog { files, head, .. } => {
                 (self.files, self.is_wanted) = (files, self.is_wanted || !had_space);
                 if had_space {
@@ -119,6 +137,10 @@ impl Checkpointer {
             }
         }
     }
+}
+
+fn inline_bytes(log: &Log) -> u64 {
+    log.saved.inline_bytes() + log.pages.inline().map(|(_, body)| body.len() as u64).sum::<u64>()
 }
 
 /// Without a key, clients' bytes in a reused file could pass for its group commits.
@@ -142,6 +164,10 @@ impl Job {
             Self::State { replica_id, file, pieces } => {
                 let before = std::mem::replace(file, file.append(folder, *replica_id, pieces)?);
                 Ok(Cost::of_write(2 * (file.bytes - before.bytes)))
+            }
+            Self::Page { replica_id, file, body, .. } => {
+                *file = file.append(folder, *replica_id, std::slice::from_ref(body))?;
+                Ok(Cost::of_write(2 * body.len() as u64))
             }
             Self::Catalog { files, bytes, .. } => {
                 files.write(&*folder.fs, bytes)?;

@@ -71,6 +71,7 @@ enum Target {
     Journal(JournalCheck),
     Segment(SegmentCheck),
     State(ReplicaId, StateFile),
+    Page(ReplicaId, StateFile),
     Suspect(Box<Walk>),
     Checkpoints,
     /// Not a check: the bookmark is to be stored.
@@ -204,7 +205,14 @@ impl Scrub {
             }
             let (from, position) = from.unwrap_or_default();
             let mut segments = log.history.segments().range(from..).map(|(_, &segment)| segment);
-            if let Some(segment) = segments.find(|it| it.id < next_file && it.sorted.bytes > 0) {
+            let segment = segments.find(|it| it.id < next_file && it.sorted.bytes > 0);
+            // Pages take their turns among the segments, in the order of their files' ids.
+            let ids = from..segment.map_or(next_file, |it| it.id);
+            let pages = log.pages.files().filter(|it| ids.contains(&it.id));
+            if let Some(file) = pages.min_by_key(|it| it.id) {
+                return Target::Page(replica_id, file);
+            }
+            if let Some(segment) = segment {
                 let position = if segment.id == from { position } else { 0 };
                 return Target::Segment(SegmentCheck::new(replica_id, segment, position));
             }
@@ -237,6 +245,7 @@ impl Scrub {
             Target::Segment(check) => {
                 Place::Segment(check.replica_id, check.segment.id, check.rest.bytes.start)
             }
+            Target::Page(replica_id, file) => Place::Segment(*replica_id, FileId(file.id.0 + 1), 0),
             &mut Target::State(replica_id, file) => {
                 let log = cx.catalog.logs().get(&replica_id);
                 if !is_intact && log.is_some_and(|log| log.saved.file == Some(file)) {
@@ -274,6 +283,10 @@ impl Job {
             }
             Target::State(replica_id, file) => {
                 (self.bytes, self.is_intact) = (2 * file.bytes, file.scrub(folder, *replica_id)?);
+            }
+            Target::Page(replica_id, page) => {
+                self.bytes = 2 * page.bytes;
+                page.scrub(folder, *replica_id)?;
             }
             Target::Suspect(walk) => {
                 walk.collect(files)?;

@@ -82,7 +82,7 @@ fn read_state(
 ) -> io::Result<Option<RecoveredState>> {
     let log = &catalog.logs()[&replica_id];
     let stored = match log.saved.file {
-        _ if log.saved.corrupt => None,
+        _ if log.saved.corrupt || log.pages.any_is_lost() => None,
         Some(file) => file.read(&files.folder, replica_id)?,
         None => Some(Vec::new()),
     };

@@ -4,10 +4,13 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use hawser_format::FeatureLevel;
 use hawser_model::Offset;
 use hawser_storage::fs::FileSystem;
-use hawser_storage::{Change, Completion, OpenError, Options, ReadError, Salvage, SavedState};
+use hawser_storage::{
+    Change, Command, Completion, OpenError, Options, ReadError, ReadId, Salvage, SavedState,
+};
 
 use crate::rig::{PLACES, REPLICA, Rig, batch, batches, offsets, quiet};
 
@@ -334,6 +337,27 @@ fn the_scrub_asks_for_corrupted_state_to_be_saved_again() {
     );
     rig.save(60, b"anew");
     assert_eq!(rig.restart().replicas[0].state.as_ref().unwrap().saved, [&b"anew"[..]]);
+}
+
+#[test]
+fn either_file_of_a_page_may_be_lost_and_the_scrub_repairs_it() {
+    let (mut rig, page) = (Rig::with(Options::tiny()), Bytes::from(vec![7; 64 << 10]));
+    rig.write(Change::SavePage { replica_id: REPLICA, number: 0, page: page.clone() });
+    rig.checkpoint();
+    let files = [rig.files(".state"), rig.files(".twin")].concat();
+    assert_eq!(files.len(), 2);
+
+    for file in files {
+        rig.remove(&file);
+        rig.submit(Command::ReadPage { id: ReadId(1), replica_id: REPLICA, number: 0 });
+        rig.pass(3 * A_PASS_OF_THE_SCRUB);
+        let read = rig.take(|it| match it {
+            Completion::ReadPage { result, .. } => Some(result),
+            _ => None,
+        });
+        assert_eq!(read, [Ok(page.clone())]);
+        rig.restart();
+    }
 }
 
 #[test]

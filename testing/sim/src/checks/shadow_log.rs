@@ -68,6 +68,7 @@ pub fn replica_of(change: &Change) -> Option<ReplicaId> {
         | Change::Truncate { replica_id, .. }
         | Change::Adopt { replica_id, .. }
         | Change::Save { replica_id, .. }
+        | Change::SavePage { replica_id, .. }
         | Change::Jump { replica_id, .. }
         | Change::Trim { replica_id, .. }
         | Change::Mark { replica_id, .. }
@@ -111,6 +112,7 @@ pub fn apply(logs: &mut BTreeMap<ReplicaId, Log>, change: &Change) -> Vec<Entry>
         Change::Forget { before, .. } => log.missing.push(log.start..before),
         Change::Adopt { epoch, .. } => log.adopted = Some(epoch),
         Change::Create { .. }
+        | Change::SavePage { .. }
         | Change::Mark { .. }
         | Change::SaveMetadata(_)
         | Change::Close { .. } => {}

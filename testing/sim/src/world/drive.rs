@@ -141,7 +141,9 @@ impl Sim {
         self.checks.disk_given(id, &command);
         let work_queue = match command {
             Command::Write { .. } => WorkQueue::Journal,
-            Command::Read { .. } | Command::FindTime { .. } => WorkQueue::Reads,
+            Command::Read { .. } | Command::ReadPage { .. } | Command::FindTime { .. } => {
+                WorkQueue::Reads
+            }
             _ => WorkQueue::Maintenance,
         };
         self.broker(node).disks[&slot].disk.submit(command);

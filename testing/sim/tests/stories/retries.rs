@@ -16,10 +16,9 @@ fn outlast_expiry(sim: &mut Sim, scans: PartitionId) {
     }
 }
 
-fn quick_expiry(expired_producers: usize) -> Setup {
+fn quick_expiry(page_producers: usize) -> Setup {
     let mut setup = short_memory(3);
-    (setup.broker.producer_expiry, setup.broker.expired_producers) =
-        (seconds(8), expired_producers);
+    (setup.broker.producer_expiry, setup.broker.page_producers) = (seconds(8), page_producers);
     setup
 }
 
@@ -45,8 +44,8 @@ fn a_first_batch_that_an_old_client_stamps_anew_is_still_a_retry() {
 
 #[test]
 fn a_retry_after_its_producers_expiry_gets_its_offset() {
-    for kept in [0, 100] {
-        let (mut sim, scans, mut truck) = three_replicas_in(quick_expiry(kept));
+    for page_producers in [1, 100] {
+        let (mut sim, scans, mut truck) = three_replicas_in(quick_expiry(page_producers));
         let sent = ["first", "second"].map(|value| truck.pack(value));
         sent.iter().for_each(|scan| _ = sim.write(scan));
         outlast_expiry(&mut sim, scans);
@@ -56,6 +55,60 @@ fn a_retry_after_its_producers_expiry_gets_its_offset() {
         assert_eq!(sent.map(|scan| sim.write(&scan)), [0, 1]);
         assert_eq!(sim.write(&truck.pack("third")), 22);
     }
+}
+
+/// Each truck has written twice in its second epoch, and has expired. The log has none of it left.
+fn with_archived_trucks(brokers: u32) -> (Sim, PartitionId, Vec<ArchivedTruck>) {
+    let mut sim = Sim::with(Setup { brokers, ..quick_expiry(50) });
+    let scans = sim.create_partition_with([A, B, C], &[("retention.bytes", "1")]);
+    let mut trucks = Vec::new();
+    for number in 0..200 {
+        let old_self = sim.sender(scans);
+        let mut sender = old_self.reborn();
+        let sent = ["first", "second"].map(|it| sender.pack(&format!("{it} of {number}")));
+        let sent = sent.map(|scan| (sim.write(&scan), scan));
+        trucks.push(ArchivedTruck { old_self, sender, sent });
+    }
+    outlast_expiry(&mut sim, scans);
+    let mut van = sim.sender(scans);
+    write_history(&mut sim, &mut van, 40);
+    sim.run_for(seconds(40));
+    assert!(sim.start_offset(scans) >= 400);
+    (sim, scans, trucks)
+}
+
+struct ArchivedTruck {
+    old_self: Sender,
+    sender: Sender,
+    sent: [(u64, Parcel); 2],
+}
+
+/// The first answer is retriable, since the leader has to read its disk.
+fn assert_remembered(sim: &mut Sim, leader: NodeId, trucks: &mut [ArchivedTruck]) {
+    for (number, ArchivedTruck { old_self, sender, sent }) in trucks.iter_mut().enumerate() {
+        let zombie = old_self.pack(&format!("zombie {number}"));
+        assert_eq!(sim.write_at(leader, &zombie), Err(ErrorCode::NotLeaderOrFollower));
+        sim.run_for(millis(50));
+        assert_eq!(sim.write_at(leader, &zombie), Err(ErrorCode::InvalidProducerEpoch));
+        sim.write(&sender.pack(&format!("third of {number}")));
+        sent.iter().for_each(|(offset, scan)| assert_eq!(sim.write(scan), *offset));
+    }
+}
+
+#[test]
+fn expired_producers_leave_memory_and_are_remembered_by_a_new_replica_after_a_blackout() {
+    let (mut sim, scans, mut trucks) = with_archived_trucks(4);
+    reassign(&mut sim, scans, [D, B, C]);
+    sim.run_until_settled();
+    sim.kill(A, Blackout);
+    start_all(&mut sim);
+    sim.run_until_settled();
+    if sim.leader(scans) != Some(D) {
+        lead_again(&mut sim, scans, D);
+    }
+    sim.run_for(seconds(1));
+
+    assert_remembered(&mut sim, D, &mut trucks);
 }
 
 #[test]

@@ -62,6 +62,11 @@ pub fn decide(
         Verdict::UnknownProducer | Verdict::Forgotten if may_have_lost_state(origin, named) => {
             Verdict::Unverifiable
         }
+        // Waiting for the page would let the producer's later batches overtake this one.
+        Verdict::Unread(page) => {
+            cx.want_archived(replica_id, page, stamp.id);
+            return Err(ErrorCode::NotLeaderOrFollower);
+        }
         verdict => verdict,
     };
     let may_reuse = origin.version < UNCHANGED_RETRIES_VERSION

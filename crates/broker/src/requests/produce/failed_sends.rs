@@ -16,8 +16,8 @@
 use hawser_model::{PartitionId, Sequence, Timestamp};
 use hawser_protocol::batch::{Fingerprint, Stamp, Submitted};
 
-use super::generations::{Generations, Writer};
 use crate::event::ConnectionId;
+use crate::generations::{Generations, Writer};
 
 #[derive(Default)]
 pub struct FailedSends {

@@ -26,8 +26,9 @@ pub fn seal(cx: &Context, batch: &mut Submitted, user: &User, topic: &TopicRef, 
     batch.fingerprints.key_with(secret);
     if batch.contents.kind == Kind::Plain && user.proof != Proof::Nothing {
         let leading = cx.view.find(topic, index).and_then(|named| cx.leading(named.partition));
-        if !leading.is_ok_and(|leading| began_unbound(leading.log, stamp.id)) {
-            stamp.id = stamp.id.bound_to(&user.name, secret);
+        let bound = stamp.id.bound_to(&user.name, secret);
+        if !leading.is_ok_and(|it| !it.log.may_know(bound) && began_unbound(it.log, stamp.id)) {
+            stamp.id = bound;
         }
     }
 }
@@ -36,6 +37,7 @@ pub fn seal(cx: &Context, batch: &mut Submitted, user: &User, topic: &TopicRef, 
 /// its plain id, so that its sequence goes on and its retries are recognised.
 fn began_unbound(log: &Log, id: ProducerId) -> bool {
     !id.is_bound()
-        && log.last_state(id).is_some_and(|producer| producer.last_marker().is_none())
+        && log.may_know(id)
+        && log.last_state(id).is_none_or(|producer| producer.last_marker().is_none())
         && !log.in_transaction(id)
 }

@@ -14,8 +14,8 @@
 use hawser_model::{PartitionId, Sequence};
 use hawser_protocol::batch::{Fingerprint, Fingerprints, Stamp};
 
-use super::generations::Generations;
 use crate::event::ConnectionId;
+use crate::generations::Generations;
 
 /// A producer that has been forgotten is refused once more.
 #[derive(Default)]

@@ -12,7 +12,7 @@ use hawser_protocol::batch::{Stamp, Submitted};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_replication::{Log, RetrySearch};
 
-use super::generations::Generations;
+use crate::generations::Generations;
 use crate::view::Named;
 
 pub enum Original {

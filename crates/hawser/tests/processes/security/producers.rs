@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use hawser_model::{ProducerEpoch, ProducerId, Sequence, Timestamp};
 use hawser_protocol::batch::{self, Stamp};
+use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::client::produce_request;
 
 use super::*;
@@ -45,5 +46,46 @@ fn a_user_can_neither_fence_anothers_producer_nor_use_up_its_sequence() -> Resul
     let second = send(&mut victim, &scan(0, 1, "second"))?;
     assert_eq!(second.0, 0);
     assert_eq!(send(&mut victim, &scan(0, 1, "second"))?, second);
+    locked.finish()
+}
+
+#[test]
+fn a_user_cannot_write_into_anothers_open_transaction() -> Result<()> {
+    let locked = Locked::with_truck(one_broker())?;
+    let (mut victim, mut thief) = (locked.log_in("admin")?, locked.log_in("truck")?);
+    let rights = [on_topic(Operation::Write, "scans"), on_transaction(Operation::Write, "own")];
+    victim.set_acls(&rights, &[])?;
+    let find = FindCoordinatorRequest::default().with_key_type(1).with_key(name("billing"));
+    let mut begin = |connection: &mut Connection, transactional_id: &str| {
+        let init = InitProducerIdRequest::default().with_transaction_timeout_ms(600_000);
+        let init = init.with_transactional_id(Some(name(transactional_id)));
+        hawser_harness::retry_for(Duration::from_secs(60), || {
+            victim.call(&find, 3)?;
+            let granted = connection.call(&init, 4)?;
+            ensure!(granted.error_code == 0, "{granted:?}");
+            Ok(*granted.producer_id)
+        })
+    };
+    let (id, own) = (begin(&mut locked.log_in("admin")?, "billing")?, begin(&mut thief, "own")?);
+    let write = |connection: &mut Connection, transactional_id, id, sequence| {
+        let batch = batch::Builder::new().transactional(stamp(id, 0, sequence));
+        let request = request(batch, transactional_id);
+        let request = request.with_transactional_id(Some(name(transactional_id)));
+        hawser_harness::retry_for(Duration::from_secs(60), || {
+            let code =
+                connection.call(&request, 12)?.responses[0].partition_responses[0].error_code;
+            let error = ErrorCode::try_from_code(code);
+            ensure!(!error.is_some_and(|it| it.is_retriable()), "{error:?}");
+            Ok(error)
+        })
+    };
+    assert_eq!(write(&mut victim, "billing", id, 0)?, None);
+
+    assert_eq!(write(&mut thief, "own", id, 1)?, Some(ErrorCode::InvalidProducerIdMapping));
+
+    assert_eq!(write(&mut victim, "billing", id, 1)?, None);
+    for sequence in 0..2 {
+        assert_eq!(write(&mut thief, "own", own, sequence)?, None);
+    }
     locked.finish()
 }

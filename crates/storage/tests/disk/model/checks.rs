@@ -130,7 +130,7 @@ impl World {
             Completion::Searching | Completion::Scrubbing(_) | Completion::SaveDue { .. } => {}
             Completion::ReadHeaders { id, result } => self.check_headers(id, result),
             Completion::Compacted { .. } => self.compactions -= 1,
-            Completion::Compactable { .. } => panic!("unasked for"),
+            Completion::Compactable { .. } | Completion::ReadPage { .. } => panic!("unasked for"),
         }
     }
 

@@ -49,6 +49,7 @@ impl Reference {
                 _ = self.logs.insert(replica_id, Log { instance, ..Log::default() })
             }
             Change::Delete { replica_id } => _ = self.logs.remove(&replica_id),
+            Change::SavePage { .. } => unreachable!("the model saves no pages"),
             Change::Mark { replica_id, marks } => self.log(replica_id).marks = marks,
             Change::Forget { replica_id, before } => {
                 let log = self.log(replica_id);

@@ -1,4 +1,4 @@
-//! A map of bounded size, for what a leader remembers of its answers to producers.
+//! A map of bounded size, for what a leader remembers about producers outside its logs.
 
 use std::collections::BTreeMap;
 

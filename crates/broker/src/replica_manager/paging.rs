@@ -1,0 +1,52 @@
+//! Reads pages of a leader's archive of expired producers: for producers that have come back, and
+//! for followers that jump.
+//!
+//! # Invariant
+//!
+//! A replica has at most one such read in flight, and it begins only once the page is durable.
+
+use std::time::Duration;
+
+use hawser_model::{LeaderEpoch, ReplicaId};
+
+use crate::disks::Disks;
+use crate::env::Env;
+use crate::replicas::{Hosted, Replicas};
+use crate::waiter::{Outcome, ReplicaTask};
+
+const RETRY_AFTER: Duration = Duration::from_millis(100);
+
+pub fn read_if_due(env: &mut Env, disks: &mut Disks, hosted: &mut Hosted) {
+    let (replica_id, log) = (hosted.replica.id, &hosted.replica.log);
+    let Some(leader) = hosted.replica.leader() else { return };
+    let wanted = log.wanted_page().or_else(|| leader.awaited_page(log));
+    if let Some(number) = wanted.filter(|_| hosted.page_read.is_none() && log.are_pages_durable()) {
+        hosted.page_read = Some((leader.epoch(), number));
+        let task = ReplicaTask::ReadPage { replica_id, epoch: leader.epoch(), number };
+        disks.read_page(env, hosted, number, task.into());
+    }
+}
+
+pub fn resume(
+    env: &mut Env,
+    replicas: &mut Replicas,
+    replica_id: ReplicaId,
+    (epoch, number): (LeaderEpoch, u32),
+    outcome: Outcome,
+) {
+    if let Outcome::ReadFailed(_) = outcome {
+        let task = ReplicaTask::ReadPage { replica_id, epoch, number };
+        env.out.set_timer(env.view.now() + RETRY_AFTER, task);
+        return;
+    }
+    let Some(hosted) = replicas.edit(replica_id) else { return };
+    // A replica that has followed another meanwhile may have been given other pages.
+    if hosted.page_read.take_if(|it| *it == (epoch, number)).is_some()
+        && let Outcome::ReadPage(body) = outcome
+        && let Some((leader, log)) = hosted.replica.as_leader()
+        && leader.epoch() == epoch
+    {
+        log.take_page(number, &body);
+        leader.take_page(log, number, &body);
+    }
+}

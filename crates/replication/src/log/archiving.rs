@@ -1,0 +1,95 @@
+//! Moves expired producers to the archive on disk, and reads them back when they return.
+//!
+//! # Invariant
+//!
+//! Nothing is decided about a producer while a page that may bear on it is unread. What has been
+//! read is only a cache: the producer state does not depend on it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use hawser_model::ProducerId;
+use hawser_storage::{Change, Ticket};
+
+use super::Log;
+use crate::producer_state::Producer;
+
+/// When this many lookups are cached, or wait, they are all dropped. Their producers ask again.
+const MOST_LOOKUPS: usize = 1 << 17;
+
+/// What one page of the archive says about one producer.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Archived {
+    State(Producer),
+    /// Another id has the same hash.
+    Absent,
+    /// The page is corrupt for good.
+    Lost,
+    Unread(u32),
+}
+
+#[derive(Debug, Default)]
+pub struct Lookups {
+    read: BTreeMap<(u32, ProducerId), Archived>,
+    wanted: BTreeSet<(u32, ProducerId)>,
+    /// Whether a page is among the changes that have not been handed to the disk.
+    pub(super) has_queued_page: bool,
+    /// The last write with a page, until it is durable.
+    pub(super) writing: Option<Ticket>,
+}
+
+impl Lookups {
+    /// Forgets what was read, since the archive has been replaced or the cache is full.
+    pub(super) fn clear(&mut self) {
+        (self.read, self.wanted) = Default::default();
+    }
+}
+
+impl Log {
+    pub(super) fn save_page(&mut self, number: u32, page: Bytes) {
+        self.lookups.has_queued_page = true;
+        self.changes.push(Change::SavePage { replica_id: self.replica_id, number, page });
+    }
+
+    /// A producer's archived states, newest first.
+    pub(super) fn archived(&self, id: ProducerId) -> impl Iterator<Item = Archived> {
+        let look_up = move |page| self.lookups.read.get(&(page, id)).copied();
+        let pages = self.producer_state.archive.candidates(id);
+        let all = pages.map(move |page| look_up(page).unwrap_or(Archived::Unread(page)));
+        all.filter(|it| !matches!(it, Archived::Absent))
+    }
+
+    /// Asks for the producer to be looked up in this page.
+    pub fn want_archived(&mut self, page: u32, id: ProducerId) {
+        if self.lookups.wanted.len() + self.lookups.read.len() >= MOST_LOOKUPS {
+            self.lookups.clear();
+        }
+        self.lookups.wanted.insert((page, id));
+    }
+
+    pub fn wanted_page(&self) -> Option<u32> {
+        self.lookups.wanted.first().map(|&(page, _)| page)
+    }
+
+    /// Whether the disk has every page that the archive lists.
+    pub fn are_pages_durable(&self) -> bool {
+        !self.lookups.has_queued_page && self.lookups.writing.is_none()
+    }
+
+    /// Answers all the lookups that wait for this page.
+    pub fn take_page(&mut self, page: u32, body: &[u8]) {
+        let waiting = (page, ProducerId::new(0))..(page + 1, ProducerId::new(0));
+        let waiting: Vec<_> = self.lookups.wanted.extract_if(waiting, |_| true).collect();
+        if waiting.is_empty() {
+            return;
+        }
+        let producers = self.producer_state.archive.decode(page, body);
+        let unlisted = if producers.is_some() { Archived::Absent } else { Archived::Lost };
+        self.lookups.read.extend(waiting.into_iter().map(|key| (key, unlisted)));
+        for producer in producers.into_iter().flatten() {
+            if let Some(lookup) = self.lookups.read.get_mut(&(page, producer.id)) {
+                *lookup = Archived::State(producer);
+            }
+        }
+    }
+}
