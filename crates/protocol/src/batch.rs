@@ -131,7 +131,8 @@ impl Submitted {
 
     /// Marks every record as written at `time`, for a topic whose timestamp type is
     /// `LogAppendTime`.
-    pub fn with_log_append_time(self, time: Timestamp) -> Self {
+    pub fn with_log_append_time(mut self, time: Timestamp) -> Self {
+        self.fingerprints.note_restamping();
         let (fields, records) = Fields::of_checked(&self.body);
         let attributes = fields.attributes | layout::LOG_APPEND_TIME;
         let body = Fields { attributes, max_timestamp: time, ..fields }.encode_body(records);

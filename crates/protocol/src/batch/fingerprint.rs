@@ -41,6 +41,9 @@ pub struct Fingerprints {
     /// Without the timestamps, and with them.
     unkeyed: [Fingerprint; 2],
     keyed: Option<[Fingerprint; 2]>,
+    /// What the log keeps if it would ignore the timestamps at sequence 0, and the leader has
+    /// replaced them. A later comparison with the log's timestamps would then mean nothing.
+    restamped: Option<Fingerprint>,
     /// Whether the log is to keep the fingerprint that covers the timestamps.
     counts_timestamps: bool,
 }
@@ -72,7 +75,7 @@ impl Fingerprints {
     }
 
     pub fn matches(&self, in_log: Fingerprint) -> bool {
-        let mut all = self.unkeyed.iter().chain(self.keyed.iter().flatten());
+        let mut all = self.unkeyed.iter().chain(self.keyed.iter().flatten()).chain(&self.restamped);
         in_log != Fingerprint::default() && all.any(|it| *it == in_log)
     }
 
@@ -84,12 +87,24 @@ impl Fingerprints {
             let without = keyed(&[0; 8]);
             let with = if self.timestamps == [0; 8] { without } else { keyed(&self.timestamps) };
             self.keyed = Some([without, with]);
+            self.restamped = (with != without).then(|| keyed(&[0xff; 8]));
         }
     }
 
     /// For a client that never changes the timestamps in a retry.
     pub(crate) fn count_timestamps(&mut self) {
         self.counts_timestamps = self.timestamps != [0; 8];
+    }
+
+    pub(super) fn note_restamping(&mut self) {
+        if let Some((keyed, restamped)) = self.keyed.as_mut().zip(self.restamped) {
+            keyed[0] = restamped;
+        }
+    }
+
+    /// Whether a matching batch in the log is known to have the leader's timestamps.
+    pub fn was_restamped(&self, in_log: Fingerprint) -> bool {
+        self.restamped == Some(in_log)
     }
 
     /// Whether this is a batch at sequence 0 that also matches one with other timestamps.

@@ -43,6 +43,20 @@ fn a_first_batch_that_an_old_client_stamps_anew_is_still_a_retry() {
 }
 
 #[test]
+fn a_first_batch_that_the_leader_stamped_is_recognised_after_the_topic_has_stopped_stamping() {
+    let mut sim = Sim::with_brokers(3);
+    let scans =
+        sim.create_partition_with([A, B, C], &[("message.timestamp.type", "LogAppendTime")]);
+    let mut truck = sim.sender(scans);
+    let sent = ["first", "second"].map(|value| truck.pack(value).in_version(OLD));
+    sent.iter().for_each(|scan| _ = sim.write(scan));
+    configure(&mut sim, A, scans, "message.timestamp.type", "CreateTime");
+    sim.run_for(seconds(1));
+
+    assert_eq!(sent.map(|scan| sim.write_at(A, &scan)), [Ok(0), Ok(1)]);
+}
+
+#[test]
 fn a_retry_after_its_producers_expiry_gets_its_offset() {
     for page_producers in [1, 100] {
         let (mut sim, scans, mut truck) = three_replicas_in(quick_expiry(page_producers));

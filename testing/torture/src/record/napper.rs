@@ -12,6 +12,7 @@ use crate::history::{Event, Moment, Partition};
 use crate::wire::records::Stamp;
 
 const MEAN_NAP: Duration = Duration::from_secs(4);
+const MEAN_BACKOFF: Duration = Duration::from_millis(100);
 
 pub(super) async fn run(site: Site, partition: Partition) {
     let mut channel = Channel::new(site.clone(), partition.clone(), ALL_IN_SYNC);
@@ -28,10 +29,25 @@ pub(super) async fn run(site: Site, partition: Partition) {
         if !rest(&site, MEAN_NAP).await {
             return;
         }
-        write(&mut channel, &new_self, &batch).await;
         if is_fenced {
+            repeat(&mut channel, &batch).await;
             let zombie = channel.make_batch(&old_self, old);
             write(&mut channel, &old_self, &zombie).await;
+        }
+    }
+}
+
+/// Retries an acknowledged batch until it is answered. A retriable error speaks only of one attempt,
+/// and so says nothing about the batch.
+async fn repeat(channel: &mut Channel, batch: &Batch) {
+    loop {
+        match channel.send(std::slice::from_ref(batch)).await[0] {
+            Answer::Written { base } => return batch.note_acked(&channel.site.pen, base),
+            Answer::Rejected(error) => return batch.note_rejected(&channel.site.pen, error),
+            Answer::MaybeWritten | Answer::Refused(_) => {}
+        }
+        if !rest(&channel.site, MEAN_BACKOFF).await {
+            return;
         }
     }
 }

@@ -74,7 +74,9 @@ pub fn find_original(
     match (search.original(batch), base) {
         (Some(found), _) => {
             let time = found.contents.max_timestamp;
-            if must_match_time(found.base) && time != batch.contents.max_timestamp {
+            let is_comparable = !batch.fingerprints.was_restamped(found.fingerprint);
+            if must_match_time(found.base) && is_comparable && time != batch.contents.max_timestamp
+            {
                 return Ok(Original::Absent);
             }
             Ok(Original::At { base: found.base, log_append_time: is_stamped.then_some(time) })
