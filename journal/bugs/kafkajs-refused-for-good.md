@@ -6,7 +6,7 @@ Fixed. Writes stop. The review's K16.
 
 **Cause.** KafkaJS gives the failed batch's sequence to its next batch, and never takes a new epoch.
 
-**Fix.** After a final refusal, other records under the same sequence on the same connection are appended, and the sequence goes on from them.
+**Fix.** After a final refusal, other records under the same sequence are appended, and the sequence goes on from them.
 
 **Cost.** One more send fails. Believing the first would double sarama's records.
 

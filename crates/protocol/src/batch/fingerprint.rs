@@ -38,6 +38,8 @@ pub struct Fingerprints {
     digest: [u8; 16],
     /// The hash of the timestamps. 0 unless the batch is at sequence 0.
     timestamps: [u8; 8],
+    /// The hash of the stamp and the first record, without its timestamp.
+    first_record: u32,
     /// Without the timestamps, and with them.
     unkeyed: [Fingerprint; 2],
     keyed: Option<[Fingerprint; 2]>,
@@ -72,6 +74,10 @@ impl Fingerprints {
     /// What the log keeps, if the batch is appended.
     pub fn stored(&self) -> Fingerprint {
         self.keyed.unwrap_or(self.unkeyed)[usize::from(self.counts_timestamps)]
+    }
+
+    pub fn first_record(&self) -> u32 {
+        self.first_record
     }
 
     pub fn matches(&self, in_log: Fingerprint) -> bool {
@@ -117,6 +123,7 @@ impl Fingerprints {
 pub struct Digest {
     records: Context,
     unkeyed: XxHash64,
+    first_record: Option<u32>,
     /// Only for a batch at sequence 0.
     timestamps: Option<XxHash64>,
 }
@@ -128,6 +135,7 @@ impl Digest {
             let mut digest = Self {
                 records: Context::new(&SHA256),
                 unkeyed: XxHash64::with_seed(fields.producer_id.cast_unsigned()),
+                first_record: None,
                 timestamps: (fields.base_sequence == 0).then(XxHash64::default),
             };
             digest.records.update(&fields.producer_id.to_le_bytes());
@@ -150,6 +158,7 @@ impl Digest {
     pub fn end_record(&mut self, timestamp: Timestamp) {
         const NO_FIELDS_LENGTH: i32 = -2;
         self.write(&NO_FIELDS_LENGTH.to_le_bytes());
+        self.first_record.get_or_insert_with(|| self.unkeyed.finish() as u32);
         if let Some(timestamps) = &mut self.timestamps {
             timestamps.write(&timestamp.get().to_le_bytes());
         }
@@ -161,6 +170,7 @@ impl Digest {
         Fingerprints {
             digest: *digest.as_ref().first_chunk().expect("SHA-256 has 32 bytes"),
             timestamps: timestamps.to_le_bytes(),
+            first_record: self.first_record.unwrap_or_default(),
             unkeyed: [unkeyed, unkeyed ^ timestamps]
                 .map(|hash| Fingerprint::shortened(&hash.to_le_bytes())),
             ..Fingerprints::default()

@@ -3,8 +3,8 @@
 //!
 //! # Invariant
 //!
-//! Whatever became of its failed sends, it is never refused for good: of two sends in a row on one
-//! connection, at most one is called out of order. The checks see to it that whatever is
+//! Whatever became of its failed sends, it is never refused for good: of two sends in a row to one
+//! leader, at most one is called out of order. The checks see to it that whatever is
 //! acknowledged is in the log.
 
 use hawser_model::Timestamp;
@@ -25,13 +25,16 @@ pub fn forgetful_producer(dice: &mut Dice) -> Script {
         let mut next = first_stamp(&mut actor).await;
         let (id, target) = actor.dice.pick(partitions).expect("there is a partition");
         let usual_timeout = actor.timeout;
-        let (mut made, mut refused_by) = (0, None);
+        let (mut made, mut tried, mut refused_by) = (0, None, None);
         while !actor.is_finishing() {
             actor.rest(millis(300)).await;
             made += 1;
             let leader = actor.with(move |port| port.sim.leader(id)).await;
             let Some(leader) = leader else { continue };
             let (text, span) = (format!("forgetful-{made}"), actor.dice.number(1..=3));
+            if tried.replace(next) == Some(next) {
+                actor.with(move |port| port.sim.checks.expect_out_of_turn(id, next)).await;
+            }
             for _ in 0..actor.dice.number(1..=3) {
                 let time = actor.with(|port| port.sim.true_wall_time()).await;
                 let batch = batch_of(next, time, &text, span).finish();
@@ -46,7 +49,6 @@ pub fn forgetful_producer(dice: &mut Dice) -> Script {
                     Some(Some(code)) if !code.is_retriable() => {
                         assert_ne!(earlier, Some(leader), "{id} refuses {next:?} for good");
                         refused_by = Some(leader);
-                        actor.with(move |port| port.sim.checks.expect_out_of_turn(id, next)).await;
                     }
                     _ => continue,
                 }

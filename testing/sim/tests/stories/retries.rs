@@ -155,6 +155,30 @@ fn a_client_that_reuses_the_sequence_of_a_stored_batch_is_refused_only_once() {
 }
 
 #[test]
+fn on_a_new_connection_a_reused_sequence_is_believed_only_of_other_records() {
+    let (mut sim, scans, mut truck) = three_replicas();
+    sim.write(&{ truck }.pack("in doubt").in_version(OLD));
+    for time in [1, 2] {
+        let repacked = { truck }.pack_dated("refused", time).in_version(OLD);
+        assert_eq!(sim.write_at(A, &repacked), OUT_OF_ORDER);
+    }
+    let next = truck.pack("next").in_version(OLD);
+    sim.checks.expect_out_of_turn(scans, next.stamp());
+    assert_eq!(sim.write_at(A, &next), Ok(1));
+}
+
+#[test]
+fn failed_sends_that_arrive_late_do_not_move_the_sequence() {
+    let (mut sim, _, truck) = three_replicas();
+    let late = ["late", "later"].map(|value| { truck }.pack(value).in_version(OLD));
+    let abandoned = sim.connect_to(A);
+    abandoned(&mut sim, &Parcel::plain(late[0].partition, "opens the connection")).unwrap();
+    sim.write(&{ truck }.pack("stored").in_version(OLD));
+
+    assert_eq!(late.map(|it| abandoned(&mut sim, &it)), [OUT_OF_ORDER; 2]);
+}
+
+#[test]
 fn a_client_that_skips_the_sequence_of_a_batch_that_was_too_large_goes_on() {
     let mut sim = Sim::with_brokers(3);
     let scans = sim.create_partition_with([A, B, C], &[("max.message.bytes", "1000")]);

@@ -69,15 +69,15 @@ pub fn decide(
         }
         verdict => verdict,
     };
-    let may_reuse = origin.version < UNCHANGED_RETRIES_VERSION
-        && (verdict == Verdict::Forgotten || log.has_passed(stamp));
-    let attempt = may_reuse.then(|| Attempt::of(batch, named.id, origin.connection)).flatten();
-    let is_reused = attempt.is_some_and(|it| refusals.failed_sends.is_reused(it));
+    let attempt = Attempt::of(batch, named.id, origin.connection)
+        .filter(|_| origin.version < UNCHANGED_RETRIES_VERSION);
+    let reusing = attempt.filter(|_| verdict == Verdict::Forgotten || log.has_passed(stamp));
+    let is_reused = reusing.is_some_and(|it| refusals.failed_sends.is_reused(it));
 
     let base = if let Verdict::Duplicate(base) = verdict { Some(base) } else { None };
     if let Some(base) = base.filter(|&base| named.partition.has_written_off(base)) {
         verdict = judge_given_up(cx, log, (batch, stamp), base);
-    } else if base.is_some() || verdict == Verdict::SequenceUsed && !is_reused {
+    } else if base.is_some() || verdict == Verdict::SequenceUsed {
         let unfinished = || refusals.unfinished_searches.take(named.id, stamp);
         let search = if base.is_none() { search.or_else(unfinished) } else { search };
         match find_original(log, named, (batch, stamp), base, search)? {
@@ -92,9 +92,9 @@ pub fn decide(
         verdict = Verdict::Next;
     }
     let decision = match decide_on_new(cx, refusals, (batch, stamp), origin, named, verdict)? {
-        Decision::Reject(code, _) => Decision::Reject(code, attempt.filter(|_| !is_reused)),
-        decision @ Decision::Append(_) if is_reused => {
-            refusals.failed_sends.moved(named.id, stamp);
+        Decision::Reject(code, _) => Decision::Reject(code, reusing.filter(|_| !is_reused)),
+        decision @ Decision::Append(_) => {
+            attempt.into_iter().for_each(|it| refusals.failed_sends.appended(it));
             decision
         }
         decision => decision,

@@ -13,6 +13,8 @@
 //! that was too large. The sequence moves only when the client, having been refused, shows that it
 //! will never send what the log expects.
 
+use std::cmp::Ordering;
+
 use hawser_model::{PartitionId, Sequence, Timestamp};
 use hawser_protocol::batch::{Fingerprint, Stamp, Submitted};
 
@@ -21,17 +23,20 @@ use crate::generations::{Generations, Writer};
 
 #[derive(Default)]
 pub struct FailedSends {
-    reused: Generations<Attempt>,
+    /// The newest connection of each producer that may reuse a sequence, and the attempt that was
+    /// rejected there since its last append.
+    reused: Generations<(ConnectionId, Option<Attempt>)>,
     skipped: Generations<Skip>,
 }
 
-/// A batch under a sequence that other records have used.
+/// A batch from a client that may use its sequence again for other records.
 #[derive(Clone, Copy, Debug)]
 pub struct Attempt {
     partition: PartitionId,
     stamp: Stamp,
     connection: ConnectionId,
     contents: (Fingerprint, Timestamp),
+    first_record: u32,
 }
 
 struct Skip {
@@ -49,26 +54,44 @@ fn writer(partition: PartitionId, stamp: Stamp) -> Writer {
 impl Attempt {
     pub fn of(batch: &Submitted, partition: PartitionId, connection: ConnectionId) -> Option<Self> {
         let contents = (batch.fingerprints.stored(), batch.contents.max_timestamp);
-        Some(Self { partition, stamp: batch.contents.producer?, connection, contents })
+        let (stamp, first_record) = (batch.contents.producer?, batch.fingerprints.first_record());
+        Some(Self { partition, stamp, connection, contents, first_record })
     }
 }
 
 impl FailedSends {
     /// Notes that the attempt has been answered with a final error.
     pub fn rejected(&mut self, attempt: Attempt) {
-        let writer = writer(attempt.partition, attempt.stamp);
-        // A late batch on a connection that the client has since replaced says nothing.
-        if self.reused.get(writer).is_none_or(|last| last.connection <= attempt.connection) {
-            self.reused.insert(writer, attempt);
+        self.note(attempt, Some(attempt));
+    }
+
+    pub fn appended(&mut self, attempt: Attempt) {
+        self.note(attempt, None);
+    }
+
+    /// A late batch on a connection that the client has since replaced says nothing.
+    fn note(&mut self, attempt: Attempt, rejected: Option<Attempt>) {
+        let (writer, new) =
+            (writer(attempt.partition, attempt.stamp), (attempt.connection, rejected));
+        match self.reused.get(writer) {
+            Some(last) if last.0 <= attempt.connection => *last = new,
+            Some(_) => {}
+            None => self.reused.insert(writer, new),
         }
     }
 
     /// Whether the client has had a final error for this sequence, and now sends other records
-    /// under it on the same connection. They cannot be a retry.
+    /// under it, which cannot be a retry. On a later connection it may have missed that error and
+    /// packed the same records anew, so there the first record must differ.
     pub fn is_reused(&mut self, attempt: Attempt) -> bool {
-        self.reused.get(writer(attempt.partition, attempt.stamp)).is_some_and(|last| {
-            (last.stamp, last.connection) == (attempt.stamp, attempt.connection)
-                && last.contents != attempt.contents
+        let last = self.reused.get(writer(attempt.partition, attempt.stamp)).and_then(|it| it.1);
+        last.is_some_and(|last| {
+            last.stamp == attempt.stamp
+                && match attempt.connection.cmp(&last.connection) {
+                    Ordering::Less => false,
+                    Ordering::Equal => last.contents != attempt.contents,
+                    Ordering::Greater => last.first_record != attempt.first_record,
+                }
         })
     }
 
@@ -95,7 +118,6 @@ impl FailedSends {
 
     /// Notes that the producer's sequence has been moved, so that the same evidence serves once.
     pub fn moved(&mut self, partition: PartitionId, stamp: Stamp) {
-        self.reused.remove(writer(partition, stamp));
         self.skipped.remove(writer(partition, stamp));
     }
 }
