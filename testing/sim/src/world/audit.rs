@@ -78,8 +78,10 @@ fn audit_disk(sim: &mut Sim, bay: Bay) -> Result<(), String> {
     if let Some(orphan) = replicas.iter().find(|it| sim.cluster().has_issued(it.replica_id)) {
         return Err(format!("replica {} is an orphan", orphan.replica_id));
     }
-    // The files of a replica are named after it.
-    let mut names = sim.drive(bay).files.files().into_iter().map(|(name, _)| name);
+    // The files of a replica are named after it. Only an operator removes those that recovery has
+    // set aside.
+    let names = sim.drive(bay).files.files().into_iter().map(|(name, _)| name);
+    let mut names = names.filter(|name| !name.ends_with(".aside"));
     let owner = |name: &str| name.split_once('-')?.0.parse().ok().map(ReplicaId::new);
     let orphan = names.find(|name| owner(name).is_some_and(|it| !held.contains(&it)));
     orphan.map_or(Ok(()), |name| Err(format!("the file {name} is an orphan")))
