@@ -23,7 +23,7 @@ Restored controllers cannot know that they were restored, and may go on before a
 - **A branch of mere failovers gives way** to the other (`controller/image/salvage/branches.rs`). Its epochs are skipped, its registrations
   kept, and if it may have committed records, only its holders stay holders.
 - **Two branches with structural changes are not merged.** They may have given one id to two topics, and one epoch to two leaders. The disks of one
-  are refused. To make that rare, two controllers no longer go on with a single witness, and no request changes the metadata until some disk has been judged.
+  are refused. To make that rare, two controllers no longer go on with a single witness, and after a restart clients' changes wait for half of the brokers' disks (`controller/first_disks.rs`).
 - **Absence deletes nothing.** A replica is deleted only if this branch gave out its id. A salvage records the ids that it skips.
 
 ## Founding

@@ -20,6 +20,7 @@ use hawser_protocol::peer::status_query::{Overview, PartitionView};
 
 use crate::Effect;
 use crate::creation_queue::{Ask, CreationQueue};
+use crate::first_disks::FirstDisks;
 use crate::image::MetadataImage;
 use crate::log_start_batch::LogStartBatch;
 use crate::publisher::Publisher;
@@ -45,8 +46,7 @@ pub struct Active {
     /// The answers of this step, whose decisions have not been proposed yet.
     decided: Vec<Answer>,
     held: VecDeque<Held>,
-    /// Whether some broker has reported an attached disk in this term.
-    has_heard_of_a_disk: bool,
+    first_disks: FirstDisks,
 }
 
 struct Answer {
@@ -90,7 +90,7 @@ impl Active {
             uncommitted_registrations: BTreeMap::new(),
             decided: Vec::new(),
             held: VecDeque::new(),
-            has_heard_of_a_disk: false,
+            first_disks: FirstDisks::new(since, image.has_skipped_terms()),
         }
     }
 
@@ -126,7 +126,8 @@ impl Active {
                     && !quorum.have_all_voters_joined() => {}
             FromBroker::Register(it) => self.register(now, from, &it, quorum.image(), out),
             FromBroker::Heartbeat(it) => self.heartbeat(now, from, &it, quorum.image(), out),
-            FromBroker::Ask { request, .. } if self.must_await_a_disk(from, &request) => {}
+            FromBroker::Ask { request, .. }
+                if self.first_disks.holds_back(now, from, &request, &quorum.image().cluster) => {}
             FromBroker::Ask { id, request, .. } if self.is_repeat(id, &request) => {
                 let reply = self.state_machine.pending().notes().reply(id);
                 self.decided.extend(reply.map(|reply| Answer { to: from, id, reply }));
@@ -147,15 +148,6 @@ impl Active {
 
     fn is_repeat(&self, id: AskId, request: &Request) -> bool {
         !is_harmless_to_repeat(request) && self.state_machine.pending().notes().has_served(id)
-    }
-
-    /// If the controllers were restored, a change that is made before any disk has shown that would
-    /// set their history apart from the disks' for good. The broker repeats its request.
-    fn must_await_a_disk(&self, from: NodeId, request: &Request) -> bool {
-        let sender = self.state_machine.pending().cluster().broker(from);
-        !self.has_heard_of_a_disk
-            && !matches!(request, Request::Status | Request::Barrier)
-            && sender.is_some_and(|it| it.disks.values().all(|disk| !disk.state.is_in_use()))
     }
 
     fn admit_creations(&mut self, now: Instant, quorum: &Quorum) {
@@ -239,7 +231,7 @@ impl Active {
         out: &mut Vec<Effect>,
     ) {
         out.push(alive(from, image, self.state_machine.tell_time(image, from, heartbeat.clock)));
-        self.has_heard_of_a_disk |= heartbeat.disks.iter().any(|disk| disk.state.is_in_use());
+        self.first_disks.hear(from, heartbeat);
         self.state_machine.heartbeat(now, from, heartbeat);
         if !self.uncommitted_registrations.contains_key(&from) {
             self.publisher.heard(now, from, Some(heartbeat.applied.index), image, out);

@@ -22,6 +22,7 @@ use crate::event_log::EventLog;
 use crate::item::Item;
 use crate::notes::{Note, Notes};
 
+pub const LEAST_TERMS_SKIPPED: u64 = 8;
 /// A broker that has missed more records than this is sent a snapshot instead.
 const RECENT_RECORDS: usize = 50_000;
 
@@ -145,6 +146,11 @@ impl MetadataImage {
         let begun = self.terms.partition_point(|first| first.index <= position.index);
         let term = self.terms[..begun].last().map_or(0, |first| first.term);
         position.index <= self.applied.index && term == position.term
+    }
+
+    /// Whether the latest term was drawn at random, as after a restart of the quorum.
+    pub fn has_skipped_terms(&self) -> bool {
+        matches!(self.terms[..], [.., before, latest] if latest.term - before.term > LEAST_TERMS_SKIPPED)
     }
 
     /// Where the log began again after the last salvage.

@@ -15,6 +15,7 @@ mod controller;
 mod creation_queue;
 mod event;
 mod event_log;
+mod first_disks;
 mod heard;
 mod image;
 mod item;

@@ -20,6 +20,7 @@ use hawser_model::metadata::{Controller, Position, Witness};
 use hawser_model::{Instant, MetadataLogId, NodeId};
 use rand::Rng;
 
+use crate::image::LEAST_TERMS_SKIPPED;
 use crate::membership::Membership;
 
 /// Reports and testimony are repeated several times in this span, and lapse after it.
@@ -33,7 +34,7 @@ const WAIT_FOR_MOST_WITNESSES: Duration = Duration::from_secs(30);
 /// We may have voted for a missing voter in terms that left no trace with anyone else. The number
 /// is drawn: if we have forgotten an earlier skip, the same again would give one term two leaders,
 /// whose different entries no one could tell apart.
-pub const TERMS_SKIPPED: Range<u64> = 8..1 << 20;
+pub const TERMS_SKIPPED: Range<u64> = LEAST_TERMS_SKIPPED..1 << 20;
 
 /// What a voter knows of the log.
 #[derive(Clone, Debug, Default)]

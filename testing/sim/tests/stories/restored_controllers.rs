@@ -1,6 +1,7 @@
 //! Controllers whose metadata goes back while the brokers are down, or before they can object. The
 //! brokers' disks are all that remembers.
 
+use hawser_model::TopicId;
 use hawser_protocol::peer::admin::{Reply, Request};
 use hawser_protocol::peer::control::FromController;
 use hawser_sim::world::Backup;
@@ -133,6 +134,7 @@ fn restored_controllers_that_elect_a_leader_before_a_running_broker_speaks_still
 /// [`D`] was down when the controllers were backed up, and still is when `billing` is created.
 fn with_an_old_witness() -> (Sim, PartitionId, [Backup; 3]) {
     let mut sim = Sim::with_brokers(4);
+    sim.create_partition([A, B, C]);
     sim.kill(D, Crash);
     let backups = back_up_controllers(&mut sim);
     let billing = create_billing(&mut sim);
@@ -148,6 +150,9 @@ fn restored_controllers_that_have_gone_on_with_an_old_broker_give_way_to_the_lat
     sim.start(D);
     sim.run_for(seconds(40));
     assert!(sim.is_ready(D));
+    // That would be a structural change, after which they could not give way.
+    sim.ask(D, Request::DeleteTopics(vec![TopicId::new(1)]));
+    sim.run_for(seconds(2));
 
     start_all(&mut sim);
 

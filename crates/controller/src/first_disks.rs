@@ -1,0 +1,56 @@
+//! Holds back clients' changes until brokers' disks have shown that the controllers were not restored.
+//!
+//! Restored controllers give way to a disk that has seen more, unless they have made a structural
+//! change meanwhile. The two histories could then not be joined. Brokers repeat the requests that
+//! are held back, until those time out.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use hawser_model::metadata::Cluster;
+use hawser_model::{Instant, NodeId};
+use hawser_protocol::peer::admin::Request;
+use hawser_protocol::peer::control::Heartbeat;
+
+/// After a restart of the quorum, changes wait this long for half of the brokers. The first to be
+/// back may have been down when the controllers were backed up.
+const WAIT_FOR_HALF: Duration = Duration::from_secs(300);
+
+pub struct FirstDisks {
+    /// The brokers that have reported an attached disk in this term.
+    shown: BTreeSet<NodeId>,
+    waits_for_half_until: Instant,
+}
+
+impl FirstDisks {
+    pub fn new(now: Instant, follows_restart: bool) -> Self {
+        let waits_for_half_until = if follows_restart { now + WAIT_FOR_HALF } else { now };
+        Self { shown: BTreeSet::new(), waits_for_half_until }
+    }
+
+    pub fn hear(&mut self, from: NodeId, heartbeat: &Heartbeat) {
+        if heartbeat.disks.iter().any(|disk| disk.state.is_in_use()) {
+            self.shown.insert(from);
+        }
+    }
+
+    pub fn holds_back(
+        &self,
+        now: Instant,
+        from: NodeId,
+        request: &Request,
+        cluster: &Cluster,
+    ) -> bool {
+        let is_diskless = (cluster.broker(from))
+            .is_some_and(|it| it.disks.values().all(|disk| !disk.state.is_in_use()));
+        let awaits_any = self.shown.is_empty() && is_diskless;
+        let awaits_half =
+            now < self.waits_for_half_until && 2 * self.shown.len() < cluster.brokers().len();
+        match request {
+            Request::Status | Request::Barrier | Request::AdvanceLogStarts(_) => false,
+            // These are how an operator deals with brokers that are gone.
+            Request::Operate { .. } => awaits_any,
+            _ => awaits_any || awaits_half,
+        }
+    }
+}
