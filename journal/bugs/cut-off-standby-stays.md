@@ -11,3 +11,4 @@ Fixed. A stop. The review's faults 2.
 **Cost.** None. The brokers are still fenced for about a second before the handover, and the status does not show a standby that they cannot reach.
 
 **Tests.** `a_standby_that_the_brokers_cannot_reach_does_not_stay_once_it_has_taken_over`.
+It fails with the fix taken out.

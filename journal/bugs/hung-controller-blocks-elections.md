@@ -11,3 +11,4 @@ Fixed. A stop. The review's faults 4.
 **Cost.** None.
 
 **Tests.** `an_entry_that_is_only_in_the_memory_of_a_controller_with_a_hung_disk_blocks_no_election`.
+It fails with the fix taken out.

@@ -11,3 +11,4 @@ Fixed. A stop. The review's R24, which was only read.
 **Cost.** A file with such limits must be corrected before the upgrade.
 
 **Tests.** `limits_that_would_let_the_metadata_outgrow_a_message_are_refused`.
+It fails with the fix taken out.

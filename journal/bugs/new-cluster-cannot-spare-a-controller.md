@@ -11,3 +11,4 @@ Fixed. A stop. The review's R5.
 **Cost.** A new cluster starts as late as its slowest controller's first fsync.
 
 **Tests.** `a_new_cluster_admits_no_broker_until_every_controller_has_some_of_the_log`.
+It fails with the fix taken out.

@@ -11,3 +11,4 @@ Fixed. A stop. The review's controller 2.
 **Cost.** None.
 
 **Tests.** `restored_controllers_that_elect_a_leader_before_a_running_broker_speaks_still_salvage`.
+It fails if the controllers do not halt.

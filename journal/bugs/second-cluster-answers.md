@@ -12,3 +12,4 @@ The review's script no longer gets a second cluster founded, so the tests below 
 **Cost.** A few bytes in each message.
 
 **Tests.** `a_broker_passes_on_no_answer_of_another_clusters_controller`, `a_request_of_another_clusters_broker_is_not_served`.
+Each fails with its check taken out.

@@ -165,3 +165,91 @@ impl Branches {
         seen.any(|it| other.descends_from(it.position) && !self.chosen.descends_from(it.position))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use hawser_model::metadata::Replica;
+    use hawser_model::{DiskId, FeatureLevel, MetadataLogId, ReplicaId, TopicId};
+
+    use super::*;
+    use crate::image::Decisions;
+
+    const SCANS: PartitionId = PartitionId { topic: TopicId::new(1), index: 0 };
+
+    fn scans(epoch: u32, states: [ReplicaState; 3]) -> Record {
+        let replica = |(node, state): (u32, _)| {
+            let id = ReplicaId::new(node.into());
+            Replica { id, node: NodeId::new(node), disk: DiskId::new(1), state }
+        };
+        let partition = Partition {
+            version: PartitionEpoch::new(epoch),
+            epoch: LeaderEpoch::new(epoch),
+            leader: None,
+            replicas: (1..).zip(states).map(replica).collect(),
+            min_isr: 2,
+            known_committed: Default::default(),
+            start: Default::default(),
+            written_off: None,
+            moving: None,
+            evidence: Default::default(),
+            skips: Vec::new(),
+        };
+        Record::Partition(SCANS, partition)
+    }
+
+    fn topic(id: u32, name: &str) -> Record {
+        Record::Topic { id: TopicId::new(id), name: name.into(), settings: Box::default() }
+    }
+
+    /// A common beginning in term 1, and then one entry in `term`.
+    fn branch(term: u64, record: Record) -> MetadataImage {
+        let beginning = vec![
+            Record::Genesis(MetadataLogId::new(7)),
+            Record::FeatureLevel(FeatureLevel::NEWEST),
+            topic(1, "scans"),
+            scans(1, [ReplicaState::Eligible; 3]),
+        ];
+        let mut image = MetadataImage::default();
+        for (term, index, records) in [(1, 1, beginning), (term, 2, vec![record])] {
+            let data = Decisions { records, ..Decisions::default() }.encode(FeatureLevel::NEWEST);
+            image.apply(Position { term, index }, &data);
+        }
+        image
+    }
+
+    /// Brokers 1 and 2 have followed `own`, and broker 3 `theirs`.
+    fn salvage(own: MetadataImage, theirs: &MetadataImage) -> (MetadataImage, [Witness; 2]) {
+        let seen = [&own, theirs].map(|it| it.cluster.witness().unwrap());
+        let said = |seen| Testimony { boot: Nonce::default(), seen: vec![seen], offered: None };
+        let testimonies = (1..).map(NodeId::new).zip([seen[0], seen[0], seen[1]].map(said));
+        let branches = Branches::choose(own, vec![theirs.cluster.clone()], testimonies.collect());
+        (branches.salvaged(&seen, 1000), seen)
+    }
+
+    #[test]
+    fn a_branch_of_failovers_gives_way_but_a_replica_that_it_left_behind_is_no_holder() {
+        use ReplicaState::{Behind, Doubtful, Eligible};
+        let own = branch(50, scans(9, [Eligible, Eligible, Behind]));
+
+        let (image, seen) = salvage(own, &branch(1, topic(2, "billing")));
+
+        let scans = image.cluster.partition(SCANS).unwrap();
+        assert!(scans.replicas.iter().map(|it| it.state).eq([Doubtful, Doubtful, Behind]));
+        assert!(u64::from(scans.epoch.get()) >= 9 + LEAST_LEAP);
+        assert!(image.cluster.topic_named("billing").is_some());
+        assert_eq!(seen.map(|it| image.accounts_for(it)), [true, true]);
+    }
+
+    #[test]
+    fn a_branch_that_gave_our_id_to_another_topic_is_never_accounted_for_and_halts_nothing() {
+        for their_term in [1, 90] {
+            let theirs = branch(their_term, topic(2, "billing"));
+
+            let (image, seen) = salvage(branch(50, topic(2, "audit")), &theirs);
+
+            assert!(image.cluster.topic_named("audit").is_some());
+            assert_eq!(seen.map(|it| image.accounts_for(it)), [true, false]);
+            assert!(!image.may_reconcile(seen[1]));
+        }
+    }
+}
