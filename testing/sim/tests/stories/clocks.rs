@@ -349,18 +349,41 @@ fn after_an_outage_an_offset_is_stored_with_the_date_and_expires_on_time_at_the_
     assert_eq!(fetch_offset(&mut sim, next, scans), Ok(-1));
 }
 
-#[test]
-fn what_a_leader_writes_as_it_wakes_from_a_suspension_is_kept_for_its_whole_retention() {
+/// Both of the leader's clocks miss 15 s, and it writes before any controller can tell it so.
+fn write_on_waking() -> (Sim, PartitionId, ObstacleId) {
     let mut sim = Sim::with(Setup::default());
-    let configs = [("retention.ms", "20000"), ("min.insync.replicas", "1")];
+    let configs = [
+        ("retention.ms", "20000"),
+        ("min.insync.replicas", "1"),
+        ("message.timestamp.type", "LogAppendTime"),
+    ];
     let scans = sim.create_partition_with([A], &configs);
     sim.run_for(seconds(2));
     let silence =
         sim.lose(|packet| packet.to == A && matches!(packet.message, Some(Message::ToBroker(_))));
     sim.suspend(A);
     sim.run_for(seconds(15));
+    sim.skew_clock(A, -15_000);
     sim.resume(A);
     assert_eq!(sim.write_at(A, &stamped_now(&sim, scans, "parcel-17")), Ok(0));
+    (sim, scans, silence)
+}
+
+/// An open bug: see `journal/bugs/suspended-broker-dies-unheard.md`.
+#[test]
+#[should_panic(expected = "too soon")]
+fn what_a_leader_writes_on_waking_is_kept_even_if_it_dies_before_a_controller_answers() {
+    let (mut sim, scans, silence) = write_on_waking();
+    sim.kill(A, Crash);
+    sim.clear(silence);
+    sim.start(A);
+
+    expires_after(&mut sim, scans, seconds(19), seconds(6));
+}
+
+#[test]
+fn what_a_leader_writes_as_it_wakes_from_a_suspension_is_kept_for_its_whole_retention() {
+    let (mut sim, scans, silence) = write_on_waking();
 
     // The controller keeps what the broker finds out, so the broker need not.
     sim.clear(silence);
