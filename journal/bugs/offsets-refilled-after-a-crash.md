@@ -17,3 +17,5 @@ skip is committed. It needs feature level 3.
 
 **Tests.** `a_lone_survivor_leads_unaided_and_uses_no_offset_that_it_may_have_lost` and `a_survivor_that_loses_its_skip_does_not_use_the_offsets_after_that_again`
 fail with the planted bug `resume-without-a-skip`. `a_plain_crash_skips_no_offset_whatever_the_replication_factor` is their control.
+See also `the_only_replica_skips_offsets_if_the_end_of_its_journal_is_damaged`,
+`a_producer_whose_last_batches_were_skipped_goes_on_but_one_that_skips_a_sequence_does_not`, and `no_replica_is_backfilled_with_the_records_of_one_that_was_passed_over`.

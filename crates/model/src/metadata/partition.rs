@@ -94,8 +94,8 @@ pub enum ReplicaState {
     /// from an older image. It may lead only after its log position has been compared with those of
     /// the other holders.
     Doubtful,
-    /// Not a holder: it may lack committed records. It does not count toward commit, and never
-    /// leads.
+    /// Not a holder: it may lack committed records. It does not count toward commit, and leads
+    /// only if a comparison proves that it lacks none.
     Behind,
 }
 

@@ -237,7 +237,13 @@ fn no_replica_is_backfilled_with_the_records_of_one_that_was_passed_over() {
     sim.start(C);
     sim.run_for(seconds(2));
 
-    sim.lose(|packet| is_backfill(packet) && [A, B].contains(&packet.from));
+    // Backfill then asks for a whole batch of the skip at once.
+    configure(&mut sim, A, scans, "segment.bytes", "2000000000");
+
+    // Only C is left to ask for the offsets that its own records have.
+    sim.lose(|packet| {
+        matches!(&packet.message, Some(Message::RangeRequest(it)) if it.range.start.get() < 3 && packet.to != C)
+    });
     reassign(&mut sim, scans, [A, B, D]);
     sim.run_for(seconds(60));
     sim.clear_all();
@@ -267,4 +273,21 @@ fn a_replica_that_is_no_holder_is_not_cut_back_to_an_older_one_that_is() {
     start_all(&mut sim);
 
     assert_eq!(sim.consume(scans), ["kept"]);
+}
+
+#[test]
+fn the_only_replica_skips_offsets_if_the_end_of_its_journal_is_damaged() {
+    let mut sim = Sim::with(never_sorting(Setup::default()));
+    let scans = sim.create_partition([A]);
+    let disk = sim.disk_holding(scans, A);
+    sim.write(&Parcel::plain(scans, "kept"));
+    sim.write(&Parcel::plain(scans, "damaged"));
+    sim.kill(A, Crash);
+
+    sim.corrupt_within(disk, ".journal", b"damaged");
+    sim.checks.expect_loss_from(scans, Offset::new(1));
+    sim.start(A);
+
+    assert!(sim.write(&Parcel::plain(scans, "new")) > 1 << 32);
+    assert_eq!(sim.consume(scans), ["kept", "new"]);
 }

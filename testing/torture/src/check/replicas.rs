@@ -97,15 +97,18 @@ fn misshapen(may_compact: bool, log: &Log) -> Option<String> {
     let offsets = || log.within(log.start..log.end).iter().map(|stored| stored.offset);
     let due = std::iter::once(log.start).chain(offsets().map(|offset| offset + 1));
     let mut gaps = due.zip(offsets().chain([log.end])).filter(|(due, next)| due < next);
-    let gap = gaps.find(|&(due, next)| !is_skip(due..next, due == log.start));
+    let gap = gaps.find(|&(due, next)| !is_skip(log, due..next));
     gap.filter(|_| !may_compact).map(|(offset, _)| format!("offset {offset} is missing"))
 }
 
-/// A leader skips at least ten billion offsets, and resumes at a whole billion. The log start offset
-/// may lie anywhere among them.
-fn is_skip(gap: Range<i64>, is_at_start: bool) -> bool {
+/// On a disk, empty batches must cover the whole gap. A reader sees only that it is at least ten
+/// billion offsets wide, unless the log starts within it, and ends at a whole billion.
+fn is_skip(log: &Log, gap: Range<i64>) -> bool {
     const BILLION: i64 = 1_000_000_000;
-    gap.end % BILLION == 0 && (is_at_start || gap.end - gap.start >= 10 * BILLION)
+    let follow = |next, skip: &Range<i64>| if skip.contains(&next) { skip.end } else { next };
+    (log.skips.is_empty() || log.skips.iter().fold(gap.start, follow) == gap.end)
+        && gap.end % BILLION == 0
+        && (gap.start == log.start || gap.end - gap.start >= 10 * BILLION)
 }
 
 fn difference(may_delete: bool, served: &Log, replica: &Log) -> Option<String> {
