@@ -59,17 +59,22 @@ impl Scene {
         [SURVIVOR].iter().chain(&OTHERS).try_for_each(|&broker| self.0.restart(broker))?;
         let told = retry_for(PATIENCE, || self.hawser("elect-unclean scans 0 --accept-loss"))?;
         println!("{told}");
-        let end = number_after("from offset ", &told).context("it names no end")?;
+        // The survivor's disk may not have noted that its last records are committed. They are named
+        // as being in doubt, but here they are the acknowledged ones, and must all be kept.
+        let doubted = number_after("from offset ", &told).context("it names no end")?;
+        let end = number_after("up to offset ", &told).unwrap_or(doubted);
+        let resumed = number_after("resumes at offset ", &told).context("it names no skip")?;
         let gaps = number_after("between offsets ", &told).map_or(0..0, |from| {
             from..number_after(&format!("offsets {from} and "), &told).unwrap_or_default()
         });
         let lost_in_gaps = number_after(", and ", &told).unwrap_or_default();
 
         self.hawser("status --wait=2m")?;
-        self.write(end..end + 1)?;
+        self.write(resumed..resumed + 1)?;
         let kept = self.read()?;
-        let lost: Vec<u64> = (0..=end).filter(|it| kept.binary_search(it).is_err()).collect();
-        assert!(end <= acknowledged && kept.last() == Some(&end), "{told}");
+        let lost: Vec<u64> = (0..end).filter(|it| kept.binary_search(it).is_err()).collect();
+        assert!(doubted <= end && end <= acknowledged, "{told}");
+        assert_eq!(kept[kept.partition_point(|&it| it < end)..], [resumed], "{told}");
         // Saying that they are lost does not excuse losing records that the survivor had.
         assert!(kept.iter().copied().take(SHARED.count()).eq(SHARED), "{told}");
         assert!(lost.iter().all(|offset| gaps.contains(offset)), "{told}");
@@ -105,5 +110,5 @@ impl Scene {
 }
 
 fn number_after(words: &str, text: &str) -> Option<u64> {
-    text.split_once(words)?.1.split(' ').next()?.parse().ok()
+    text.split_once(words)?.1.split([' ', ',']).next()?.parse().ok()
 }
