@@ -250,6 +250,8 @@ impl Disk {
                 let status = if is_full { "a disk is full" } else { "a disk has free space again" };
                 tracing::warn!(path = self.path, "{status}");
                 self.is_full = is_full;
+                // A full disk may give up its copy, to make room for a checkpoint.
+                self.writes.metadata_copy = Default::default();
                 self.writes.restart_clock(env.view.now());
                 env.controller.request_heartbeat();
             }

@@ -18,6 +18,7 @@ use hawser_model::ReplicaId;
 use super::context::Context;
 use crate::catalog::Log;
 use crate::checkpoint::CheckpointFiles;
+use crate::command::METADATA_COPY;
 use crate::disk_format::DiskFormat;
 use crate::files::Files;
 use crate::folder::Label;
@@ -133,6 +134,10 @@ impl Checkpointer {
                     cx.catalog.drop_outlines(head);
                     cx.commits.checkpointed = head;
                     self.freed.drain(..).for_each(|id| free(id, cx));
+                } else {
+                    // The copy of the metadata must not keep a full disk from freeing its journal.
+                    // The broker saves it afresh once there is space.
+                    cx.catalog.update(METADATA_COPY, |log| log.saved.inline.clear());
                 }
             }
         }

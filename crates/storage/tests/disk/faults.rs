@@ -110,6 +110,21 @@ fn a_delete_frees_the_open_journal_file_of_a_disk_that_has_no_space_for_the_next
 }
 
 #[test]
+fn the_copy_of_the_metadata_does_not_keep_a_full_disk_from_freeing_its_journal() {
+    let mut rig = Rig::with(Options { journal_file_bytes: 4 << 20, ..quiet() });
+    (0..200).for_each(|n| rig.append(10 * n..10 * n + 10));
+    rig.write(Change::SaveMetadata(hawser_storage::SavedState::Full(vec![7; 100_000].into())));
+    let open_file = rig.files(".journal").remove(0);
+    rig.memory.set_capacity(Some(0));
+    rig.restart();
+
+    rig.write(Change::Delete { replica_id: REPLICA });
+    rig.pass(A_MOMENT);
+
+    assert!(!rig.files(".journal").contains(&open_file));
+}
+
+#[test]
 fn a_trim_that_is_stuck_on_a_full_disk_frees_no_batch_that_recovery_needs() {
     for place in PLACES {
         let mut rig = Rig::keeping_in(place, quiet());

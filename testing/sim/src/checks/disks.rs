@@ -29,7 +29,7 @@ pub struct Shadow {
     deleted: Vec<ReplicaId>,
     /// The latest metadata that it has durably noted.
     witnessed: Position,
-    /// The latest of which it was given a copy, since it was last tampered with.
+    /// The latest of which it was given a copy, since it was last full or tampered with.
     copied: Position,
     tampering: Tampering,
     /// Whether an outline may lack the last group commits: after a power loss, a failed fsync, a
@@ -314,7 +314,10 @@ impl Checks {
             Completion::Compacted { done: Some(_), .. } => self.coverage.count("compaction: done"),
             Completion::Compacted { done: None, .. } => self.coverage.count("compaction: given up"),
             Completion::SaveDue { .. } => self.coverage.count("disk: asked for a save"),
-            Completion::Full(true) => self.coverage.count("disk: reported full"),
+            Completion::Full(true) => {
+                shadow.copied = Position::default();
+                self.coverage.count("disk: reported full");
+            }
             Completion::Failed { .. } => self.coverage.count("disk: retired"),
             _ => {}
         }

@@ -1,0 +1,13 @@
+# The copy of the metadata kept a full disk from freeing its journal
+
+Fixed. A stop. Caused by [the fix for lost controllers](lost-controller-disks.md), and found by a test of real processes.
+
+**How it showed.** `a_topic_can_be_deleted_however_long_it_has_been_full` failed in one run of five: the deleted topic's journal file stayed.
+
+**Cause.** The copy made the checkpoint outgrow its files, and only a checkpoint frees a journal file.
+
+**Fix.** When a checkpoint does not fit, the disk drops the part of the copy that is in it. The broker saves the whole again once the disk has space.
+
+**Cost.** A full disk may have an old copy of the metadata, or none.
+
+**Tests.** `the_copy_of_the_metadata_does_not_keep_a_full_disk_from_freeing_its_journal`, which fails with the fix taken out.
