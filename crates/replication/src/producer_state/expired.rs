@@ -98,6 +98,15 @@ mod tests {
         Stamp { id, epoch, sequence: Some(Sequence::new(sequence)) }
     }
 
+    /// Open: `journal/bugs/unarchived-producers-are-forgotten.md`.
+    #[test]
+    #[should_panic(expected = "its last marker is forgotten")]
+    fn a_producer_that_cannot_be_archived_is_remembered_however_many_follow() {
+        let mut expired = Expired::default();
+        (0..=MOST_LISTED).for_each(|id| expired.add(&Producer::new(stamp(id, 0))));
+        assert!(expired.recall(stamp(0, 0).id).is_some(), "its last marker is forgotten");
+    }
+
     #[test]
     fn long_after_the_list_has_overflowed_most_newcomers_are_still_told_from_the_expired() {
         const EXPIRED: usize = 200_000;

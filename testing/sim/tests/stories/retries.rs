@@ -192,6 +192,22 @@ fn a_client_that_skips_the_sequence_of_a_batch_that_was_too_large_goes_on() {
     }
 }
 
+/// Open: `journal/bugs/aiokafka-refused-after-change-of-leader.md`.
+#[test]
+#[should_panic(expected = "still answers OutOfOrderSequenceNumber")]
+fn a_client_that_skips_a_sequence_goes_on_at_the_next_leader() {
+    let mut sim = Sim::with_brokers(3);
+    let scans = sim.create_partition_with([A, B, C], &[("max.message.bytes", "1000")]);
+    let mut truck = sim.sender(scans);
+    let (large, small) = (truck.pack(&"x".repeat(2000)), truck.pack("small"));
+    assert_eq!(sim.write_at(A, &large), Err(ErrorCode::MessageTooLarge));
+    sim.kill(A, Crash);
+    sim.run_until_led_by_another_than(scans, A);
+
+    sim.checks.expect_out_of_turn(scans, small.stamp());
+    sim.write(&small);
+}
+
 #[test]
 fn a_batch_in_flight_does_not_overtake_the_pieces_of_one_that_was_too_large() {
     let mut sim = Sim::with_brokers(3);
