@@ -11,3 +11,5 @@ Fixed. A stall. The review's replication 9, and a part of R2.
 **Cost.** The window that reaches records again may hold more of them than a segment should.
 
 **Tests.** `a_long_run_of_removed_offsets_is_not_backfilled_one_offset_at_a_time`. Without the fix its move does not end in the time that a story has.
+
+**Review.** Read only.

@@ -13,3 +13,5 @@ user, or to the user's password for the other SCRAM mechanism.
 
 **Tests.** `a_changed_password_ends_the_connections_that_used_the_old_one`, which fails on ab53891. `a_login_ends_with_its_password_and_with_its_account`
 replaces a test that demanded the old behaviour.
+
+**Review.** Read only. The changed unit test asks for more than its predecessor did.

@@ -11,3 +11,5 @@ Fixed. A wrong answer. The review's shell 11.
 **Cost.** None.
 
 **Tests.** `down_in_a_copy_of_the_folder_leaves_the_original_running`, which fails on the binary of ab53891.
+
+**Review.** Read only.

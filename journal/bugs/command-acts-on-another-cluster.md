@@ -17,3 +17,5 @@ When the broker that was reached is itself of an earlier release, only the clust
 **Cost.** Two more round trips for each connection of a command. A request that meets a broker which has just restarted fails, and must be given again.
 
 **Tests.** `a_command_does_nothing_in_a_cluster_that_has_its_brokers_http_port` and `a_command_does_not_follow_an_advertised_address_into_another_cluster`. Both fail on ab53891.
+
+**Review.** Read only.

@@ -11,3 +11,5 @@ Fixed. A wrong answer. The review's clients 6.
 **Cost.** None.
 
 **Tests.** `a_value_reads_back_as_it_was_written`, which fails with the old `value_in`.
+
+**Review.** Read only.

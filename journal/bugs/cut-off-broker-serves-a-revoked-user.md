@@ -19,3 +19,5 @@ traffic stops if half of the brokers are down as well; and a broker that had not
 
 **Tests.** `a_broker_that_hears_no_other_node_stops_serving_users_who_may_have_been_shut_out`, which fails on ab53891.
 `rights_hold_for_as_long_as_most_brokers_are_without_a_controller_too` and `a_broker_that_has_missed_a_change_is_in_doubt_until_it_has_caught_up` test the rule.
+
+**Review.** With all controllers killed, a user's writes went on for 25 s without an error. Its reads went on with one broker of three killed too, stopped with two, and came back with the controllers. An admin change [got through](deleted-user-acts-through-a-cut-off-broker.md).

@@ -16,3 +16,5 @@ all of it has arrived. No deadline was needed.
 
 **Tests.** `a_half_done_login_cannot_be_finished_once_its_password_is_gone`, which fails without the check in `Proving::finish`, and
 `a_deleted_user_cannot_finish_a_request_whose_body_it_held_back`, which fails on ab53891.
+
+**Review.** A deleted user sent 42 kinds of request to each broker on connections that it had opened before, and all were closed. New logins over HTTP were refused by a broker and a controller.

@@ -12,3 +12,5 @@ Fixed. Security. The review's shell 12.
 
 **Tests.** `a_subject_is_spelt_as_in_kafka_and_its_former_spelling_is_known`, whose expected names came from Java 17, and which fails with the library's spelling.
 `a_certificate_is_denied_in_kafkas_spelling_and_in_that_of_earlier_releases`.
+
+**Review.** Read only.

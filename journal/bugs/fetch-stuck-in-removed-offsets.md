@@ -12,3 +12,5 @@ Fixed. A stall. The review's replication 2.
 
 **Tests.** `a_fetch_in_a_long_run_of_removed_offsets_moves_the_consumer_on`, which fails with "an answer with no batch" when only this fix is left out.
 The simulator accepts such an empty batch only at an offset whose batch compaction may have removed whole.
+
+**Review.** Read only. The simulator's allowance looks at one offset, but its consumers still check every offset that the empty batch passes over.

@@ -11,3 +11,5 @@ Fixed. A wrong answer. The review's shell 11.
 **Cost.** One more request at the end of the command.
 
 **Tests.** `a_move_that_is_given_up_is_not_called_done`, which fails on the binary of ab53891.
+
+**Review.** Read only.

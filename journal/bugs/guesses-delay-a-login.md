@@ -15,3 +15,5 @@ would add is that it opens nothing else, and a user that may only `Describe` the
 **Cost.** None.
 
 **Tests.** None of their own. `parallel_connections_do_not_make_guessing_faster` holds the limit that the first would have to give up.
+
+**Review.** Read only. Both arguments hold. A guesser can drop its connection as soon as a right password would have been answered, so no faster path for right passwords can exist.

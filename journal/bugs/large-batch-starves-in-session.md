@@ -11,3 +11,5 @@ Fixed. A stall. The review's replication 4.
 **Cost.** Where a consumer lags in more partitions than fit one answer, those at the back wait for more answers than before. Each gets the same share in the end.
 
 **Tests.** `a_batch_over_the_partitions_limit_is_delivered_although_its_neighbours_are_busy`, which fails without the fix.
+
+**Review.** Read only. An answer that is given at its timeout while no controller answers ignores the queue's order, which matters only if the consumer's `fetch.min.bytes` is never reached.

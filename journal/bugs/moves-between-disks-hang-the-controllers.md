@@ -11,3 +11,5 @@ Fixed. A stall. The review's controller 5.
 **Cost.** None.
 
 **Tests.** `moving_replicas_between_disks_takes_work_in_proportion_to_their_number`. Without the fix sixteen times as many moves take 200 times the processor time.
+
+**Review.** Read only.

@@ -11,3 +11,5 @@ Fixed. A broken promise. The review's clients 5.
 **Cost.** A cluster that is shut down on purpose pages for a week, unless it is silenced. The tests now need `promtool`.
 
 **Tests.** `a_cluster_that_is_wholly_down_pages_even_if_no_node_was_ever_scraped`, which fails with the old rules, and `every_alert_fires_for_its_trouble_and_none_for_a_sound_cluster`.
+
+**Review.** Read only.

@@ -11,3 +11,5 @@ Fixed. A stall. The review's shell 9.
 **Cost.** A client whose single requests take over a second gets a larger share of the broker's thread than before.
 
 **Tests.** `a_pause_of_the_process_during_a_listing_is_not_followed_by_a_longer_rest` and `a_pause_of_the_process_during_a_large_request_is_not_followed_by_a_longer_rest`. Both fail without the bound.
+
+**Review.** Read only.

@@ -11,3 +11,5 @@ Fixed. A stall. The review's replication 3.
 **Cost.** Reads cross racks while the controllers are down.
 
 **Tests.** `without_controllers_the_leader_itself_serves_a_consumer_from_another_rack` and `a_consumer_is_not_sent_to_a_follower_that_does_not_follow`. Both fail without the fix.
+
+**Review.** Read only.

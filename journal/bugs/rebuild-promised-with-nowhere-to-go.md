@@ -11,3 +11,5 @@ Fixed. A wrong answer. The review's clients 6.
 **Cost.** None.
 
 **Tests.** `no_rebuild_is_promised_where_no_broker_could_take_the_replica`, which fails without the check.
+
+**Review.** Read only.

@@ -15,3 +15,5 @@ topics already existed. So does a request that first arrives after a later one o
 level 3's snapshots. At level 2 a controller has only those that were dropped since it last loaded a snapshot.
 
 **Tests.** `a_late_repeat_of_a_creation_does_not_bring_a_deleted_topic_back`, which fails if, as before, only short replies to requests that changed something are noted.
+
+**Review.** Read only. The creation queue holds a request once, so a repeat cannot pass the check by waiting there. The stories' `try_ask` now gives each request a process of its own, which loosens no assertion.

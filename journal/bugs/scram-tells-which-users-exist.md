@@ -17,3 +17,5 @@ A stranger who asks for one name before and after its password is set still sees
 **Cost.** It needs level 3, where the cluster has a secret. A node hashes the admin's password again, for some milliseconds, when a form comes or goes.
 
 **Tests.** `a_made_up_salt_is_the_same_on_every_node_and_looks_like_a_real_one`, which fails if `following` keeps the node's own key.
+
+**Review.** Read only.

@@ -11,3 +11,5 @@ Fixed. A wrong answer. The review's shell 11.
 **Cost.** In JSON, `lag` can now be null.
 
 **Tests.** `a_lag_that_cannot_be_measured_is_listed_as_unknown`, which fails on the binary of ab53891.
+
+**Review.** Read only.

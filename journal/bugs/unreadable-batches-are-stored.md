@@ -24,3 +24,5 @@ Batches that are already in a log are read as before, so that compaction and sea
 
 **Tests.** `what_some_consumer_cannot_decompress_is_refused_but_is_still_read_from_a_log`, which fails if `check` passes `Origin::Log`,
 as does `a_headers_name_must_be_utf_8`.
+
+**Review.** Java, librdkafka, kafka-python, aiokafka, franz-go and sarama each sent 243 values with each of the four codecs: zeros, random bytes and text, from empty to 900 kB, and at 20 sizes around each of 32, 64 and 128 KiB. None was refused.

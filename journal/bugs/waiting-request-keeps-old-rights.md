@@ -12,3 +12,5 @@ By reading, an admin request that waited for fresh metadata likewise ignored the
 **Cost.** One more lookup of the connection for each Fetch.
 
 **Tests.** `a_fetch_that_waits_is_answered_under_the_rights_that_are_left`, which fails on ab53891. The admin requests' part has no test.
+
+**Review.** Read only. The admin requests' part still has no test.

@@ -21,7 +21,7 @@ use crate::event::Effect;
 use crate::outbox::Outbox;
 use crate::view::View;
 use crate::waiter::Waiter;
-use asks::Asks;
+use asks::{Asks, Held};
 
 /// After this many unanswered heartbeats, the broker sends them to all the controllers.
 const MAX_UNANSWERED_HEARTBEATS: u32 = 2;
@@ -31,6 +31,9 @@ const MAX_UNANSWERED_HEARTBEATS: u32 = 2;
 const UNREACHABLE_AFTER: Duration = Duration::from_millis(1500);
 
 const REPEAT_ASKS_AFTER: Duration = Duration::from_secs(1);
+
+/// A change that has waited for longer is sent only if no user or ACL has changed meanwhile.
+const RIGHTS_STAY_FRESH: Duration = Duration::from_secs(1);
 
 /// Why the broker reports to the controller.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -225,8 +228,21 @@ impl ControllerLink {
         timeout: Duration,
         waiter: Waiter,
     ) {
-        let serial = self.asks.add(request.clone(), view.now(), timeout, waiter);
-        self.send_ask(view, out, serial, request);
+        use Request::{AdvanceLogStarts, Barrier, Status};
+        let now = view.now();
+        if !view.config.security.authenticates
+            || matches!(request, Barrier | Status | AdvanceLogStarts(_))
+        {
+            let serial = self.asks.add(request.clone(), now, timeout, waiter);
+            return self.send_ask(view, out, serial, request);
+        }
+        let held = Held {
+            change: request,
+            allowed_by: view.cluster.access().version(),
+            fresh_until: if self.is_unreachable(now) { now } else { now + RIGHTS_STAY_FRESH },
+        };
+        let serial = self.asks.hold(held, now, timeout, waiter);
+        self.send_ask(view, out, serial, Barrier);
     }
 
     pub fn take_answer(
@@ -238,11 +254,20 @@ impl ControllerLink {
     ) {
         if id.boot == view.config.boot {
             self.asks.take_answer(out, id.serial, answer, view.cluster.position);
+            self.send_allowed(view, out);
         }
     }
 
     pub fn release_answers(&mut self, view: &View, out: &mut Outbox) {
         self.asks.release(out, view.cluster.position, view.now());
+        self.send_allowed(view, out);
+    }
+
+    fn send_allowed(&mut self, view: &View, out: &mut Outbox) {
+        let access = view.cluster.access().version();
+        for (serial, request) in self.asks.take_allowed(out, access, view.now()) {
+            self.send_ask(view, out, serial, request);
+        }
     }
 
     fn repeat_asks(&mut self, view: &View, out: &mut Outbox, age: Duration) {
@@ -258,5 +283,59 @@ impl ControllerLink {
             out,
             FromBroker::Ask { id, request, witness: view.cluster.witness().map(Box::new) },
         );
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hawser_model::metadata::{AccessChange, Record, ScramHash};
+    use hawser_model::{Now, Timestamp};
+
+    use super::*;
+    use crate::env::Shared;
+    use crate::fixtures::{SCANS, SECOND, shared, waiter, woken};
+
+    fn asked(out: &mut Outbox) -> Vec<(AskId, Request)> {
+        let mut effects = Vec::new();
+        out.flush(&mut effects);
+        let ask = |effect| match effect {
+            Effect::Send {
+                message: Message::ToController(FromBroker::Ask { id, request, .. }),
+                ..
+            } => Some((id, request)),
+            _ => None,
+        };
+        effects.into_iter().filter_map(ask).collect()
+    }
+
+    #[test]
+    fn a_change_that_waited_for_the_controller_is_dropped_if_rights_changed_meanwhile() {
+        let deletion = Request::DeleteTopics(vec![SCANS.topic]);
+        for (wait, is_revoked, is_sent) in
+            [(SECOND * 20, true, false), (SECOND * 20, false, true), (TICK, true, true)]
+        {
+            let Shared { view, out, controller } = &mut shared();
+            view.config.security.authenticates = true;
+            controller.ask(view, out, deletion.clone(), SECOND * 60, waiter(1));
+            let (id, first) = asked(out).remove(0);
+            assert_eq!(first, Request::Barrier);
+
+            let end = view.now() + wait;
+            while view.now() < end {
+                view.clock.advance(Now { instant: view.now() + TICK, wall: Timestamp::new(0) });
+            }
+            let committed = Position { term: 1, index: 2 };
+            controller.take_answer(view, out, id, (committed, Reply::Done));
+            if is_revoked {
+                let (user, hash) = ("leaver".into(), ScramHash::Sha256);
+                let change = AccessChange::Credential { user, hash, credential: None };
+                view.cluster.apply(&Record::Access(change.into()));
+            }
+            view.cluster.reach(committed);
+            controller.release_answers(view, out);
+
+            assert_eq!(woken(out) == ["1: Answered(None)"], !is_sent);
+            assert_eq!(asked(out).iter().any(|(_, it)| *it == deletion), is_sent);
+        }
     }
 }

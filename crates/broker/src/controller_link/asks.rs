@@ -4,13 +4,16 @@
 //!
 //! An answer is passed on only when this broker's metadata has caught up with it. So a client that
 //! this broker tells that its topic was created will find the topic in this broker's metadata.
+//!
+//! A change that a user's rights have allowed is [held](Held) behind a barrier. Otherwise a broker that
+//! is cut off would take it from a user who has been shut out, and deliver it when the link heals.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::time::Duration;
 
 use hawser_model::Instant;
-use hawser_model::metadata::Position;
+use hawser_model::metadata::{AccessVersion, Position};
 use hawser_protocol::peer::admin::{Reply, Request};
 
 use crate::outbox::Outbox;
@@ -20,6 +23,8 @@ use crate::waiter::{Outcome, Waiter};
 pub struct Asks {
     open: BTreeMap<u64, Ask>,
     last_serial: u64,
+    /// The held changes whose barrier has been passed, each with its deadline.
+    passed: Vec<(Held, Instant, Waiter)>,
 }
 
 struct Ask {
@@ -28,6 +33,16 @@ struct Ask {
     deadline: Instant,
     answer: Option<(Position, Reply)>,
     waiter: Waiter,
+    held: Option<Held>,
+}
+
+/// A change that is sent only once this broker has caught up with the controller.
+pub struct Held {
+    pub change: Request,
+    /// The version of the users and ACLs that allowed it.
+    pub allowed_by: AccessVersion,
+    /// Until then it is sent even if they have changed, as if it had come a moment earlier.
+    pub fresh_until: Instant,
 }
 
 impl Asks {
@@ -40,9 +55,45 @@ impl Asks {
         waiter: Waiter,
     ) -> u64 {
         self.last_serial += 1;
-        let ask = Ask { request, asked_at: now, deadline: now + timeout, answer: None, waiter };
+        let deadline = now + timeout;
+        let ask = Ask { request, asked_at: now, deadline, answer: None, waiter, held: None };
         self.open.insert(self.last_serial, ask);
         self.last_serial
+    }
+
+    /// Like [`Self::add`], but the serial number is that of a barrier, to be sent in its place.
+    pub fn hold(&mut self, held: Held, now: Instant, timeout: Duration, waiter: Waiter) -> u64 {
+        let serial = self.add(Request::Barrier, now, timeout, waiter);
+        self.open.get_mut(&serial).expect("it was just added").held = Some(held);
+        serial
+    }
+
+    /// The held changes that are to be sent now. One that may no longer be allowed ends as if it had
+    /// timed out, so that its client asks again.
+    pub fn take_allowed(
+        &mut self,
+        out: &mut Outbox,
+        access: AccessVersion,
+        now: Instant,
+    ) -> Vec<(u64, Request)> {
+        let mut allowed = Vec::new();
+        for (held, deadline, waiter) in std::mem::take(&mut self.passed) {
+            if now < deadline && (held.allowed_by == access || now < held.fresh_until) {
+                let serial = self.add(held.change.clone(), now, deadline - now, waiter);
+                allowed.push((serial, held.change));
+            } else {
+                out.wake(waiter, Outcome::Answered(None));
+            }
+        }
+        allowed
+    }
+
+    fn end(&mut self, out: &mut Outbox, ask: Ask, applied: Position) {
+        let answer = ask.answer.filter(|(position, _)| position.index <= applied.index);
+        match ask.held.filter(|_| answer.is_some()) {
+            Some(held) => self.passed.push((held, ask.deadline, ask.waiter)),
+            None => out.wake(ask.waiter, Outcome::Answered(answer.map(|(_, reply)| reply))),
+        }
     }
 
     /// `applied` is the position of this broker's metadata.
@@ -57,7 +108,7 @@ impl Asks {
             && open.get_mut().answer.get_or_insert(answer).0.index <= applied.index
         {
             let ask = open.remove();
-            out.wake(ask.waiter, Outcome::Answered(ask.answer.map(|(_, reply)| reply)));
+            self.end(out, ask, applied);
         }
     }
 
@@ -67,9 +118,8 @@ impl Asks {
         let is_over = |_: &u64, ask: &mut Ask| {
             ask.answer.as_ref().is_some_and(is_applied) || ask.deadline <= now
         };
-        for (_, ask) in self.open.extract_if(.., is_over) {
-            let reply = ask.answer.filter(is_applied).map(|(_, reply)| reply);
-            out.wake(ask.waiter, Outcome::Answered(reply));
+        for (_, ask) in Vec::from_iter(self.open.extract_if(.., is_over)) {
+            self.end(out, ask, applied);
         }
     }
 
