@@ -5,6 +5,17 @@ import glob, threading
 def disk(c, i): return c.nodes[i]["disks"][0]
 def wipe(c, i):
     for d in c.nodes[i]["disks"]: shutil.rmtree(d); os.mkdir(d)
+def blackout(c):
+    """kill -9 of every node at the same moment."""
+    for i in c.nodes: c.signal(i, signal.SIGSTOP)
+    for i in c.nodes: c.signal(i, signal.SIGKILL)
+    until(lambda: not any(c.alive(i) for i in c.nodes), 30, 0.02); time.sleep(0.3); c.conns.clear()
+def places(c, i, needle):
+    """Every (file, position) on node i's disk that holds these bytes."""
+    found = [(f, open(f, "rb").read().find(needle)) for f in sorted(glob.glob(disk(c, i) + "/*")) if os.path.isfile(f)]
+    return [x for x in found if x[1] >= 0]
+def overwrite(path, at, data):
+    with open(path, "r+b") as f: f.seek(at); f.write(data)
 def write(c, topic, values, p=0, seconds=30):
     """Writes each value as a batch of its own. {offset: value} of what was acknowledged."""
     acked = {}
@@ -12,6 +23,13 @@ def write(c, topic, values, p=0, seconds=30):
         code, *at = c.produce(topic, p, batch([(None, v)]), seconds); assert code == 0, code
         acked[at[0]] = v
     return acked
+def served(c, topic, p=0, seconds=30):
+    """{offset: value}, or None if the partition cannot be read."""
+    def attempt():
+        try:
+            if c.offset(topic, p, -1, 2)[0] == 0: return [{o: v for o, _, v in c.read(topic, p, 2)}]
+        except (AssertionError, IndexError, KeyError, struct.error): pass
+    r = until(attempt, seconds, 0.5); return r and r[0]
 def lost(acked, log): return sorted(o for o, v in acked.items() if (log or {}).get(o) != v)
 def lead(c, topic, p, broker, replicas=(1, 2, 3)):
     """Hands a partition to this broker, by a preferred election."""
@@ -22,6 +40,7 @@ def lead(c, topic, p, broker, replicas=(1, 2, 3)):
     assert until(elected, 20)
 def add_partition(k, txn, pid, epoch, topic, p=0):
     r = k.ask(24, 1, st(txn) + struct.pack(">qh", pid, epoch) + arr([st(topic) + arr([i32(p)])])); r.u("ii"); r.str(); return r.u("iih")[2]
+def end_txn(k, txn, pid, epoch, commit): return k.ask(26, 1, st(txn) + struct.pack(">qh?", pid, epoch, commit)).u("ih")[1]
 def begin_txn_producer(c, txn, timeout_ms=60000):
     """(coordinator, producer id, epoch)"""
     def attempt():

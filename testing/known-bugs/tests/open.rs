@@ -20,7 +20,6 @@ expected_failures! { expect_failure:
     consumer_stalls_when_coordinator_moves_at_assignment
     transaction_hangs_at_graceful_restart
     librdkafka_deadlocks_when_two_leaders_die
-    transaction_stays_open_after_coordinator_loss
     dead_member_outlives_coordinator_changes
     full_disk_is_not_freed_by_deleting_a_topic
     full_disk_stays_full_after_delete
@@ -54,6 +53,7 @@ expected_failures! { expect_failure:
     one_user_locks_others_out_of_their_groups
     internal_topic_escapes_the_limits
     good_records_are_called_invalid
+    given_up_batch_tears_a_transaction
 }
 
 expected_failures! { expect_failure_on_capped_devices:
