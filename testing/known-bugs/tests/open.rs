@@ -51,6 +51,7 @@ expected_failures! { expect_failure:
     client_ids_escape_the_memory_budget
     idle_coordinator_says_it_is_full
     one_user_locks_others_out_of_their_groups
+    producer_from_before_logins_is_fenced
     internal_topic_escapes_the_limits
     good_records_are_called_invalid
     given_up_batch_tears_a_transaction
