@@ -11,3 +11,5 @@ Fixed. A wrong answer. The review's coordinators 7.
 **Cost.** A load that meets a purge takes up to twice as long.
 
 **Tests.** `a_deleted_offset_stays_deleted_though_its_tombstone_is_purged_while_a_coordinator_loads`, which is told the old offset without the fix.
+
+**Review.** Read only.

@@ -13,3 +13,5 @@ may name any partition under its new epoch, as in Kafka, because some applicatio
 **Cost.** Such an application's commits are refused while it revokes.
 
 **Tests.** `a_member_that_still_has_more_to_revoke_cannot_commit_for_what_it_has_handed_over`, whose first commit is accepted without the fix.
+
+**Review.** Read only.

@@ -21,3 +21,6 @@ TxnOffsetCommit set a group's offset back, and a late AddPartitionsToTxn or Init
 **Tests.** The stories of `late_requests.rs`, beginning with `a_late_end_does_not_end_the_next_transaction`. Four fail without the coordinator's rule, and four without
 the leader's. The simulator's producer no longer takes a new epoch after a lost answer, and finds both planted bugs, `end-on-any-connection` and `write-on-any-connection`.
 Six stock clients play `transactions_go_on_through_aborts_and_moves`.
+
+**Review.** Read for retries that cross, changes of epoch and of leader, and calls that wait. Stories confirmed three holes that the author had named: a [late EndTxn](late-end-passes-for-a-timely-one.md) in two forms, and
+a [write that is sent twice](late-write-sent-twice-is-taken.md). Another shows the [cost to KafkaJS](kafkajs-commit-fails-when-coordinator-returns.md). All are open.

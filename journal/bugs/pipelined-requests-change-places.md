@@ -14,3 +14,5 @@ ApiVersions neither waits nor is waited for. The simulator's connections follow 
 request between two writes makes the second wait for the first one's commit. We have not measured it.
 
 **Tests.** `a_request_waits_for_those_before_it_but_writes_overlap_and_a_fetch_holds_up_nothing`, in which all six requests get through at once without the fix.
+
+**Review.** Read only. A plain write can still pass a transactional one that waits for its coordinator on the same connection, but the two are of different producers.

@@ -259,7 +259,7 @@ impl Coordinators {
                 let found =
                     self.orphans.take_answer(env.view, replicas.replicas(), (id, index), producers);
                 for (partition, marker) in found {
-                    tracing::warn!(%partition, producer = %marker.producer.id, "aborting a transaction whose coordinator lost its record in an unclean election");
+                    tracing::warn!(%partition, producer = %marker.producer.id, "aborting a transaction whose coordinator has lost its record");
                     self.append_marker(env, replicas, partition, marker, Waiter::Nobody);
                 }
             }

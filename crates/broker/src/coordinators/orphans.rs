@@ -1,9 +1,9 @@
-//! Aborts the transactions that no coordinator will ever end, because an unclean election in
-//! `__transaction_state` has lost their records.
+//! Aborts the transactions that no coordinator will ever end, because `__transaction_state` has
+//! lost their records: in an unclean election, or under a leader that had to skip offsets.
 //!
 //! A partition does not know a producer's transactional id, so its leader asks every coordinator. It
-//! does so only in a cluster that has had such a loss, and only about transactions that should be
-//! long over.
+//! does so only in a cluster that may have had such a loss, and only about transactions that should
+//! be long over.
 //!
 //! # Invariant
 //!
@@ -62,7 +62,7 @@ impl Orphans {
         }
         self.next_search = view.now() + SEARCH_INTERVAL;
         let Some(topic) = view.cluster.topic_named(Topic::TRANSACTIONS) else { return };
-        if topic.partitions.iter().all(|partition| partition.losses().next().is_none()) {
+        if topic.partitions.iter().all(|it| it.losses().next().is_none() && it.skips.is_empty()) {
             return;
         }
         let open = replicas.all().flat_map(|replica| {

@@ -8,13 +8,14 @@ use hawser_protocol::kafka::messages::offset_fetch_request::{
 };
 use hawser_protocol::kafka::messages::{
     ConsumerGroupHeartbeatRequest, DeleteGroupsRequest, FindCoordinatorRequest, HeartbeatRequest,
-    JoinGroupRequest, OffsetFetchRequest, SyncGroupRequest,
+    JoinGroupRequest, OffsetCommitRequest, OffsetFetchRequest, SyncGroupRequest,
 };
 use hawser_protocol::peer::admin;
 use hawser_sim::agenda::micros;
 use hawser_sim::clients::requests;
 use hawser_storage::WorkQueue;
 
+use crate::late_requests::lead_elsewhere;
 use crate::stage::*;
 
 pub const GROUP: StrBytes = StrBytes::from_static_str("billing");
@@ -95,26 +96,60 @@ fn a_deposed_coordinator_neither_tells_an_old_offset_nor_takes_a_new_one() {
     assert_eq!(fetch_offset(&mut sim, coordinator, scans), Ok(20));
 }
 
-#[test]
-fn a_members_late_commit_does_not_set_its_offset_back() {
-    let (mut sim, scans, _, coordinator) = billing();
-    let target = sim.target(scans);
+/// Joins the group, and returns the member's commits of offsets 73 and 101.
+fn commits_of_a_member(sim: &mut Sim, node: NodeId, read: PartitionId) -> [OffsetCommitRequest; 2] {
+    let target = sim.target(read);
     let join = ConsumerGroupHeartbeatRequest::default()
         .with_group_id(GROUP.into())
         .with_member_id("member".into())
         .with_subscribed_topic_names(Some(vec![target.topic.clone()]))
         .with_rebalance_timeout_ms(1000)
         .with_topic_partitions(Some(Vec::new()));
-    let epoch = sim.request(coordinator, &join, 1).unwrap().member_epoch;
-    let [late, latest] = [73, 101].map(|offset| {
+    let epoch = sim.request(node, &join, 1).unwrap().member_epoch;
+    [73, 101].map(|offset| {
         let commit = requests::offset_commit(&GROUP, &target, offset);
         commit.with_member_id("member".into()).with_generation_id_or_member_epoch(epoch)
-    });
+    })
+}
+
+#[test]
+fn a_members_late_commit_does_not_set_its_offset_back() {
+    let (mut sim, scans, _, coordinator) = billing();
+    let [late, latest] = commits_of_a_member(&mut sim, coordinator, scans);
     let abandoned = sim.open(coordinator);
     sim.request(coordinator, &latest, 9).unwrap();
 
     assert_eq!(sim.request_on(&abandoned, &late, 9).err(), Some(ErrorCode::NetworkException));
     assert_eq!(fetch_offset(&mut sim, coordinator, scans), Ok(101));
+}
+
+// A known bug: journal/bugs/late-offset-commit-is-not-recognised.md
+#[test]
+#[should_panic(expected = "the offset went back")]
+fn a_members_late_commit_does_not_set_its_offset_back_at_a_coordinator_that_has_returned() {
+    let (mut sim, scans, offsets, coordinator) = billing();
+    let [late, latest] = commits_of_a_member(&mut sim, coordinator, scans);
+    let abandoned = sim.open(coordinator);
+    lead_elsewhere(&mut sim, offsets, |sim| {
+        let heir = sim.leader(offsets).unwrap();
+        sim.request(heir, &latest, 9).unwrap();
+        assert_eq!(fetch_offset(sim, heir, scans), Ok(101));
+    });
+
+    _ = sim.request_on(&abandoned, &late, 9);
+    assert_eq!(fetch_offset(&mut sim, coordinator, scans), Ok(101), "the offset went back");
+}
+
+// A known bug: journal/bugs/late-offset-commit-is-not-recognised.md
+#[test]
+#[should_panic(expected = "the offset went back")]
+fn a_late_commit_of_a_client_that_is_no_member_does_not_set_its_offset_back() {
+    let (mut sim, scans, _, coordinator) = billing();
+    let abandoned = sim.open(coordinator);
+    commit_offset(&mut sim, coordinator, scans, 101).unwrap();
+
+    _ = sim.request_on(&abandoned, &requests::offset_commit(&GROUP, &sim.target(scans), 73), 9);
+    assert_eq!(fetch_offset(&mut sim, coordinator, scans), Ok(101), "the offset went back");
 }
 
 #[test]

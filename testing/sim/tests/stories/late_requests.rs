@@ -35,7 +35,7 @@ fn commit(sim: &mut Sim, on: &Connection, it: &TxnOffsetCommitRequest) -> Result
 }
 
 /// Another broker leads the partition while `meanwhile` happens, and then the first one again.
-fn lead_elsewhere(sim: &mut Sim, partition: PartitionId, meanwhile: impl FnOnce(&mut Sim)) {
+pub fn lead_elsewhere(sim: &mut Sim, partition: PartitionId, meanwhile: impl FnOnce(&mut Sim)) {
     let first = sim.leader(partition).unwrap();
     let hand_over = |sim: &mut Sim, to: NodeId| {
         let mut brokers = [A, B, C];
@@ -206,4 +206,65 @@ fn late_offsets_neither_go_back_nor_commit_with_the_next_transaction() {
         let coordinator = sim.leader(offsets).unwrap();
         assert_eq!(fetch_offset(&mut sim, coordinator, scans), Ok(101));
     }
+}
+
+// A known bug: journal/bugs/late-end-passes-for-a-timely-one.md
+#[test]
+#[should_panic(expected = "half of the second transaction is committed")]
+fn a_late_end_is_kept_out_by_a_broker_that_has_only_since_become_the_coordinator() {
+    let (mut sim, mut truck) = under_way();
+    let heir = if sim.leader(truck.log) == Some(A) { B } else { A };
+    let (abandoned, late) = (connect_to(&mut sim, heir), truck.end_request(Commit));
+    truck.end(&mut sim, Commit).unwrap();
+    truck.begin(&mut sim);
+    truck.write(&mut sim, "half of the second").unwrap();
+
+    lead_elsewhere(&mut sim, truck.log, |sim| _ = sim.request_on(&abandoned, &late, 3));
+
+    assert_eq!(truck.bounds(&mut sim), [2, 3], "half of the second transaction is committed");
+}
+
+// A known bug: journal/bugs/late-end-passes-for-a-timely-one.md
+#[test]
+#[should_panic(expected = "half of the second transaction is committed")]
+fn a_late_end_is_kept_out_although_its_handshake_was_delayed_with_it() {
+    let (mut sim, mut truck) = under_way();
+    let (kept, end) = (connect(&mut sim, truck.log), truck.end_request(Commit));
+    assert_eq!(sim.request_on(&kept, &end, 3).unwrap().error_code, 0);
+    assert!(sim.request_on(&kept, &truck.add_request(&sim), 3).is_ok());
+    truck.write(&mut sim, "half of the second").unwrap();
+
+    // All that the broker sees of the first try is a new connection that begins with it.
+    _ = sim.request(sim.leader(truck.log).unwrap(), &end, 3);
+
+    assert_eq!(truck.bounds(&mut sim), [2, 3], "half of the second transaction is committed");
+}
+
+// A known bug: journal/bugs/late-write-sent-twice-is-taken.md
+#[test]
+#[should_panic(expected = "the aborted write is in the next transaction")]
+fn a_late_write_is_kept_out_although_it_was_sent_twice_on_its_connection() {
+    let (mut sim, mut truck) = under_way();
+    let abandoned = connect(&mut sim, truck.scans);
+    let late = Truck { ..truck }.write_request(&sim, "aborted");
+    truck.end(&mut sim, Abort).unwrap();
+    truck.begin(&mut sim);
+
+    for _ in 0..2 {
+        sim.begin_on(&abandoned, &late, 9);
+    }
+
+    assert_eq!(truck.bounds(&mut sim), [2, 2], "the aborted write is in the next transaction");
+}
+
+// A known bug: journal/bugs/kafkajs-commit-fails-when-coordinator-returns.md
+#[test]
+#[should_panic(expected = "the only try to commit is refused")]
+fn a_coordinator_that_has_returned_takes_an_end_on_the_connection_that_stayed_open() {
+    let (mut sim, truck) = under_way();
+    let kept = connect(&mut sim, truck.log);
+    lead_elsewhere(&mut sim, truck.log, |_| {});
+
+    let ended = sim.request_on(&kept, &truck.end_request(Commit), 3);
+    assert_eq!(ended.map(|it| it.error_code), Ok(0), "the only try to commit is refused");
 }

@@ -21,6 +21,7 @@ mod retention;
 mod retries;
 mod salvage;
 mod sequences;
+mod skipped_transactions;
 mod slow_reads;
 mod stage;
 mod stalls;
