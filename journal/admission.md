@@ -34,7 +34,7 @@ What a request passed, in order. *Sim* says whether the simulator ran it. Storag
 | a follower's usual lag stretches its timeout | `replication/leader/lag.rs` | 4 x, 1/8; `replica_lag_time` | yes | **gone** |
 | a reported backlog excuses a follower | `broker/overload_detector.rs` | 100 ms; a quarter of `replica_lag_time` | yes | **gone** |
 | a disk's allowance grows with its peers' slowness | the same | 4; `disk_timeout` | yes | **gone**: the allowance is fixed |
-| the clock that slows with the peers' disks | the same | 6 group commits, a third of the peers, half-life 1 s | yes | **the one rule** |
+| the clock that slows with the peers' disks | the same | 6 group commits, a third of the peers, half-life 3 s | yes | **the one rule** |
 | session timeout and probation | `controller/state_machine/liveness.rs` | 2 x, 1.6 x, 60 s; 0.3 to 4.8 s | yes | untouched |
 | the pace of backfill | `broker/backfills/pacer.rs` | 16 | yes | untouched: it belongs with moves |
 | batching in a crowd; network threads | `node/pace.rs`, `node/io_threads/` | 4 and 3; three settings | no | untouched: they save CPU, and refuse nothing |

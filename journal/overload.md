@@ -45,14 +45,15 @@ Letting the controller compare all disks was only reasoned about. It sees everyt
 - **That a silent journal means a silent disk.** The journal may be waiting for upkeep, which is hard at work. Storage now
   says so. Looking into this, the simulator also showed that on a slow enough disk upkeep did nothing but its ticks.
 - **That peers are slow steadily.** They catch up in waves, and a disk was convicted in the lull. Their slowness is now
-  remembered with a half-life of a second.
+  remembered with a half-life of three seconds. With one second, `every_disk_crawls` still convicted a disk on some seeds.
 - **That an average would do for what a broker reports.** It lagged as an overload began, and in 2 seeds of 120 a disk was
   convicted meanwhile. It now rises at once, and 200 seeds pass.
 
 ## The price
 
 Disks that hang on three brokers at once look like one stalled device, and are waited for, by arithmetic for about 30 s.
-A disk that hangs while its peers take over 200 ms for a sync is found after six such syncs, not after 1.2 s. A pause or a cut
+A disk that hangs while its peers take over 200 ms for a sync is found after six such syncs, not after 1.2 s. One that hangs just as a shared stall of 5 s has ended
+is found after about 9 s, by arithmetic (4 s with the shorter half-life). A pause or a cut
 is found as fast as ever. The simulator's overload stories cover each case.
 
 Who waits, once nothing fails over, is the matter of [pushing back](pushing-back.md).

@@ -14,3 +14,5 @@ the batch at which a running broker, whose disk has failed, says that the commit
 
 **Tests.** `a_replica_that_no_commit_has_gone_without_stays_a_holder` fails with the planted bug `release-a-holder-needlessly`.
 `a_replica_on_an_old_disk_leads_if_running_brokers_vouch_that_it_lacks_nothing` fails if commit bounds are not recorded.
+
+**Review.** Read only. Nothing was found.

@@ -16,3 +16,5 @@ end unasked as before, but never while a holder is outside the ISR.
 
 **Tests.** `the_failure_of_a_leaving_replica_ends_neither_a_move_nor_its_cancellation` and
 `a_lower_replication_factor_drops_no_replica_in_favour_of_brokers_that_have_just_died`. Both fail with the planted bug `end-a-move-unasked`.
+
+**Review.** Read only. Nothing was found.

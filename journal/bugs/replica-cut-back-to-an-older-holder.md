@@ -12,3 +12,5 @@ acknowledged record. The other lacked that record unnoticed. It led, and the fir
 **Cost.** One more field in a candidate's report.
 
 **Tests.** `a_replica_that_is_no_holder_is_not_cut_back_to_an_older_one_that_is`, which fails if no extension is looked for.
+
+**Review.** Read only. Nothing was found.

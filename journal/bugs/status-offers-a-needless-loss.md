@@ -11,3 +11,5 @@ Fixed. A stop, and bad advice. The review's faults 3.
 **Cost.** None.
 
 **Tests.** `the_status_names_the_removal_that_ends_a_wait_and_offers_no_loss` and `two_doubtful_replicas_wait_for_the_third_until_its_broker_is_removed`. The old advice names neither command.
+
+**Review.** Read only. Nothing was found.

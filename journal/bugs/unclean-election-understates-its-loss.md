@@ -13,3 +13,5 @@ survivors of different epochs.
 **Cost.** The command may name more than is lost.
 
 **Tests.** `an_unclean_election_names_the_offset_from_which_an_old_leader_may_differ`, which fails if the log end is named.
+
+**Review.** A gap that spans a skip [was miscounted](skipped-offsets-counted-as-records.md), which is fixed.

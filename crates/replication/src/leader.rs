@@ -191,7 +191,7 @@ impl Leader {
     /// remembers. Left open, it would hold back the last stable offset for ever, or be committed
     /// along with its producer's next transaction.
     pub fn abort_truncated_transactions(&self, log: &mut Log, now: ClusterNow) {
-        if self.confirmed.truncation().is_none_or(|it| it.at != log.end()) {
+        if self.confirmed.aborts_due_at() != Some(log.end()) {
             return;
         }
         for producer in log.producers_in_transaction() {

@@ -106,7 +106,8 @@ impl Checks {
             Message::Feed(Feed::Reset(_)) => self.coverage.count("stream: session reset"),
             Message::Feed(Feed::Items { items, .. }) => {
                 for item in items {
-                    let conflict = matches!(item.step, Step::Conflict) && !self.has_lost_records();
+                    let conflict = matches!(item.step, Step::Conflict)
+                        && !self.has_lost_records(item.replica_id);
                     assert!(
                         !conflict,
                         "replica {} has committed records that its leader lacks",

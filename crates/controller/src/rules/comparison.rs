@@ -75,13 +75,16 @@ pub fn compare(partition: &Partition, environment: &impl Environment) -> Compari
         awaited.is_empty() || (compared >= 2 && environment.has_comparison_wait_expired());
     if is_enough && best.state.is_holder() && position >= known_committed {
         let (id, furthest) = extension_of(position, &reported).unwrap_or((best.id, position));
+        // A move's new replica is sent batches before any holder has fsynced them, so after a plain
+        // crash it is often ahead. Any other may be a former holder, with batches that were committed.
+        let is_new =
+            |it: &Replica| partition.moving.as_ref().is_some_and(|m| !m.original.contains(&it.id));
+        let reach = LogPosition { end: furthest.end, ..position };
         // A leader never leaves fewer holders than min ISR, so any that are lacking have lost data.
         let is_proven = compared == partition.holders().count()
             && partition.has_enough_holders()
             && !has_damaged_end(&best)
-            && reported
-                .iter()
-                .all(|(_, it)| it.position <= LogPosition { end: furthest.end, ..position })
+            && reported.iter().all(|(replica, it)| is_new(replica) || it.position <= reach)
             && partition.skips.last().is_none_or(|skip| skip.to <= furthest.end);
         Comparison::Winner(Winner { id, position: furthest, is_proven })
     } else if awaited.is_empty() && position < known_committed {

@@ -148,7 +148,7 @@ impl StatusSources<'_> {
             "a lost disk or broker to be brought back, since no running replica has all records; \
              or for {}, with which {}",
             unclean_election_command(self.pending, id),
-            describe_gaps(&gaps)
+            describe_gaps(&gaps, &self.pending.partition(id).skips)
         ))
     }
 

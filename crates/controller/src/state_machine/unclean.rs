@@ -10,7 +10,7 @@
 use std::ops::Range;
 
 use hawser_model::metadata::{
-    EVIDENCE_LEVEL, Partition, Replica, ReplicaState, Truncation, WriteOff,
+    EVIDENCE_LEVEL, OffsetSkip, Partition, Replica, ReplicaState, Truncation, WriteOff,
 };
 use hawser_model::{LogPosition, Offset, PartitionId, ReplicaId};
 use hawser_protocol::kafka::ErrorCode;
@@ -57,7 +57,8 @@ pub fn elect_unclean(
         let why = format!("waiting for {awaited}; try again");
         reject(ErrorCode::EligibleLeadersNotAvailable, why)
     })?;
-    let survivor = choose_survivor(&candidates);
+    let earlier_skips = pending.partition(id).skips.clone();
+    let survivor = choose_survivor(&candidates, &earlier_skips);
     let (home, mut written_off, mut loss) = match &survivor {
         Some((candidate, replica)) => {
             let truncation = truncation_by_electing(pending, id, candidate, replica);
@@ -66,7 +67,7 @@ pub fn elect_unclean(
                 gaps: with_earlier_gaps(&candidate.gaps, earlier, candidate.position.end),
                 truncation: truncation.or(pending.partition(id).truncation()),
             };
-            (place(replica), written_off, describe_loss(candidate, truncation))
+            (place(replica), written_off, describe_loss(candidate, truncation, &earlier_skips))
         }
         None => {
             let loss = "ALL of its records are lost".to_owned();
@@ -164,7 +165,7 @@ fn write_off_leaders_gaps(
     if gaps.is_empty() {
         return write_off_skipped_records(pending, progress, id);
     }
-    let loss = describe_gaps(&gaps);
+    let loss = describe_gaps(&gaps, &pending.partition(id).skips);
     let away = pending.partition(id).replicas.iter().filter(|it| !pending.is_running(it));
     let fresh = (pending.cluster().next_replica().get()..).map(ReplicaId::new);
     let replacements: Vec<_> = away.map(|replica| replica.id).zip(fresh).collect();
@@ -222,20 +223,28 @@ fn home_for_empty_replica(pending: &mut PendingImage, id: PartitionId) -> Outcom
 /// The complete replica that has come furthest, unless another has more records in spite of its
 /// gaps. What a replica of an earlier epoch has beyond its high watermark may have been replaced
 /// since, and does not count.
-fn choose_survivor(candidates: &[(Candidate, Replica)]) -> Option<(Candidate, Replica)> {
+fn choose_survivor(
+    candidates: &[(Candidate, Replica)],
+    skips: &[OffsetSkip],
+) -> Option<(Candidate, Replica)> {
     let latest = candidates.iter().map(|(it, _)| it.position.epoch).max()?;
     let held = |it: &Candidate| {
         let end = if it.position.epoch == latest { it.position.end } else { it.committed.end };
-        end.get().saturating_sub(count_offsets(&it.gaps))
+        let skips = skips_in_log_of(it, skips);
+        count_records(&[Offset::ZERO..end], skips).saturating_sub(count_records(&it.gaps, skips))
     };
     let (complete, others): (Vec<&_>, Vec<&_>) = candidates.iter().partition(|(it, _)| it.complete);
     let furthest = complete.into_iter().max_by_key(|(it, _)| it.position);
     others.into_iter().chain(furthest).max_by_key(|(it, _)| held(it)).cloned()
 }
 
-fn describe_loss(survivor: &Candidate, truncation: Option<Truncation>) -> String {
-    let mut losses = Vec::new();
-    losses.extend((!survivor.gaps.is_empty()).then(|| describe_gaps(&survivor.gaps)));
+fn describe_loss(
+    survivor: &Candidate,
+    truncation: Option<Truncation>,
+    skips: &[OffsetSkip],
+) -> String {
+    let (mut losses, skips) = (Vec::new(), skips_in_log_of(survivor, skips));
+    losses.extend((!survivor.gaps.is_empty()).then(|| describe_gaps(&survivor.gaps, skips)));
     // Even a holder's disk may have gone back to before a later leader replaced its last batches.
     let (committed, end) = (survivor.committed.end, survivor.position.end);
     losses.push(match committed < end {
@@ -263,18 +272,26 @@ fn describe_loss(survivor: &Candidate, truncation: Option<Truncation>) -> String
 }
 
 /// Describes the lost records for an operator. `gaps` must not be empty.
-pub(super) fn describe_gaps(gaps: &[Range<Offset>]) -> String {
+pub(super) fn describe_gaps(gaps: &[Range<Offset>], skips: &[OffsetSkip]) -> String {
     let bounds = |from, to| format!("between offsets {from} and {to}");
     let places = if gaps.len() > MOST_LISTED_GAPS {
         format!("in {} gaps {}", gaps.len(), bounds(gaps[0].start, gaps[gaps.len() - 1].end))
     } else {
         gaps.iter().map(|gap| bounds(gap.start, gap.end)).collect::<Vec<_>>().join(", ")
     };
-    format!("{} records {places} are lost", count_offsets(gaps))
+    format!("{} records {places} are lost", count_records(gaps, skips))
 }
 
-fn count_offsets(gaps: &[Range<Offset>]) -> u64 {
-    gaps.iter().map(|gap| gap.end - gap.start).sum()
+/// A replica of an earlier epoch than a skip's may have records at the skipped offsets.
+fn skips_in_log_of<'a>(candidate: &Candidate, skips: &'a [OffsetSkip]) -> &'a [OffsetSkip] {
+    &skips[..skips.partition_point(|skip| skip.epoch <= candidate.position.epoch)]
+}
+
+/// Counts the offsets in `ranges` that were not skipped.
+fn count_records(ranges: &[Range<Offset>], skips: &[OffsetSkip]) -> u64 {
+    let count = |ranges: &[Range<Offset>]| ranges.iter().map(|it| it.end - it.start).sum::<u64>();
+    let skipped = merged(skips.iter().map(|skip| skip.from.end..skip.to).collect());
+    count(ranges) - count(&intersection(ranges, &skipped))
 }
 
 fn intersection(these: &[Range<Offset>], those: &[Range<Offset>]) -> Vec<Range<Offset>> {
@@ -294,7 +311,10 @@ fn with_earlier_gaps(
     end: Offset,
 ) -> Vec<Range<Offset>> {
     let earlier = earlier.map_or(&[][..], |it| &it.gaps);
-    let mut all = [gaps, &intersection(earlier, &[Offset::ZERO..end])].concat();
+    merged([gaps, &intersection(earlier, &[Offset::ZERO..end])].concat())
+}
+
+fn merged(mut all: Vec<Range<Offset>>) -> Vec<Range<Offset>> {
     all.sort_by_key(|gap| gap.start);
     all.dedup_by(|next, kept| {
         let touches = next.start <= kept.end;

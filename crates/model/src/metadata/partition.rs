@@ -155,6 +155,16 @@ impl Partition {
         self.written_off.as_ref()?.truncation
     }
 
+    /// The log end at which a leader aborts the transactions that the last truncation left open. If a
+    /// later election has skipped on from a log that went no further, it is the end of that skip.
+    pub fn aborts_due_at(&self) -> Option<Offset> {
+        let follow = |at: Offset, skip: &OffsetSkip| match skip.from.end <= at {
+            true => at.max(skip.to),
+            false => at,
+        };
+        Some(self.skips.iter().fold(self.truncation()?.at, follow))
+    }
+
     /// Whether a replica that knows of this commit holds acknowledged records that an election has
     /// passed over, and that no operator has given up.
     pub fn has_skipped_commit(&self, committed: LogPosition) -> bool {

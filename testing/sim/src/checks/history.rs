@@ -153,9 +153,12 @@ impl Checks {
         }
     }
 
-    /// Whether a story has had some partition lose committed records.
-    pub(super) fn has_lost_records(&self) -> bool {
-        self.histories.values().any(|history| history.given_up.is_some())
+    /// Whether a story has had this replica's partition lose committed records. For a replica that
+    /// has just been dropped, any partition will do.
+    pub(super) fn has_lost_records(&self, replica_id: ReplicaId) -> bool {
+        let own = self.cluster().partitions().find(|(_, it)| it.replica(replica_id).is_some());
+        let mut losers = self.histories.iter().filter(|(_, history)| history.given_up.is_some());
+        losers.any(|(&id, _)| own.is_none_or(|(own, _)| own == id))
     }
 
     /// For a story in which each producer goes on in `new` with the sequence that was due in `old`.

@@ -22,6 +22,7 @@ mod retries;
 mod salvage;
 mod sequences;
 mod skipped_transactions;
+mod skips;
 mod slow_reads;
 mod stage;
 mod stalls;

@@ -1,0 +1,241 @@
+//! A log goes on working across the offsets that an election has skipped.
+
+use hawser_model::Offset;
+use hawser_model::metadata::Topic;
+use hawser_protocol::batch::Outcome::{Abort, Commit};
+use hawser_protocol::peer::transaction::Protocol;
+use hawser_sim::clients::requests;
+
+use crate::compaction::EAGER;
+use crate::groups::{commit_offset, coordinate, fetch_offset, setup};
+use crate::stage::*;
+use crate::transactions::Truck;
+use crate::unclean::elect_unclean;
+
+/// After a blackout, only [`A`] still has the partition.
+fn leave_one_survivor(sim: &mut Sim, id: PartitionId) {
+    let disks = [B, C].map(|node| sim.disk_holding(id, node));
+    sim.kill(A, Blackout);
+    disks.into_iter().for_each(|disk| sim.wipe(disk));
+    start_all(sim);
+    sim.run_for(seconds(2));
+    sim.run_until_settled();
+}
+
+fn hand_to_a_new_replica(sim: &mut Sim, id: PartitionId) {
+    reassign(sim, id, [D, B, C]);
+    sim.run_until(|sim| sim.leader(id) == Some(D));
+    sim.run_until_settled();
+}
+
+#[test]
+fn a_plain_power_loss_skips_no_offset_though_the_new_replica_of_a_move_is_ahead() {
+    let mut sim = Sim::with(short_memory(4));
+    let scans = sim.create_partition([A]);
+    let mut truck = sim.sender(scans);
+    write_history(&mut sim, &mut truck, 8);
+    sim.lose(is_backfill);
+    reassign(&mut sim, scans, [D]);
+    sim.run_for(seconds(2));
+    let disk = sim.disk_holding(scans, A);
+    sim.drive(disk).pace = Pace::Hung;
+    sim.send(A, &Parcel::plain(scans, "never acknowledged"));
+    sim.run_until(|sim| sim.on_disk(scans, D) == 9);
+
+    sim.kill(A, Blackout);
+    sim.drive(disk).pace = Pace::Normal;
+    start_all(&mut sim);
+
+    assert_eq!(sim.write(&Parcel::plain(scans, "next")), 8);
+    sim.clear_all();
+    sim.audit();
+}
+
+#[test]
+fn a_new_replica_is_backfilled_across_two_skips_in_a_row() {
+    let (mut sim, scans, mut truck) = three_replicas_in(short_memory(4));
+    let mut history = write_history(&mut sim, &mut truck, 10);
+    leave_one_survivor(&mut sim, scans);
+    leave_one_survivor(&mut sim, scans);
+    assert_eq!(sim.partition(scans).skips.len(), 2);
+    history.extend(write_history(&mut sim, &mut truck, 10));
+
+    hand_to_a_new_replica(&mut sim, scans);
+
+    assert_eq!(sim.consume(scans), history);
+    sim.audit();
+}
+
+#[test]
+fn a_log_may_start_anywhere_in_a_skip() {
+    for start in [1, 2, 5, 2_000_000_000, 5_000_000_007, 10_999_999_999, 11_000_000_000] {
+        let (mut sim, scans, mut truck) = three_replicas_in(short_memory(4));
+        sim.write(&truck.pack("deleted"));
+        leave_one_survivor(&mut sim, scans);
+        let request = requests::delete_records(&sim.target(scans), Offset::new(start))
+            .with_timeout_ms(10_000);
+        sim.request(sim.leader(scans).unwrap(), &request, 2).unwrap();
+        let history = write_history(&mut sim, &mut truck, 5);
+
+        hand_to_a_new_replica(&mut sim, scans);
+        sim.kill(A, Blackout);
+        start_all(&mut sim);
+        sim.run_until_settled();
+
+        assert_eq!(sim.start_offset(scans), start);
+        assert_eq!(sim.consume(scans), history);
+        sim.audit();
+    }
+}
+
+#[test]
+fn compaction_goes_on_across_a_skip() {
+    let mut sim = Sim::with(short_memory(4));
+    let parcels = sim.create_partition_with([A, B, C], &EAGER);
+    let mut depot = sim.sender(parcels);
+    sim.write(&depot.pack_keyed("a", Some("replaced")));
+    sim.write(&depot.pack_keyed("b", Some("kept")));
+    leave_one_survivor(&mut sim, parcels);
+    sim.write(&depot.pack_keyed("a", Some("new")));
+    sim.run_for(seconds(10));
+
+    hand_to_a_new_replica(&mut sim, parcels);
+
+    assert_eq!(sim.consume(parcels), ["kept", "new"]);
+    sim.audit();
+}
+
+#[test]
+fn retention_goes_on_across_a_skip() {
+    let mut sim = Sim::with(short_memory(3));
+    let settings = [("retention.ms", "20000"), ("segment.ms", "500")];
+    let scans = sim.create_partition_with([A, B, C], &settings);
+    sim.write(&Parcel::plain(scans, "before"));
+    leave_one_survivor(&mut sim, scans);
+    let last = sim.write(&Parcel::plain(scans, "after"));
+    assert_eq!(sim.consume(scans), ["before", "after"]);
+
+    sim.run_for(seconds(60));
+
+    assert_eq!(sim.start_offset(scans), last + 1);
+    sim.audit();
+}
+
+#[test]
+fn commits_and_open_transactions_outlast_a_skip_in_the_coordinators_own_logs() {
+    for protocol in [Protocol::V1, Protocol::V2] {
+        let mut sim = Sim::with(setup());
+        let scans = sim.create_partition([A, B, C]);
+        let offsets = coordinate(&mut sim, Topic::GROUPS);
+        let mut truck = Truck::new(&mut sim, "truck", protocol, scans);
+        let coordinator = sim.leader(offsets).unwrap();
+        commit_offset(&mut sim, coordinator, scans, 17).unwrap();
+        truck.begin(&mut sim);
+        truck.write(&mut sim, "before").unwrap();
+
+        sim.kill(A, Blackout);
+        [B, C].map(|node| sim.bays(node)).into_iter().flatten().for_each(|disk| sim.wipe(disk));
+        start_all(&mut sim);
+        sim.run_for(seconds(2));
+        sim.run_until_settled();
+
+        assert!([offsets, truck.log].iter().all(|&id| sim.partition(id).skips.len() == 1));
+        let coordinator = sim.leader(offsets).unwrap();
+        assert_eq!(fetch_offset(&mut sim, coordinator, scans), Ok(17));
+        let last = truck.write(&mut sim, "after").unwrap() as i64;
+        truck.end(&mut sim, Commit).unwrap();
+        assert_eq!(truck.bounds(&mut sim), [last + 2; 2]);
+        commit_offset(&mut sim, coordinator, scans, last).unwrap();
+        sim.kill(A, Blackout);
+        start_all(&mut sim);
+        sim.run_for(seconds(5));
+        let coordinator = sim.leader(offsets).unwrap();
+        assert_eq!(fetch_offset(&mut sim, coordinator, scans), Ok(last));
+    }
+}
+
+#[test]
+fn a_gap_that_spans_a_skip_is_given_up_and_counted_by_its_records() {
+    let (mut sim, scans, mut truck) = three_replicas_in(short_memory(4));
+    write_history(&mut sim, &mut truck, 3);
+    leave_one_survivor(&mut sim, scans);
+    write_history(&mut sim, &mut truck, 3);
+    sim.run_for(seconds(3));
+    let emptied = sim.disk_holding(scans, C);
+    sim.kill(C, Crash);
+    sim.wipe(emptied);
+    let gap_end = sim.on_disk(scans, A);
+    sim.lose(is_backfill);
+    sim.start(C);
+    sim.run_for(seconds(5));
+    sim.write(&Parcel::plain(scans, "after the gap"));
+    sim.run_for(seconds(2));
+    for node in [A, B] {
+        let disk = sim.disk_holding(scans, node);
+        sim.kill(node, PowerLoss);
+        sim.wipe(disk);
+    }
+    sim.clear_all();
+    start_all(&mut sim);
+    sim.run_for(seconds(5));
+    sim.checks.expect_loss_before(scans, Offset::new(gap_end));
+
+    let told = elect_unclean(&mut sim, scans);
+    assert!(told.contains(" 6 records between offsets 0 and "), "{told}");
+
+    sim.run_until_settled();
+    sim.write(&Parcel::plain(scans, "new"));
+    assert_eq!(sim.consume(scans), ["after the gap", "new"]);
+}
+
+#[test]
+fn an_unclean_election_aborts_what_is_open_though_its_leader_crashes_and_skips_again() {
+    let mut sim = Sim::with(Setup { brokers: 6, ..setup() });
+    let log = coordinate(&mut sim, Topic::TRANSACTIONS);
+    reassign(&mut sim, log, [D, E, NodeId::new(6)]);
+    let scans = sim.create_partition([A, B, C]);
+    sim.run_until_settled();
+    let disks = [A, B, C].map(|node| sim.disk_holding(scans, node));
+    let mut truck = Truck::new(&mut sim, "truck", Protocol::V1, scans);
+    truck.begin(&mut sim);
+    truck.write(&mut sim, "aborted").unwrap();
+    lose_follower(&mut sim, scans, C);
+    truck.end(&mut sim, Abort).unwrap();
+    sim.run_for(seconds(1));
+    [A, B].into_iter().for_each(|node| sim.kill(node, PowerLoss));
+    disks[..2].iter().for_each(|&disk| sim.wipe(disk));
+    start_all(&mut sim);
+    sim.run_for(seconds(3));
+    sim.checks.expect_loss_from(scans, Offset::new(1));
+
+    sim.drive(disks[2]).pace = Pace::Hung;
+    sim.lose(is_feed);
+    elect_unclean(&mut sim, scans);
+    sim.kill(C, PowerLoss);
+    sim.drive(disks[2]).pace = Pace::Normal;
+    sim.clear_all();
+    sim.start(C);
+    sim.run_for(seconds(5));
+
+    assert_eq!(sim.partition(scans).skips.len(), 2);
+    assert_eq!(truck.bounds(&mut sim), [resumed_at(&sim, scans) as i64 + 1; 2]);
+}
+
+// A known bug: journal/bugs/damage-after-a-power-loss-reuses-an-offset.md
+#[test]
+#[should_panic(expected = "an offset was used twice")]
+fn damage_to_the_last_write_before_a_power_loss_gives_its_offset_to_no_other_record() {
+    let mut sim = Sim::with(never_sorting(Setup::default()));
+    let scans = sim.create_partition([A]);
+    let disk = sim.disk_holding(scans, A);
+    sim.write(&Parcel::plain(scans, "kept"));
+    sim.run_for(seconds(3));
+    let used = sim.write(&Parcel::plain(scans, "damaged"));
+    sim.kill(A, PowerLoss);
+
+    sim.corrupt_within(disk, ".journal", b"damaged");
+    sim.checks.expect_loss_from(scans, Offset::new(used));
+    sim.start(A);
+
+    assert!(sim.write(&Parcel::plain(scans, "new")) > used, "an offset was used twice");
+}
