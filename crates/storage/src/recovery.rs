@@ -198,12 +198,18 @@ fn replay<'a>(
     let outlines = mend(folder, files_to_read(listed, catalog))?;
     let mut replay = Replay::open(folder, catalog.head().file, outlines)?;
     while let Some((records, layout)) = replay.read(catalog.head())? {
+        let key = catalog.contents.format.key;
         if let Err(illegal) = catalog.apply(records, &layout) {
             tracing::error!(disk = %folder.label.disk, "journal abandoned: {illegal}");
             replay.ending = Ending::Lossy;
             break;
         }
         folder.set_format(catalog.contents.format);
+        // The outlines of later files could not be read without the key.
+        let (head, has_new_key) = (catalog.head().file, key != catalog.contents.format.key);
+        if has_new_key && listed.iter().any(|it| matches!(it, Name::Outline(id) if *id > head)) {
+            replay.note_mended(mend(folder, files_to_read(listed, catalog))?)?;
+        }
     }
     Ok(replay)
 }

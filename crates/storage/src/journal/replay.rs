@@ -71,6 +71,14 @@ impl<'a> Replay<'a> {
         })
     }
 
+    /// Forgets what it has read ahead, since the journal has been mended again.
+    pub fn note_mended(&mut self, outlines: BTreeMap<JournalId, Reach>) -> io::Result<()> {
+        self.outlines.extend(outlines);
+        self.scanner = scan(self.folder, self.file)?;
+        self.scanner.read_ahead_bytes = READ_AHEAD_BYTES;
+        Ok(())
+    }
+
     /// The group commit at this position. `None` at the journal's end, or where the journal cannot
     /// be followed any further.
     pub fn read(

@@ -79,6 +79,27 @@ fn an_unreadable_sector_costs_only_the_batches_in_it_and_they_are_repaired() {
     }
 }
 
+// A known bug: journal/bugs/readable-again-sector-stays-a-gap.md
+#[test]
+#[should_panic(expected = "batches that are intact stay missing")]
+fn a_sector_that_can_be_read_again_costs_nothing() {
+    let mut rig = settled(Rig::with(Options { segment_bytes: 1 << 20, ..Options::tiny() }));
+    let (name, at) = rig.find(".segment", 20);
+    let intact = rig.contents(&name);
+    rig.memory.spoil_block(&name, at);
+    rig.pass(A_PASS_OF_THE_SCRUB);
+    assert_ne!(rig.take_corruption(), []);
+    rig.save(60, b"a reason for a checkpoint");
+    rig.checkpoint();
+
+    rig.overwrite(&name, 0, &intact);
+    rig.restart();
+    rig.pass(3 * A_PASS_OF_THE_SCRUB);
+
+    assert_eq!(rig.contents(&name), intact);
+    assert!(rig.read(0..60) == Ok(batches(0..60)), "batches that are intact stay missing");
+}
+
 #[test]
 fn an_unreadable_sector_in_any_other_file_costs_nothing() {
     for kind in ["a.checkpoint", "b.checkpoint", ".index", "scrub", "standby"] {

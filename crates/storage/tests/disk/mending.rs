@@ -5,7 +5,7 @@ use std::ops::Range;
 use hawser_format::FeatureLevel;
 use hawser_model::{LeaderEpoch, Offset};
 use hawser_storage::fs::BLOCK_BYTES;
-use hawser_storage::{Change, Options, SavedState, WorkQueue};
+use hawser_storage::{Change, Command, Options, SavedState, WorkQueue};
 
 use crate::rig::{REPLICA, Rig, batch, batches, offsets, quiet};
 
@@ -237,4 +237,69 @@ fn an_outline_is_not_applied_to_what_an_earlier_release_has_written_in_its_place
     assert!(!rig.restart().lossy);
 
     assert_eq!(rig.read(0..3), Ok([batches(0..2), others].concat()));
+}
+
+/// Batches 10 to 59 share the journal's last group commit, which takes several blocks.
+fn disk_that_ends_in_a_large_group_commit() -> Rig {
+    let mut rig = Rig::with(one_large_file());
+    append_singly(&mut rig, 0..10);
+    let (batches, committed) = (batches(10..60), Offset::new(60));
+    rig.queue(vec![Change::Append { replica_id: REPLICA, batches, committed }]);
+    while rig.work(WorkQueue::Journal) {}
+    rig
+}
+
+#[track_caller]
+fn assert_keeps_the_first_batch_of_that_group_commit(mut rig: Rig) {
+    let mut found = rig.restart_after_kill();
+
+    assert!(found.lossy || found.damaged_end);
+    let replica = found.replicas.remove(0);
+    let end = replica.uncommitted.last().map_or(replica.committed, |it| it.header.end());
+    assert!(end >= Offset::new(10));
+    assert!(end > Offset::new(10), "the intact batches of the last group commit are lost");
+}
+
+// A known bug: journal/bugs/cut-journal-loses-part-of-a-group-commit.md
+#[test]
+#[should_panic(expected = "the intact batches of the last group commit are lost")]
+fn a_cut_within_a_group_commit_costs_only_the_batches_beyond_it() {
+    let rig = disk_that_ends_in_a_large_group_commit();
+    let (name, at) = rig.find(".journal", 50);
+    rig.shorten(&name, at - at % BLOCK);
+
+    assert_keeps_the_first_batch_of_that_group_commit(rig);
+}
+
+// A known bug: journal/bugs/cut-journal-loses-part-of-a-group-commit.md
+#[test]
+#[should_panic(expected = "the intact batches of the last group commit are lost")]
+fn a_bad_sector_in_the_last_group_commit_costs_only_the_batches_in_it() {
+    let rig = disk_that_ends_in_a_large_group_commit();
+    blank(&rig, 35, SECTOR);
+
+    assert_keeps_the_first_batch_of_that_group_commit(rig);
+}
+
+#[test]
+fn a_journal_is_mended_although_no_checkpoint_has_its_key_yet() {
+    let mut rig = Rig::at_level(FeatureLevel::OLDEST, quiet());
+    append_singly(&mut rig, 0..3);
+    rig.submit(Command::SetLevel(FeatureLevel::NEWEST));
+    append_singly(&mut rig, 3..25);
+    rig.files(".outline").iter().for_each(|name| rig.overwrite(name, 0, &[]));
+    let (image, last) = (rig.memory.image(), rig.find(".journal", 24));
+    let blocks = rig.files(".journal").into_iter().flat_map(|name| {
+        let size = rig.contents(&name).len() as u64;
+        (0..size).step_by(BLOCK_BYTES).map(move |at| (name.clone(), at))
+    });
+    for (name, at) in Vec::from_iter(blocks.filter(|it| (it.0.clone(), it.1 + BLOCK) <= last)) {
+        rig.memory.restore(&image);
+        rig.overwrite(&name, at, &[0; SECTOR as usize]);
+
+        let found = rig.restart();
+
+        assert!(!found.lossy && !found.damaged_end, "{name} at {at}");
+        assert_eq!(found.replicas[0].committed, Offset::new(25), "{name} at {at}");
+    }
 }

@@ -86,9 +86,10 @@ impl Content {
     }
 
     /// Whether a change may begin or end at this position. To change a part of a block, the kernel
-    /// first reads it.
+    /// first reads it, unless it lies beyond the file's end, as it may after a power loss.
     pub fn can_divide_at(&self, position: usize) -> bool {
-        position.is_multiple_of(BLOCK_BYTES) || self.is_readable(position..position + 1)
+        let start = position - position % BLOCK_BYTES;
+        start == position || start >= self.cached.len() || self.is_readable(position..position + 1)
     }
 
     fn settle(&mut self, mut survives: impl FnMut() -> bool) {

@@ -262,6 +262,8 @@ impl World {
                 for _ in 0..if kind == ".journal" { 30 } else { 6 } {
                     self.fs.flip_random_bit(kind, self.random.random());
                 }
+                // Most single bits are corrected.
+                self.damage_a_file();
             }
         }
     }

@@ -68,8 +68,8 @@ impl World {
         self.write(work_queues, vec![change], next);
     }
 
-    /// Deletes or shortens a file, or overwrites a few bytes or a whole block of it.
-    fn damage_a_file(&mut self) {
+    /// Deletes or shortens a file, overwrites a few bytes or a block of it, or makes one unreadable.
+    pub(super) fn damage_a_file(&mut self) {
         let mut files = self.fs.files();
         files.retain(|(name, size)| !name.ends_with(".checkpoint") && *size > 0);
         let Some((name, size)) = files.choose(&mut self.random) else { return };
@@ -83,11 +83,12 @@ impl World {
             file.sync()
         };
         // These fail if the disk has just died.
-        _ = match self.random.random_range(0..6) {
+        _ = match self.random.random_range(0..7) {
             0 => self.fs.remove(name),
             1 => self.fs.open(name, Access::Buffered).and_then(|file| file.resize(at)),
             2 | 3 => overwrite(block, 0, BLOCK_BYTES),
             4 => overwrite(at, 0xff, 4),
+            5 => return self.fs.spoil_block(name, at),
             _ => overwrite(block + (at % 200).min(size - 1 - block), 0xff, 4),
         };
     }
