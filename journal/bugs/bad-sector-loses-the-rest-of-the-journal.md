@@ -19,3 +19,5 @@ The previous release ignores outlines, so they are written at level 2 too; after
 **Tests.** `any_bad_sector_before_the_last_group_commit_costs_at_most_the_batch_in_it`, `a_truncation_an_adoption_and_a_save_outlast_the_blocks_that_held_them`,
 `a_file_that_is_gone_from_the_middle_of_the_journal_costs_only_its_own_batches` and `a_bad_sector_just_before_the_checkpoint_does_not_cost_the_producer_state` fail when recovery is given no outlines.
 `a_power_loss_at_any_step_of_recovery_does_not_hide_the_damage_or_destroy_what_follows_it`, `a_disk_that_is_full_and_has_lost_writes_still_opens`.
+
+**Review.** On real processes, six blanked blocks on each of three upgraded disks lost nothing, at levels 2 and 3. Damage that is already there when the new release first starts is not mended, since no outline exists yet: with that on all three disks, the partition stayed offline. A window after the rise to level 3 was [found and closed](journal-not-mended-just-after-an-upgrade.md).

@@ -19,3 +19,5 @@ After a power loss the outline may lack the last tick. Damage to the very last w
 `a_journal_that_is_blank_but_for_its_second_block_does_not_reopen_as_a_new_disk` without the rule on the first block. The simulator and the model test now excuse a silent loss only where the outline may be short.
 
 **Review.** A power loss in place of the crash does let an only replica use an offset again. That is [open](damage-after-a-power-loss-reuses-an-offset.md).
+
+**Review.** 3,000 seeds of storage's model test, with unreadable blocks added, hid no loss. A bad sector in the last group commit [costs all of it](cut-journal-loses-part-of-a-group-commit.md).

@@ -12,3 +12,5 @@ The guide to deploying and the unit file now say how to order the service after 
 **Cost.** Three `stat` calls for each fsync. A broker still cannot tell a writable, empty mount point from a new disk. What it writes there is hidden by the mount, and counts as a failed disk's.
 
 **Tests.** `a_disk_that_is_mounted_over_an_open_one_is_not_touched`, which fails if files are opened by path.
+
+**Review.** Each broker and each controller in turn was started on an empty mount point and mounted over, between writes. Nothing was lost, and `hawser disk open` or a restart healed it.

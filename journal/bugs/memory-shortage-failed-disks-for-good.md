@@ -11,3 +11,5 @@ Fixed. A stop. The review's K20.
 **Cost.** The disk's replicas are doubtful afterwards, as after a crash.
 
 **Tests.** `disks_whose_fsyncs_ran_out_of_memory_come_back_unaided`, which times out if the failure is not noted.
+
+**Review.** Read only. Nothing was found.

@@ -14,3 +14,5 @@ written at level 2 cannot be corrected safely, and become a gap as before. A fil
 
 **Tests.** `one_flipped_bit_in_a_batch_costs_nothing_and_two_are_found`, `one_flipped_bit_costs_neither_the_producer_state_nor_the_uncommitted_batches` and
 `the_scrub_repairs_one_flipped_bit_in_place` fail without the correction of bodies. `producer_state_outlasts_the_loss_of_either_copy_and_then_of_the_other` needs the twin. `a_flipped_bit_in_any_kind_of_file_costs_nothing` tells it on a cluster. The tests that need a corrupt batch now flip two bits.
+
+**Review.** Read, and run through 3,000 seeds of the model test, which damages state files and their twins. Nothing was found.

@@ -12,3 +12,5 @@ Likewise, a folder with nothing left but a first journal file that has been writ
 **Cost.** Their space, until an operator removes them.
 
 **Tests.** `a_segment_that_only_a_lost_part_of_the_journal_named_is_set_aside`, which salvages nothing without the fix, and `a_disk_that_has_only_its_first_journal_file_left_is_not_taken_for_a_new_one`.
+
+**Review.** Read only. Nothing was found.

@@ -12,3 +12,5 @@ Fixed. Lost data. The review's controller 8.
 **Cost.** A node with both roles and no store yet starts no controller while one of its disks cannot be read. Draining one disk of such a node needs its HTTP port. The refusal is the command line's, so a direct call of `/admin` does not meet it.
 
 **Tests.** `the_disk_with_the_controllers_store_is_retired_only_once_that_has_been_moved` and `a_controller_whose_disk_failed_comes_back_with_no_restart`, which both fail on the old binary.
+
+**Review.** Read only. Nothing was found.

@@ -13,3 +13,5 @@ If both are damaged beyond that, the disk stays offline and untouched, and `haws
 
 **Tests.** `a_flipped_bit_in_each_checkpoint_costs_nothing` fails without the repair. Also `the_same_flipped_bit_in_both_copies_is_corrected`, `copies_that_are_damaged_in_different_places_are_put_together` and
 `every_intact_batch_can_be_salvaged_from_a_disk_with_no_checkpoint`. `a_disk_that_has_lost_both_checkpoints_fails_rather_than_starting_empty` now blanks both copies, since a flipped bit no longer loses them.
+
+**Review.** Read only. Nothing was found.

@@ -14,3 +14,5 @@ Brokers, controllers and `disk dump` all use it. There is no limit on the number
 
 **Tests.** `an_unreadable_sector_costs_only_the_batches_in_it_and_they_are_repaired`, `an_unreadable_sector_in_any_other_file_costs_nothing` and the controller's `an_unreadable_sector_leaves_an_older_log_and_the_evidence`
 fail without the wrapper. `a_device_that_reads_nothing_has_failed_and_has_no_bad_blocks` guards the other side.
+
+**Review.** Two bugs came of it: [a device out of reach](device-out-of-reach-passed-for-bad-sectors.md), which is fixed, and [a sector that can be read again](readable-again-sector-stays-a-gap.md), which is open.

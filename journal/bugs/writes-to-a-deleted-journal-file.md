@@ -11,3 +11,5 @@ Fixed. Lost data. Found by the review by reading (storage, "Seen, and admitted")
 **Cost.** One `stat` call for each group commit.
 
 **Tests.** `an_open_journal_file_that_is_deleted_is_restored_before_the_next_write_is_acknowledged` and `a_log_that_is_deleted_while_it_is_open_is_restored_by_the_next_write`, which fail without the copy.
+
+**Review.** Read only. Nothing was found.

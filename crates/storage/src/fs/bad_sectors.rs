@@ -125,14 +125,18 @@ impl BadSectorFile {
         Ok(true)
     }
 
-    /// Reads the first block of a few files, past the page cache.
+    /// Reads the first blocks of a few files, past the page cache. Zeros prove nothing: the kernel
+    /// returns them for reserved space without asking the device.
     fn does_device_answer(&self) -> io::Result<bool> {
         let mut buffer = AlignedBuffer::default();
         for name in self.fs.list()?.iter().rev().take(FILES_PROBED) {
-            let file = self.fs.open(name, Access::Direct);
-            let read = file.and_then(|file| file.read_at(0, buffer.get(BLOCK_BYTES)));
-            if read.is_ok_and(|bytes| bytes > 0) {
-                return Ok(true);
+            let Ok(file) = self.fs.open(name, Access::Direct) else { continue };
+            for position in [0, BLOCK] {
+                let block = buffer.get(BLOCK_BYTES);
+                let read = file.read_at(position, block).unwrap_or(0);
+                if block[..read].iter().any(|&byte| byte != 0) {
+                    return Ok(true);
+                }
             }
         }
         Ok(false)
@@ -242,6 +246,23 @@ mod tests {
 
         let expected = [&[1; 2 * BLOCK_BYTES][..], &[0; 100], &[2; 5]].concat();
         assert!(memory.read("file").unwrap() == expected);
+    }
+
+    #[test]
+    fn space_that_is_only_reserved_does_not_show_that_the_device_can_read() {
+        let (memory, file) = file_of_ones();
+        memory.create("standby", Access::Buffered).unwrap().allocate(2 * BLOCK).unwrap();
+        (0..3).for_each(|block| memory.spoil_block("file", block * BLOCK));
+
+        assert!(file.read_at(BLOCK, &mut [0; 10]).is_err());
+    }
+
+    #[test]
+    fn the_first_block_of_the_only_file_may_be_bad() {
+        let (memory, file) = file_of_ones();
+        memory.spoil_block("file", 0);
+
+        assert_eq!(file.read_at(0, &mut [0; SIZE]).unwrap(), SIZE);
     }
 
     #[test]
