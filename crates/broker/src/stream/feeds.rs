@@ -116,10 +116,12 @@ impl Feeds {
     ) -> bool {
         let Pull { envelope, credit, updates } = pull;
         let stream = self.streams.entry(from).or_insert_with(|| Stream::new(envelope.session));
-        if stream.exchange.session() > envelope.session {
+        let known = stream.exchange.session();
+        if known > envelope.session && !was_undone(&env.view.cluster, from, known, envelope.session)
+        {
             return false;
         }
-        if stream.exchange.session() < envelope.session {
+        if known != envelope.session {
             let ended = std::mem::replace(stream, Stream::new(envelope.session));
             for (replica_id, subscriber) in ended.subscribers {
                 if let Some((leader, _)) = replicas.edit_leader(subscriber.leader) {
@@ -340,4 +342,12 @@ impl Stream {
             self.parked.insert(replica_id, (attempt, follow));
         }
     }
+}
+
+/// Whether `known` belongs to a registration that the controllers have lost, and `new` to the one
+/// that they have. Only then can a broker's current epoch be lower than one that it has had.
+fn was_undone(cluster: &Cluster, node: NodeId, known: Session, new: Session) -> bool {
+    cluster.broker(node).is_some_and(|broker| broker.broker_epoch == new.follower)
+        && new.follower < known.follower
+        && known.follower < cluster.next_broker_epoch()
 }

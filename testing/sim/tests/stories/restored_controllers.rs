@@ -131,6 +131,36 @@ fn restored_controllers_that_elect_a_leader_before_a_running_broker_speaks_still
     assert_served_again(&mut sim, billing);
 }
 
+#[test]
+fn a_broker_that_restored_controllers_gave_a_lower_epoch_follows_its_leader_again() {
+    let (mut sim, scans, mut truck) = three_replicas();
+    let backups = back_up_controllers(&mut sim);
+    for _ in 0..2 {
+        sim.kill(C, Crash);
+        sim.start(C);
+        sim.run_until_settled();
+    }
+    let epoch_of_c = |sim: &Sim| sim.cluster().broker(C).unwrap().broker_epoch;
+    let lost_epoch = epoch_of_c(&sim);
+
+    // C's disks would tell the controllers that they have gone back, and so would A and B.
+    let apart = [A, B].map(|node| cut_off(&mut sim, node));
+    sim.kill(C, Crash);
+    restore_controllers(&mut sim, &backups);
+    let bays: Vec<_> = sim.bays(C).collect();
+    bays.iter().for_each(|&bay| sim.break_disk(bay, Fault::Eio));
+    start_all(&mut sim);
+    sim.run_until(|sim| sim.is_ready(C));
+    apart.into_iter().for_each(|it| sim.clear(it));
+    mount(&mut sim, bays);
+    assert!(carries_on(&mut sim));
+
+    sim.run_until_settled();
+    assert!(epoch_of_c(&sim) < lost_epoch);
+    sim.write(&truck.pack("after"));
+    assert_eq!(sim.state(scans, C), Some(InSync));
+}
+
 /// [`D`] was down when the controllers were backed up, and still is when `billing` is created.
 fn with_an_old_witness() -> (Sim, PartitionId, [Backup; 3]) {
     let mut sim = Sim::with_brokers(4);
