@@ -59,8 +59,7 @@ pub struct History {
 pub struct Fate {
     /// The requests that carried it and have not been answered with "not written".
     pub chances: u32,
-    /// Its greatest timestamp, as the client sent it.
-    /// A client may stamp each attempt anew.
+    /// Its greatest timestamp in each attempt, since a client may stamp a retry anew.
     pub timestamps: Vec<Timestamp>,
     /// Each place at which a leader has appended it.
     pub places: Vec<(PartitionId, Offset)>,
@@ -74,7 +73,7 @@ pub struct Writer {
     pub due: Sequence,
     /// When its last batch was appended.
     pub seen_at: Option<Time>,
-    /// The stamps that its client has sent out of turn on purpose.
+    /// The stamps that its client has sent out of turn on purpose. Each excuses one batch.
     pub out_of_turn: Vec<Stamp>,
     /// The stamps of its batches that were given up, and so may commit once more.
     pub given_up: Vec<Stamp>,

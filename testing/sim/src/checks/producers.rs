@@ -62,16 +62,20 @@ impl Checks {
         let has_expired =
             self.writer(id, stamp.id).is_some_and(|it| self.has_expired(it, appended_at));
         let writer = self.histories.entry(id).or_default().writers.entry(stamp.id).or_default();
+        let Writer { epoch, due, .. } = *writer;
+        let due = if stamp.epoch == epoch { due } else { Sequence::ZERO };
+        assert!(stamp.epoch >= epoch, "{entry:?} committed after epoch {epoch} had fenced it");
         if let Some(place) = writer.given_up.iter().position(|it| *it == stamp) {
             writer.given_up.remove(place);
             return;
         }
-        let Writer { epoch, due, .. } = *writer;
-        let due = if stamp.epoch == epoch { due } else { Sequence::ZERO };
-        assert!(stamp.epoch >= epoch, "{entry:?} committed after epoch {epoch} had fenced it");
         let is_due = stamp.sequence.is_none_or(|it| it == due);
-        let is_expected = is_due || writer.out_of_turn.contains(&stamp);
-        assert!(is_expected, "{entry:?} committed where sequence {due} was due");
+        if !is_due {
+            let place = writer.out_of_turn.iter().position(|it| *it == stamp);
+            let place =
+                place.unwrap_or_else(|| panic!("{entry:?} committed where sequence {due} was due"));
+            writer.out_of_turn.remove(place);
+        }
         assert!(earlier.is_none(), "{entry:?} of {id} had already committed at {earlier:?}");
         self.coverage.count_if(!is_due, "produce: went on out of turn after a failed send");
         self.coverage.count_if(has_expired, "expiry: a producer came back");

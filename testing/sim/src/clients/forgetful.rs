@@ -4,16 +4,16 @@
 //! # Invariant
 //!
 //! Whatever became of its failed sends, it is never refused for good: of two sends in a row to one
-//! leader, at most one is called out of order. The checks see to it that whatever is
+//! leader's process, at most one is called out of order. The checks see to it that whatever is
 //! acknowledged is in the log.
 
 use hawser_model::Timestamp;
 use hawser_protocol::batch::{Builder, Stamp};
 use hawser_protocol::kafka::ErrorCode;
 
-use super::requests;
 use super::resequencer::first_stamp;
 use super::script::{Role, Script};
+use super::{Port, requests};
 use crate::agenda::{millis, seconds};
 use crate::dice::Dice;
 
@@ -36,7 +36,9 @@ pub fn forgetful_producer(dice: &mut Dice) -> Script {
                 actor.with(move |port| port.sim.checks.expect_out_of_turn(id, next)).await;
             }
             for _ in 0..actor.dice.number(1..=3) {
-                let time = actor.with(|port| port.sim.true_wall_time()).await;
+                let now =
+                    move |port: &mut Port| (port.sim.true_wall_time(), port.sim.life_of(leader));
+                let (time, life) = actor.with(now).await;
                 let batch = batch_of(next, time, &text, span).finish();
                 let request = requests::produce(&[(&target, &batch)], seconds(2));
                 actor.timeout = if actor.dice.chance(0.2) { millis(1) } else { usual_timeout };
@@ -47,8 +49,10 @@ pub fn forgetful_producer(dice: &mut Dice) -> Script {
                 match code.map(ErrorCode::try_from_code) {
                     Some(None) => next.sequence = next.sequence.map(|it| it.plus(span)),
                     Some(Some(code)) if !code.is_retriable() => {
-                        assert_ne!(earlier, Some(leader), "{id} refuses {next:?} for good");
-                        refused_by = Some(leader);
+                        // Equal only if no restart came between the first send and this answer.
+                        let by = (leader, actor.with(move |port| port.sim.life_of(leader)).await);
+                        assert_ne!(earlier, Some(by), "{id} refuses {next:?} for good");
+                        refused_by = Some((leader, life));
                     }
                     _ => continue,
                 }

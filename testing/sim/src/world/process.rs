@@ -114,6 +114,11 @@ impl Sim {
         self.nodes[&node].process.is_some()
     }
 
+    /// How many processes have run on this node.
+    pub fn life_of(&self, node: NodeId) -> u64 {
+        self.nodes[&node].life
+    }
+
     pub(super) fn node(&mut self, id: NodeId) -> &mut Node {
         self.nodes.get_mut(&id).expect("a known node")
     }
