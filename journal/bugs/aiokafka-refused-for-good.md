@@ -11,3 +11,5 @@ Fixed. Writes stop. The review's clients 6.
 **Cost.** One retry. Only the leader that refused knows of it, so a change of leader in between still stops that producer in the partition.
 
 **Tests.** `a_client_that_skips_the_sequence_of_a_batch_that_was_too_large_goes_on`, which fails with the rule taken out, and `a_batch_in_flight_does_not_overtake_the_pieces_of_one_that_was_too_large`.
+
+**Review.** Read only.

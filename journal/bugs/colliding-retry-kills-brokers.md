@@ -11,3 +11,5 @@ Fixed. A crash. The review's replication 1.
 **Cost.** None.
 
 **Tests.** `a_longer_batch_with_the_same_fingerprint_is_no_duplicate`, which fails with the check of the length taken out.
+
+**Review.** Read only.

@@ -11,3 +11,5 @@ Fixed. Writes stop. The review's K16.
 **Cost.** One more send fails. Believing the first would double sarama's records.
 
 **Tests.** `a_client_that_reuses_the_sequence_of_a_stored_batch_is_refused_only_once`, which fails with the rule taken out. The simulator has a producer that behaves as KafkaJS does.
+
+**Review.** Over 700 fresh seeds with eight such producers in each found one double refusal. The only replica had restarted in between, and each process refuses once. The simulator's client now tells a leader's processes apart.

@@ -11,3 +11,5 @@ Fixed. A wrong answer. The review's K13.
 **Cost.** Disk reads for such retries, and for other records under a used sequence. A batch that has left both lists and the log is still refused.
 
 **Tests.** `a_retry_from_long_before_the_last_five_batches_is_found_on_disk`, which fails with the search taken out.
+
+**Review.** The search was read. Over 700 fresh seeds with more new epochs, old versions and changes of settings refused no correct batch.

@@ -13,3 +13,5 @@ Fixed. Lost data. The review's K10.
 **Tests.** `a_user_can_neither_fence_anothers_producer_nor_use_up_its_sequence`, `a_user_cannot_write_into_anothers_open_transaction` and `batches_that_were_made_to_collide_are_told_apart_under_the_secret`. They fail with those checks and the key taken out.
 
 **Review.** On real processes a fellow writer forged the plain id, the hashed id and a transactional id, also after a blackout, a change of leader and an expiry. It got a record into another's open transaction, and that producer's next batch was refused. With the check of the transactional id nothing else worked, except that a producer which first wrote at level 2 can still be fenced in that partition at level 3.
+
+**Review.** The secret outlives the loss of every controller, with the brokers up or down (`the_secret_outlives_every_controller_so_retries_are_still_recognised`). It is drawn from a generator with a random 64-bit seed, so it is no stronger than that. The binding of ids was only read.

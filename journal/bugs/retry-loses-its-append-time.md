@@ -11,3 +11,5 @@ Fixed. A wrong answer. The review's replication 9.
 **Cost.** A disk read for a retry whose original has left memory. Once that is deleted, the time is -1.
 
 **Tests.** `a_retry_is_told_the_append_time_of_its_original`, which fails if the header is not looked up.
+
+**Review.** Read only.

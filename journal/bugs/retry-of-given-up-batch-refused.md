@@ -11,3 +11,5 @@ Fixed. Lost data. Part of the review's K9.
 **Cost.** It comes after the batches that followed it. This needs level 3, since older builds would set the sequence back.
 
 **Tests.** `the_retry_of_a_batch_that_was_given_up_is_stored_anew_and_once`. It replaces a test that demanded the refusal, and that passed before.
+
+**Review.** Read only.

@@ -11,3 +11,5 @@ Fixed. A wrong answer. The review's replication 9.
 **Cost.** Such a refusal takes a round trip to the followers.
 
 **Tests.** `a_retry_gets_its_offset_although_the_topic_no_longer_takes_such_a_batch`, which fails in the old order.
+
+**Review.** Read only.

@@ -1,6 +1,7 @@
 //! What counts as a retry, and how a producer goes on after a send has failed.
 
 use hawser_protocol::kafka::messages::ProduceRequest;
+use hawser_storage::fs::Damage;
 
 use crate::stage::*;
 
@@ -40,6 +41,17 @@ fn a_first_batch_that_an_old_client_stamps_anew_is_still_a_retry() {
     let (mut sim, _, truck) = three_replicas();
     let attempts = [1, 2].map(|time| { truck }.pack_dated("scan", time).in_version(OLD));
     assert_eq!(attempts.map(|it| sim.write_at(A, &it)), [Ok(0), Ok(0)]);
+}
+
+// A known bug: journal/bugs/equal-first-batch-dropped-in-old-versions.md
+#[test]
+#[should_panic(expected = "new records were taken for a retry")]
+fn an_old_client_that_restarts_its_sequence_after_one_batch_is_not_taken_to_retry() {
+    let (mut sim, _, truck) = three_replicas();
+    let write = sim.connect_to(A);
+    let [first, again] = [1, 2].map(|time| { truck }.pack_dated("scan", time).in_version(OLD));
+    assert_eq!(write(&mut sim, &first), Ok(0));
+    assert_ne!(write(&mut sim, &again), Ok(0), "new records were taken for a retry");
 }
 
 #[test]
@@ -123,6 +135,34 @@ fn expired_producers_leave_memory_and_are_remembered_by_a_new_replica_after_a_bl
     sim.run_for(seconds(1));
 
     assert_remembered(&mut sim, D, &mut trucks);
+}
+
+/// Deletes the leader's files of saved producer state, pages included, that have one of `endings`.
+fn delete_saved_state(sim: &mut Sim, scans: PartitionId, endings: &[&str]) {
+    let bay = sim.disk_holding(scans, A);
+    let mut files = sim.drive(bay).files.files();
+    files.retain(|(name, _)| endings.iter().any(|it| name.ends_with(it)));
+    assert!(files.len() >= 4 * endings.len(), "the pages are not in files: {files:?}");
+    files.into_iter().for_each(|(name, _)| sim.damage(bay, &name, 0, Damage::Deletion));
+}
+
+#[test]
+fn expired_producers_are_remembered_when_one_file_of_each_page_is_lost() {
+    let (mut sim, scans, mut trucks) = with_archived_trucks(3);
+    delete_saved_state(&mut sim, scans, &[".state"]);
+
+    assert_remembered(&mut sim, A, &mut trucks);
+}
+
+// A known bug: journal/bugs/lost-page-doubles-a-first-batch.md
+#[test]
+#[should_panic(expected = "committed where sequence 2 was due")]
+fn a_retry_is_stored_once_although_one_replica_has_lost_both_files_of_its_page() {
+    let (mut sim, scans, trucks) = with_archived_trucks(3);
+    delete_saved_state(&mut sim, scans, &[".state", ".twin"]);
+
+    let (offset, scan) = &trucks[0].sent[0];
+    assert_eq!(sim.write(scan), *offset);
 }
 
 #[test]

@@ -98,6 +98,30 @@ fn every_controller_may_lose_its_disk_while_the_brokers_run_and_again_afterwards
 }
 
 #[test]
+fn the_secret_outlives_every_controller_so_retries_are_still_recognised() {
+    for brokers_run in [true, false] {
+        let (mut sim, scans, mut truck) = three_replicas();
+        let sent = ["first", "second"].map(|value| truck.pack(value));
+        sent.iter().for_each(|scan| _ = sim.write(scan));
+        sim.run_for(seconds(3));
+        let digest = |sim: &Sim| sim.cluster().secret().unwrap().hash("story", &[]);
+        let before = digest(&sim);
+
+        if !brokers_run {
+            black_out_brokers(&mut sim);
+        }
+        lose(&mut sim, &CONTROLLERS);
+        start_all(&mut sim);
+        assert!(carries_on(&mut sim));
+        sim.run_until_settled();
+
+        assert_eq!(digest(&sim), before);
+        assert_eq!(sent.map(|scan| sim.write(&scan)), [0, 1]);
+        assert_eq!(sim.consume(scans), ["first", "second"]);
+    }
+}
+
+#[test]
 fn a_replica_that_a_lost_decision_let_go_does_not_lead() {
     let (mut sim, scans, mut truck) = three_replicas();
     let pair = leave_one_behind(&mut sim);
