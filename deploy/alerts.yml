@@ -47,7 +47,7 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "The clocks show an outage of {{ $value }} s, by which retention runs late"
-          action: "Set the clocks right. If they are right already, run `hawser trust-clocks`."
+          action: "Set the clocks right. If they are right already, and the cluster was really down for that long, run `hawser trust-clocks`."
       - alert: HawserNodeNotReady
         expr: hawser_ready == 0
         for: 10m

@@ -16,3 +16,6 @@ controllers write once a second. Heartbeats, their answers and the note of the t
 `a_record_that_is_dated_long_ago_is_kept_for_its_whole_retention` and `after_an_outage_new_records_bear_the_date_and_expire_on_time` fail on the old code.
 `no_leap_moves_the_cluster_time_at_any_level_however_soon_after_an_outage` stands for the review's patch, with no allowance. The simulator sets any
 number of clocks wrong, allows no early expiry, and ends each run by seeing that what is due goes.
+
+**Review.** Every user of stamps was read. Stories found that [a made-up outage](made-up-outage-overrules-timestamps.md) deleted young records, and the
+notes exposed [a needless handover](handover-to-a-slow-majority.md). Mixed builds were only read.

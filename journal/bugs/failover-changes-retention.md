@@ -15,3 +15,5 @@ At level 2, a new topic still takes the defaults of whichever controller is acti
 **Tests.** `a_controller_with_other_defaults_changes_no_topic_old_or_new` fails on the old code, and uses no back-dated records. Also
 `other_defaults_are_reported_and_are_applied_on_request_once_every_file_has_them` and `altering_one_config_leaves_what_a_topic_took_from_earlier_defaults`.
 The simulator restarts controllers with a file that has a retention of a millisecond.
+
+**Review.** Read only, for level 2, the raising of the level, and changes to other configs. Nothing was found.

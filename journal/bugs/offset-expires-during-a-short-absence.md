@@ -15,3 +15,5 @@ the offsets of a topic that nobody reads any more are kept until they are delete
 
 **Tests.** `an_offset_is_kept_for_its_retention_after_the_last_subscriber_to_its_topic_leaves`, which fails on the old sweep, and
 `members_that_come_and_go_do_not_keep_the_offsets_of_a_topic_that_none_of_them_reads`.
+
+**Review.** Read only, for both kinds of group and a change of coordinator. Nothing was found.

@@ -11,3 +11,5 @@ its next heartbeat is answered. That write expires 15 s early, unless its produc
 such a suspension would delay all expiry by every broker's downtime. To ask a controller before each write would stop writes while there is none. Neither was built.
 
 **Tests.** `what_a_leader_writes_on_waking_is_kept_even_if_it_dies_before_a_controller_answers` is expected to fail.
+
+**Review.** No small cure was found. To count from the restart instead would keep the records of a broker that restarts often for ever.

@@ -13,3 +13,5 @@ which stores that and tells the other brokers. [One case remains](../uptime.md#w
 the broker repeats it for as long as it runs.
 
 **Tests.** `what_a_leader_writes_as_it_wakes_from_a_suspension_is_kept_for_its_whole_retention` fails on the old code. Three in ten of the simulator's pauses are suspensions.
+
+**Review.** A story suspended the controller instead, and [found a sibling](deposed-controller-sets-stamps-back.md).

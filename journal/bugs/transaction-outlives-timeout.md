@@ -11,3 +11,5 @@ Fixed. A broken promise, and a stop for `read_committed` consumers. The review's
 **Cost.** None of its own.
 
 **Tests.** `after_an_outage_a_transaction_times_out_however_often_its_coordinator_moves` fails on the old code, and `so_does_one_that_began_while_no_controller_ran` without the second stamp.
+
+**Review.** Read only. Nothing was found.

@@ -86,12 +86,15 @@ impl Leadership {
         successor: Option<NodeId>,
         minds_slowness: bool,
     ) -> bool {
-        let is_outrun =
-            successor.is_some_and(|it| self.followers[&it].matched > raft.durable().index);
+        let is_ahead =
+            |id| self.followers.get(&id).is_some_and(|it| it.matched > raft.durable().index);
+        // Otherwise the heir would wait for a slow disk too, to be elected and for each commit.
+        let is_dispensable = raft.members().is_quorum(is_ahead);
+        let is_outrun = successor.is_some_and(is_ahead);
         self.outrun_since = is_outrun.then(|| self.outrun_since.unwrap_or(now));
         let waited = raft.oldest_write_age(now);
         let lead = self.outrun_since.map_or(Duration::ZERO, |since| waited.min(now - since));
         let is_outclassed = waited > SLOW_DISK && waited - lead < PROMPTLY;
-        (is_outclassed && minds_slowness) || lead > HUNG_DISK
+        (is_outclassed && is_dispensable && minds_slowness) || lead > HUNG_DISK
     }
 }

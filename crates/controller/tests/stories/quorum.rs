@@ -111,6 +111,16 @@ fn a_controller_whose_disk_hangs_hands_over() {
 }
 
 #[test]
+fn even_if_it_reaches_only_one_of_the_others() {
+    let mut world = three_controllers(0);
+    let (old, unreached) = (world.active().unwrap(), world.standbys()[0]);
+    cut_apart(&mut world, old, unreached);
+    world.controllers.get_mut(&old).unwrap().sync_time = seconds(1000);
+
+    assert!(world.wait_for(seconds(8), |it| it.active().is_some_and(|new| new != old)).is_some());
+}
+
+#[test]
 fn but_not_to_one_whose_disk_is_nearly_as_slow() {
     let mut world = three_controllers(0);
     let active = world.active();
@@ -125,6 +135,19 @@ fn but_not_to_one_whose_disk_is_nearly_as_slow() {
 }
 
 #[test]
+fn nor_to_one_that_would_need_a_slow_disk_for_its_majority() {
+    let mut world = three_controllers(0);
+    let (active, prompt) = (world.active(), world.standbys()[0]);
+    for (&id, voter) in &mut world.controllers {
+        voter.sync_time = if id == prompt { millis(1) } else { seconds(2) };
+    }
+
+    world.run_for(seconds(20));
+
+    assert_eq!((world.active(), world.cluster().position.term), (active, 1));
+}
+
+#[test]
 fn nor_again_and_again_when_each_is_the_slow_one_in_turn() {
     let mut world = three_controllers(0);
     for round in 0..10 {
@@ -134,10 +157,6 @@ fn nor_again_and_again_when_each_is_the_slow_one_in_turn() {
         }
         world.create_topic(&format!("scans-{round}"), 1);
         world.run_for(seconds(8));
-
-        // The slow disk finishes its notes of the time, or two would be slow in the next round.
-        world.controllers.values_mut().for_each(|voter| voter.sync_time = millis(1));
-        world.run_for(seconds(4));
     }
     assert!(world.cluster().position.term <= 4);
 }

@@ -162,7 +162,11 @@ impl Ages {
     fn until_expiry(&mut self, age: Duration, segment: &Segment, follows_gap: bool) -> Duration {
         let (age, stamp) = (age.saturating_add(Duration::from_millis(1)), segment.last_appended_at);
         let by_append = self.until(age, stamp, segment);
-        let at_most = self.until(age.saturating_add(MOST_TIMESTAMP_LEAD), stamp, segment);
+        // An outage was measured by the wall clocks, so it cannot overrule the records' dates.
+        let outage = self.now.adjustments.outage;
+        let added = if stamp < outage.stamps_before { outage.length } else { Duration::ZERO };
+        let lead = MOST_TIMESTAMP_LEAD.saturating_add(added);
+        let at_most = self.until(age.saturating_add(lead), stamp, segment);
         let by_date = age.saturating_sub(self.now.earliest_wall - segment.greatest_time);
         match follows_gap {
             true => at_most,

@@ -271,6 +271,26 @@ fn a_confirmed_outage_ages_what_was_written_before_it_and_nothing_else() {
 }
 
 #[test]
+fn an_outage_that_only_wrong_clocks_made_up_deletes_no_record_that_is_young_by_its_timestamp() {
+    let mut sim = Sim::with(Setup::default());
+    let scans = sim.create_partition_with([A, B, C], &[("retention.ms", "86400000")]);
+    skew_all(&mut sim, -10 * DAY_MS);
+    sim.write(&stamped_now(&sim, scans, "parcel-17"));
+    sim.run_for(seconds(3));
+
+    // The clocks are set right as the machines boot.
+    sim.kill(A, Blackout);
+    skew_all(&mut sim, 0);
+    start_all(&mut sim);
+    sim.run_for(seconds(5));
+    sim.run_until_settled();
+    sim.operate(Operation::TrustClocks).unwrap();
+    sim.run_for(seconds(10));
+
+    assert_eq!(sim.consume(scans), ["parcel-17"]);
+}
+
+#[test]
 fn after_an_outage_new_records_bear_the_date_and_expire_on_time() {
     let mut sim = Sim::with(Setup::default());
     let configs = [("retention.ms", "10000"), ("message.timestamp.type", "LogAppendTime")];
@@ -369,7 +389,7 @@ fn write_on_waking() -> (Sim, PartitionId, ObstacleId) {
     (sim, scans, silence)
 }
 
-/// An open bug: see `journal/bugs/suspended-broker-dies-unheard.md`.
+// A known bug: journal/bugs/suspended-broker-dies-unheard.md
 #[test]
 #[should_panic(expected = "too soon")]
 fn what_a_leader_writes_on_waking_is_kept_even_if_it_dies_before_a_controller_answers() {
@@ -392,6 +412,56 @@ fn what_a_leader_writes_as_it_wakes_from_a_suspension_is_kept_for_its_whole_rete
     sim.start(A);
 
     expires_after(&mut sim, scans, seconds(16), seconds(6));
+}
+
+/// The leader hears only a controller that was deposed while suspended, and is 15 s behind.
+fn write_by_a_deposed_controllers_time() -> (Sim, PartitionId) {
+    let mut sim = Sim::with(Setup::default());
+    let configs = [
+        ("retention.ms", "20000"),
+        ("min.insync.replicas", "1"),
+        ("message.timestamp.type", "LogAppendTime"),
+    ];
+    let scans = sim.create_partition_with([A], &configs);
+    sim.run_for(seconds(2));
+    let answers = sim.hold(|packet| matches!(packet.message, Some(Message::ToBroker(_))));
+    sim.run_until(|sim| !sim.held(answers).is_empty());
+    let deposed = sim.held(answers)[0].from;
+    sim.clear(answers);
+    let others = controllers(&sim);
+    sim.lose(move |it| {
+        others.contains(&it.from) && (it.from == deposed) != (it.to == A)
+            || others.contains(&it.from) && it.to == deposed
+    });
+    sim.suspend(deposed);
+    sim.run_for(seconds(15));
+    sim.skew_clock(deposed, -15_000);
+    sim.resume(deposed);
+    sim.run_for(millis(300));
+    sim.skew_clock(A, -15_000);
+    assert_eq!(sim.write_at(A, &stamped_now(&sim, scans, "parcel-17")), Ok(0));
+    (sim, scans)
+}
+
+#[test]
+fn what_is_stamped_by_a_deposed_controllers_time_is_kept_for_its_whole_retention() {
+    let (mut sim, scans) = write_by_a_deposed_controllers_time();
+    sim.clear_all();
+
+    expires_after(&mut sim, scans, seconds(19), seconds(6));
+}
+
+// A known bug: journal/bugs/deposed-controller-sets-stamps-back.md
+#[test]
+#[should_panic(expected = "too soon")]
+fn it_is_kept_even_if_its_leader_dies_before_the_active_controller_answers() {
+    let (mut sim, scans) = write_by_a_deposed_controllers_time();
+    sim.kill(A, Crash);
+    sim.clear_all();
+    sim.run_for(seconds(1));
+    sim.start(A);
+
+    expires_after(&mut sim, scans, seconds(18), seconds(6));
 }
 
 #[test]
