@@ -45,7 +45,8 @@ Letting the controller compare all disks was only reasoned about. It sees everyt
 - **That a silent journal means a silent disk.** The journal may be waiting for upkeep, which is hard at work. Storage now
   says so. Looking into this, the simulator also showed that on a slow enough disk upkeep did nothing but its ticks.
 - **That peers are slow steadily.** They catch up in waves, and a disk was convicted in the lull. Their slowness is now
-  remembered with a half-life of three seconds. With one second, `every_disk_crawls` still convicted a disk on some seeds.
+  remembered with a half-life of three seconds. That makes it rarer, and does not end it. Of seeds 1 to 120, `every_disk_crawls` fails on 14 with a half-life
+  of one second, and on 5 with two or three. With three, `a_disk_that_hangs_among_slow_ones_is_found` also misses its 2.5 s on one.
 - **That an average would do for what a broker reports.** It lagged as an overload began, and in 2 seeds of 120 a disk was
   convicted meanwhile. It now rises at once, and 200 seeds pass.
 
