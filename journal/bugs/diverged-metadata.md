@@ -13,4 +13,5 @@ A cure would draw ids at random after each restart of the quorum, so that one br
 
 **Cost.** None.
 
-**Tests.** `a_branch_that_gave_our_id_to_another_topic_is_never_accounted_for_and_halts_nothing` shows that the refusal holds.
+**Tests.** `a_topic_is_served_again_although_restored_controllers_have_created_another_meanwhile` is expected to fail.
+`a_branch_that_gave_our_id_to_another_topic_is_never_accounted_for_and_halts_nothing` shows that the refusal holds.

@@ -1,8 +1,8 @@
 # A full copy-on-write file system stops a controller
 
-Open. A stop. The review's R8, which was only read.
+Open. A stop. The review's R8.
 
-**How it showed.** It has not been reproduced. On such a file system, or if the metadata doubles on a full one, the controller's reserved space does not help, and nothing can then be deleted.
+**How it showed.** On such a file system, or if the metadata doubles on a full one, the controller's reserved space does not help, and nothing can then be deleted.
 
 **Cause.** The store reserves space by allocating its files ahead, and overwrites them in place.
 
@@ -10,4 +10,4 @@ Open. A stop. The review's R8, which was only read.
 
 **Cost.** None.
 
-**Tests.** None.
+**Tests.** `a_full_disk_takes_metadata_that_grows` is expected to fail. Copy-on-write itself has not been reproduced.

@@ -15,3 +15,6 @@ branch of the metadata gave out its id; any other is set aside, logged and count
 **Tests.** `a_disk_that_opens_after_its_broker_has_registered_brings_back_the_topic_that_was_forgotten`, `a_salvage_does_not_take_brokers_without_their_disks_for_witnesses`,
 `a_topic_that_was_deleted_while_a_broker_was_away_goes_from_it_even_after_a_salvage`, `an_id_that_a_salvage_skipped_never_counts_as_issued_at_any_level`.
 They fail with the planted bug `attach-a-disk-unjudged`, as random seeds do, or with a broker without disks counted as heard.
+
+**Review.** No way was found to have a replica deleted unasked, by reading and with repairs falling due under restored controllers.
+`a_deleted_topic_stays_deleted_though_restored_controllers_and_an_old_broker_still_have_it` was added, and passed at once.

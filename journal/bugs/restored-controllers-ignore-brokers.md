@@ -12,3 +12,5 @@ Fixed. A stop. The review's controller 2.
 
 **Tests.** `restored_controllers_that_elect_a_leader_before_a_running_broker_speaks_still_salvage`.
 It fails if the controllers do not halt.
+
+**Review.** Read only.

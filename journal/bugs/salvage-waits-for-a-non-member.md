@@ -12,3 +12,5 @@ Fixed. A stop. The review's R7.
 
 **Tests.** `a_controller_that_was_never_added_does_not_hold_up_a_salvage_by_having_the_highest_id`.
 It fails with the fix taken out.
+
+**Review.** Read only.

@@ -13,3 +13,5 @@ The review's script no longer gets a second cluster founded, so the tests below 
 
 **Tests.** `a_broker_passes_on_no_answer_of_another_clusters_controller`, `a_request_of_another_clusters_broker_is_not_served`.
 Each fails with its check taken out.
+
+**Review.** Read only.

@@ -317,7 +317,8 @@ hawser_format::schema! {
 #[cfg(test)]
 mod tests {
     use bytes::Bytes;
-    use hawser_model::metadata::Position;
+    use hawser_model::TopicId;
+    use hawser_model::metadata::{Position, Record};
     use hawser_protocol::peer::status_query::ClusterEvent;
     use hawser_storage::fs::MemoryFileSystem;
 
@@ -461,6 +462,22 @@ mod tests {
 
         drop(store);
         assert_eq!(terms(&fs).len(), 200);
+    }
+
+    // A known bug: journal/bugs/full-copy-on-write-controller.md
+    #[test]
+    #[should_panic(expected = "the store has no space left to give up")]
+    fn a_full_disk_takes_metadata_that_grows() {
+        let (fs, mut image) = (MemoryFileSystem::new(), MetadataImage::default());
+        let (mut store, _) = open(&fs, 1).unwrap();
+        fs.set_capacity(Some(fs.used_bytes()));
+        let name = "7".repeat(fs.used_bytes() as usize / 2);
+        let topic = Record::Topic { id: TopicId::new(1), name, settings: Box::default() };
+        let decisions = Decisions { records: vec![topic], ..Decisions::default() };
+        image.apply(Position { term: 1, index: 1 }, &decisions.encode(FeatureLevel::OLDEST));
+
+        let write = Write { snapshot: Some(image.snapshot()), ..Write::default() };
+        store.persist(write).expect("the store has no space left to give up");
     }
 
     #[test]

@@ -497,3 +497,56 @@ fn limits_that_would_let_the_metadata_outgrow_a_message_are_refused() {
     assert!(Settings { max_replicas: 10_000_000, ..Settings::default() }.check().is_err());
     assert!(Settings { max_config_bytes: 1 << 30, ..Settings::default() }.check().is_err());
 }
+
+// A known bug: journal/bugs/five-controllers-wait-for-a-proof.md
+#[test]
+#[should_panic(expected = "a decision was committed that the new leader lacks")]
+fn of_five_a_paused_leader_does_not_count_an_acknowledgement_that_was_forgotten() {
+    let mut world = World::new(0, 5, 3, Settings::default());
+    let old = world.active().unwrap();
+    let [emptied, late, third, fourth] = world.standbys()[..] else { panic!() };
+    [late, third, fourth].into_iter().for_each(|id| cut_apart(&mut world, old, id));
+    world.try_ask(creation("doomed", Layout::Assigned(vec![vec![A]])), millis(100));
+    world.paused.insert(old);
+    [emptied, A, B, C].into_iter().for_each(|id| cut_apart(&mut world, old, id));
+    [third, fourth, A, B, C].into_iter().for_each(|id| cut_apart(&mut world, late, id));
+
+    world.unplug(emptied);
+    world.controllers[&emptied].disk.wipe();
+    world.start(emptied);
+    world.run_for(millis(700));
+    cut_apart(&mut world, late, emptied);
+    world.create_topic("scans", 1);
+    world.cuts.retain(|&pair| pair != (old, late) && pair != (late, old));
+    world.paused.clear();
+    world.run_for(seconds(1));
+
+    let has_doomed = |id| {
+        let process = world.controllers[&id].process.as_ref().unwrap();
+        process.controller.cluster().topic_named("doomed").is_some()
+    };
+    assert!(
+        !has_doomed(old) || has_doomed(third),
+        "a decision was committed that the new leader lacks"
+    );
+}
+
+// A known bug: journal/bugs/empty-broker-founds-a-second-cluster.md
+#[test]
+#[should_panic(expected = "a second cluster was founded")]
+fn emptied_controllers_found_no_cluster_with_an_emptied_broker_that_starts_a_little_early() {
+    let mut world = three_controllers(0);
+    let ours = world.cluster().metadata_log_id();
+    [A, B, C].into_iter().chain(world.controller_ids()).for_each(|id| world.unplug(id));
+    world.controllers.values().for_each(|voter| voter.disk.wipe());
+    world.wipe(C);
+    world.history.clear();
+
+    world.controller_ids().into_iter().chain([C]).for_each(|id| world.start(id));
+    world.run_for(seconds(2));
+    [A, B].into_iter().for_each(|id| world.start(id));
+    world.run_for(seconds(10));
+
+    let now = world.cluster().metadata_log_id();
+    assert!(now.is_none() || now == ours, "a second cluster was founded");
+}

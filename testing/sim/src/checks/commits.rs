@@ -5,6 +5,7 @@
 //! When the first claim is made of a batch, every replica that may lead has had it on disk, on
 //! enough brokers. [`super::producers`] checks that each commits once and in order.
 
+use hawser_model::metadata::Partition;
 use hawser_model::{NodeId, PartitionId};
 use hawser_protocol::batch::Kind;
 
@@ -42,10 +43,16 @@ impl Checks {
             brokers.len() >= self.metadata.least_required(id),
             "{entry:?} of {id} committed while only {brokers:?} had it on disk"
         );
-        for holder in partition.replicas.iter().filter(|replica| replica.state.is_holder()) {
-            let has_it = keepers.contains(&(holder.node, holder.id))
-                || self.reaches.get(&holder.id).is_some_and(|it| it.committed >= entry.end());
-            assert!(has_it, "{entry:?} of {id} committed before {holder:?} had it on disk");
-        }
+        let lacking = |partition: &Partition| {
+            let mut holders = partition.replicas.iter().filter(|it| it.state.is_holder()).copied();
+            holders.find(|holder| {
+                !keepers.contains(&(holder.node, holder.id))
+                    && self.reaches.get(&holder.id).is_none_or(|it| it.committed < entry.end())
+            })
+        };
+        // While the metadata has two branches, a leader goes by the holders of the one that it follows.
+        let stray = self.metadata.stray.as_ref().and_then(|it| it.partition(id));
+        let holder = lacking(partition).filter(|_| stray.is_none_or(|it| lacking(it).is_some()));
+        assert!(holder.is_none(), "{entry:?} of {id} committed before {holder:?} had it on disk");
     }
 }

@@ -38,13 +38,24 @@ pub struct Metadata {
     has_lost_decisions: bool,
     /// The terms in which controllers went on from an older state, unaware of that.
     stray_terms: Set<u64>,
-    /// They still do.
-    is_astray: bool,
+    /// What they have made of that state, for as long as they still do.
+    pub stray: Option<Cluster>,
 }
 
 impl Metadata {
     pub fn least_required(&self, partition: PartitionId) -> usize {
         self.minimums[&partition]
+    }
+
+    fn follow_stray(&mut self, after: u64, changes: &[Arc<Change>]) {
+        let Some(stray) = self.stray.as_mut().filter(|it| after <= it.position.index) else {
+            return;
+        };
+        let known = stray.position;
+        for change in changes.iter().filter(|it| it.position > known) {
+            change.records.iter().for_each(|record| stray.apply(record));
+            stray.reach(change.position);
+        }
     }
 }
 
@@ -101,9 +112,9 @@ impl Checks {
     pub(super) fn changes_published(&mut self, mut after: u64, changes: &[Arc<Change>]) {
         for change in changes {
             let metadata = &mut self.metadata;
-            if metadata.is_astray || metadata.stray_terms.contains(&change.position.term) {
+            if metadata.stray.is_some() || metadata.stray_terms.contains(&change.position.term) {
                 metadata.stray_terms.insert(change.position.term);
-                return;
+                return metadata.follow_stray(after, changes);
             }
             let index = change.position.index;
             let skipped = self.metadata.changes.range(after + 1..index).next();
@@ -141,7 +152,7 @@ impl Checks {
             !ours.descends_from(snapshot.position) && !snapshot.descends_from(ours.position);
         if self.metadata.has_lost_decisions && is_apart && !is_salvage {
             self.metadata.stray_terms.insert(snapshot.position.term);
-            self.metadata.is_astray = true;
+            self.metadata.stray = Some(snapshot.clone());
         } else if let Some(known) = self.metadata.states.get(&index) {
             assert!(known == snapshot, "the metadata forked: {known:?} or {snapshot:?}");
         } else if index > self.cluster().position.index {
@@ -189,7 +200,7 @@ impl Checks {
                 self.count_partition(before, partition);
             }
         }
-        (self.metadata.has_lost_decisions, self.metadata.is_astray) = (false, false);
+        (self.metadata.has_lost_decisions, self.metadata.stray) = (false, None);
     }
 
     /// `min.insync.replicas`, or all the replicas if the partition has, or is moving to, fewer.

@@ -278,3 +278,100 @@ fn a_controller_that_was_never_added_does_not_hold_up_a_salvage_by_having_the_hi
 
     assert_served_again(&mut sim, billing);
 }
+
+// A known bug: journal/bugs/records-committed-on-two-branches.md
+#[test]
+#[should_panic(expected = "1/0 committed both")]
+fn restored_controllers_do_not_let_replicas_that_were_released_use_offsets_again() {
+    let mut sim = Sim::with_brokers(4);
+    let scans = sim.create_partition([A, B, C, D]);
+    for node in [C, D] {
+        sim.stop(node);
+        sim.run_until(|sim| !sim.is_running(node));
+    }
+    let backups = back_up_controllers(&mut sim);
+    let first = sim.write(&Parcel::plain(scans, "first"));
+    black_out_brokers(&mut sim);
+    restore_controllers(&mut sim, &backups);
+
+    start(&mut sim, &CONTROLLERS);
+    start(&mut sim, &[C, D]);
+    sim.run_for(seconds(10));
+
+    for node in [C, D] {
+        let second = sim.write_at(node, &Parcel::plain(scans, "second"));
+        assert_ne!(second, Ok(first), "two records were acknowledged at one offset");
+    }
+}
+
+// A known bug: journal/bugs/diverged-metadata.md
+#[test]
+#[should_panic(expected = "this broker's disks have seen metadata that the controllers lack")]
+fn a_topic_is_served_again_although_restored_controllers_have_created_another_meanwhile() {
+    let mut sim = Sim::with_brokers(4);
+    [C, D].into_iter().for_each(|node| sim.kill(node, Crash));
+    let backups = back_up_controllers(&mut sim);
+    let billing = sim.create_partition([A, B]);
+    sim.write(&Parcel::plain(billing, "scan"));
+    black_out_brokers(&mut sim);
+    restore_controllers(&mut sim, &backups);
+    start(&mut sim, &CONTROLLERS);
+    start(&mut sim, &[C, D]);
+    sim.run_for(seconds(10));
+    sim.create_partition([C, D]);
+
+    start_all(&mut sim);
+    sim.run_for(seconds(60));
+
+    assert_eq!(sim.consume(billing), ["scan"]);
+}
+
+#[test]
+fn a_deleted_topic_stays_deleted_though_restored_controllers_and_an_old_broker_still_have_it() {
+    let (mut sim, scans, mut truck) = three_replicas();
+    sim.write(&truck.pack("deleted"));
+    let replica = sim.replica_on(scans, C).unwrap();
+    sim.stop(C);
+    let backups = back_up_controllers(&mut sim);
+    let namesake = sim.recreate_partition(scans, [A, B]);
+    sim.write(&Parcel::plain(namesake, "kept"));
+    black_out_brokers(&mut sim);
+    restore_controllers(&mut sim, &backups);
+    start(&mut sim, &CONTROLLERS);
+    sim.start(C);
+    sim.run_for(seconds(400));
+
+    start_all(&mut sim);
+    assert!(carries_on(&mut sim));
+    sim.run_until_settled();
+
+    assert_eq!(sim.checks.durable_end(replica.disk, replica.id), None);
+    assert_eq!(sim.consume(namesake), ["kept"]);
+    sim.audit();
+}
+
+#[test]
+fn what_two_brokers_commit_under_restored_controllers_outlives_the_third_ones_later_metadata() {
+    let mut setup = Setup::default();
+    setup.controller.comparison_wait = Some(seconds(1));
+    let (mut sim, scans, mut truck) = three_replicas_in(setup);
+    sim.write(&truck.pack("before"));
+    let backups = back_up_controllers(&mut sim);
+    [A, C].into_iter().for_each(|node| sim.kill(node, PowerLoss));
+    sim.run_for(seconds(10));
+    sim.stop(B);
+    sim.run_until(|sim| !sim.is_running(B));
+    restore_controllers(&mut sim, &backups);
+    start(&mut sim, &CONTROLLERS);
+    start(&mut sim, &[A, C]);
+    sim.run_for(seconds(15));
+    let parcel = Parcel::plain(scans, "without B");
+    assert!([A, C].into_iter().any(|node| sim.write_at(node, &parcel).is_ok()));
+
+    sim.start(B);
+    assert!(carries_on(&mut sim));
+    sim.run_until_settled();
+
+    assert_eq!(sim.consume(scans), ["before", "without B"]);
+    sim.audit();
+}
