@@ -384,7 +384,13 @@ impl PendingImage {
             partition.replicas.iter().filter(may_lead).map(|it| it.id).collect();
         rules::review(partition, &view);
         partition.min_isr = capped(partition);
+        let replicas_before = partition.replicas.len();
         rules::advance_move(partition, &view);
+        // A comparison may have been waiting for a replica that the move has now dropped.
+        if partition.leader.is_none() && partition.replicas.len() < replicas_before {
+            partition.min_isr = capped(partition);
+            rules::review(partition, &view);
+        }
         if view.ends_moves_unasked(partition) {
             rules::end_move(partition, &view);
         }

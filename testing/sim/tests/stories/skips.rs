@@ -3,6 +3,7 @@
 use hawser_model::Offset;
 use hawser_model::metadata::Topic;
 use hawser_protocol::batch::Outcome::{Abort, Commit};
+use hawser_protocol::peer::control::FromBroker;
 use hawser_protocol::peer::transaction::Protocol;
 use hawser_sim::clients::requests;
 
@@ -49,6 +50,32 @@ fn a_plain_power_loss_skips_no_offset_though_the_new_replica_of_a_move_is_ahead(
     assert_eq!(sim.write(&Parcel::plain(scans, "next")), 8);
     sim.clear_all();
     sim.audit();
+}
+
+#[test]
+fn a_comparison_ends_when_the_move_whose_new_replica_it_awaits_is_called_off() {
+    let (mut sim, scans, mut truck) = three_replicas_in(short_memory(4));
+    let history = write_history(&mut sim, &mut truck, 8);
+    sim.lose(is_backfill);
+    reassign(&mut sim, scans, [D, B, C]);
+    sim.run_for(seconds(2));
+    sim.kill(A, Blackout);
+    let silence = sim.lose(|packet| match &packet.message {
+        Some(Message::ToController(FromBroker::Heartbeat(it))) => {
+            packet.from == D && !it.candidates.is_empty()
+        }
+        _ => false,
+    });
+    start_all(&mut sim);
+    sim.run_until(|sim| [A, B, C].iter().all(|&node| sim.state(scans, node) == Some(Doubtful)));
+    sim.run_for(millis(300));
+    assert_eq!(sim.leader(scans), None);
+
+    sim.operate(Operation::Cancel(scans)).unwrap();
+    sim.clear(silence);
+
+    sim.run_until_settled();
+    assert_eq!(sim.consume(scans), history);
 }
 
 #[test]
