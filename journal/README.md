@@ -95,6 +95,7 @@ rot for corruption, round for group commit, and ledger for producer state.
 
 ## Bugs, by what found them
 
+- [Since the outside review of `ab53891`: a file for each bug](bugs/README.md)
 - [Bugs found by the controller's own checks](bugs-controller-stories.md)
 - [Bugs found by reading the code](bugs-review.md)
 - [A second look at everything that deletes or forgets](bugs-hunt-deletion.md)

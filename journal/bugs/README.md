@@ -1,0 +1,152 @@
+# Bugs
+
+One file for each bug since the outside review of `ab53891`: how it showed, its cause, its fix, what that cost, and its test. Names such as "K1" and "storage 3" are
+that review's own. [The journal's index](../README.md#bugs-by-what-found-them) has the earlier bugs.
+
+## Fixed: lost data
+
+- [One bad sector in the journal lost all that followed it](bad-sector-loses-the-rest-of-the-journal.md)
+- [Clocks that were wrong together deleted fresh records](clocks-wrong-together.md)
+- [`hawser topic delete` deleted another topic, in another cluster](command-acts-on-another-cluster.md)
+- [A deleted user deleted a topic through a broker that was cut off](deleted-user-acts-through-a-cut-off-broker.md)
+- [New records were acknowledged and dropped after a client restarted its sequence](equal-records-dropped-after-purge.md)
+- [A change of active controller changed every topic's retention](failover-changes-retention.md)
+- [A group's deletion whose last batch was given up erased the offsets that were committed later](given-up-deletion-erased-later-offsets.md)
+- [A disk that was mounted after its broker had started was erased](late-mount-erased-the-disk.md)
+- [A late request of transactions v1 acted on the producer's next transaction](late-request-acts-on-next-transaction.md)
+- [The loss of controllers' disks deleted or stranded records that were intact on three brokers](lost-controller-disks.md)
+- [The copy of the metadata kept a full disk from freeing its journal](metadata-copy-jams-a-full-disk.md)
+- [A waiting move dropped the last intact replica](move-drops-last-intact-replica.md)
+- [A committed offset expired as soon as its topic's subscriber was briefly away](offset-expires-during-a-short-absence.md)
+- [Old disks led while the intact ones were away](old-disks-lead-without-the-intact-one.md)
+- [One flipped bit in the last replica ended its log, tore a transaction or doubled a retry](one-flipped-bit-costs-too-much.md)
+- [A user could fence another's producer, or have its record acknowledged and dropped](one-user-harms-anothers-producer.md)
+- [Requests on one connection took effect out of order](pipelined-requests-change-places.md)
+- [A record's value could pass for storage's own frames](record-passes-for-frames.md)
+- [After damage to the journal, recovery removed the segments that the lost part had named](recovery-removed-unnamed-segments.md)
+- [A replica was cut back to a holder whose disk was older still](replica-cut-back-to-an-older-holder.md)
+- [Brokers deleted acknowledged topics when the controllers' metadata had gone back](restored-controllers-delete-topics.md)
+- [Retiring a node's first disk took the controller's store with it](retired-disk-took-the-metadata.md)
+- [The retry of a batch that an unclean election had given up was refused](retry-of-given-up-batch-refused.md)
+- [What a broker wrote on waking from a suspension expired early](suspended-broker-stamps-early.md)
+- [One flipped bit in each checkpoint lost a whole disk](two-flipped-bits-lost-a-disk.md)
+- [One sector that could not be read failed its whole disk at every opening](unreadable-sector-failed-its-disk.md)
+- [Writes were acknowledged in a journal file that had been deleted](writes-to-a-deleted-journal-file.md)
+
+## Fixed: security
+
+- [Changing a stolen password left the thief connected](changed-password-leaves-the-thief.md)
+- [A broker that was cut off went on serving a user who had been shut out](cut-off-broker-serves-a-revoked-user.md)
+- [A deleted user could finish a half-done login over HTTP, at any later time](deleted-user-finishes-a-login.md)
+- [A Deny in Kafka's spelling did not shut out a certificate](deny-misses-a-certificate.md)
+- [SCRAM told a stranger which users exist](scram-tells-which-users-exist.md)
+- [A request that waited was answered under the rights that it came with](waiting-request-keeps-old-rights.md)
+
+## Fixed: wrong answers
+
+- [`hawser cluster down` in a copy of a folder stopped the original](cluster-down-in-a-copy.md)
+- [A topic config read back changed](config-reads-back-changed.md)
+- [`flush.ms=banana` was accepted](config-without-effect-takes-any-text.md)
+- [A damaged or blanked end of the journal passed for a torn write](damaged-end-passes-for-a-torn-write.md)
+- [A deleted offset came back after a change of coordinator](deleted-offset-returns-after-failover.md)
+- [After a producer's expiry its retry was stored twice, and its fenced epoch wrote](expired-producer-forgotten.md)
+- [A member committed an offset for a partition that it had handed over](former-owner-commits-after-handover.md)
+- [After a batch of `__transaction_state` was given up, the next transaction could decide a forgotten one](given-up-batch-let-a-transaction-decide-another.md)
+- [`hawser move` said "Done" of a move that was given up](given-up-move-called-done.md)
+- [A member's late OffsetCommit set its offset back](late-offset-commit-sets-offset-back.md)
+- [A replica that had lost its last records gave their offsets to others](offsets-refilled-after-a-crash.md)
+- [A retry from before the last five batches was refused, although the batch was stored](old-retry-not-recognised.md)
+- [The status promised a rebuild that could not happen](rebuild-promised-with-nowhere-to-go.md)
+- [Deleted topics came back, because a repeated request was applied twice](repeated-request-is-applied-twice.md)
+- [A retry was not told its append time](retry-loses-its-append-time.md)
+- [A retry got a final error after its topic's settings had changed](retry-refused-after-settings-change.md)
+- [Brokers passed on the answers of a second cluster](second-cluster-answers.md)
+- [`hawser group list` showed a lag of 0 that it did not know](unknown-lag-shown-as-zero.md)
+
+## Fixed: stalls, crashes and other broken promises
+
+- [aiokafka was refused for good after a batch that was too large](aiokafka-refused-for-good.md)
+- [A backfill crawled through offsets that compaction had emptied](backfill-crawls-through-removed-offsets.md)
+- [`hawser node --check` passed a node that could not start](check-passed-a-node-that-could-not-start.md)
+- [Two batches with one fingerprint crashed every broker](colliding-retry-kills-brokers.md)
+- [A replica that had every record was not elected](complete-replica-not-elected.md)
+- [`hawser controller add` with a broker's id cut that broker off, even after it was called off](controller-with-a-brokers-id.md)
+- [A copy of a disk displaced the original, and a mistyped path became a disk](copy-of-a-disk-displaced-it.md)
+- [A controller that the brokers could not reach took over, and stayed](cut-off-standby-stays.md)
+- [A journal file of size zero crashed its broker at every start](empty-journal-file-crashed-the-broker.md)
+- [After a move of a compacted partition, consumers read nothing from it](fetch-stuck-in-removed-offsets.md)
+- [One controller with a hung disk kept the other two from electing a leader](hung-controller-blocks-elections.md)
+- [KafkaJS was refused for good after one failed send](kafkajs-refused-for-good.md)
+- [A large batch was never delivered in a busy fetch session](large-batch-starves-in-session.md)
+- [A marker that had outlived an unclean election could be lost from the leader alone](marker-lost-from-one-replica.md)
+- [A shortage of memory for two seconds failed sound disks for good](memory-shortage-failed-disks-for-good.md)
+- [Raised limits let the metadata outgrow one message](metadata-outgrows-a-message.md)
+- [One AlterReplicaLogDirs hung the controllers for minutes](moves-between-disks-hang-the-controllers.md)
+- [A new cluster served clients before it could spare a controller](new-cluster-cannot-spare-a-controller.md)
+- [No alert fired when the whole cluster was down](no-alert-for-a-dead-cluster.md)
+- [After a pause, a broker answered no Metadata for twice as long](pause-silences-metadata.md)
+- [Consumers with a rack read nothing while the controllers were down](rack-consumer-sent-back-and-forth.md)
+- [Restored controllers ignored the running brokers for good](restored-controllers-ignore-brokers.md)
+- [No salvage began if the highest id in the list was not a member](salvage-waits-for-a-non-member.md)
+- [The scrub missed a journal file that was lost together with its index](scrub-missed-a-lost-journal-file.md)
+- [The status offered a loss where removing a broker would have lost nothing](status-offers-a-needless-loss.md)
+- [After an outage, a transaction outlived its timeout for as long as its coordinator kept moving](transaction-outlives-timeout.md)
+- [A transaction stayed open for good after its coordinator's log was lost](transaction-stays-open-after-coordinator-loss.md)
+- [An unclean election lost records that it did not name](unclean-election-understates-its-loss.md)
+- [Batches were stored that stock consumers cannot read](unreadable-batches-are-stored.md)
+- [A coordinator that met a record which it could not read stopped for good](unreadable-record-stopped-a-coordinator.md)
+
+## Not fixed: beyond any cure, or only read
+
+- [Guesses at a password from a user's own address delay that user, and Prometheus sends its password in the clear](guesses-delay-a-login.md)
+- [Bugs that were found by reading, and have not been reproduced](read-and-not-reproduced.md)
+
+## Open
+
+- [A corrupt batch that the last replica did not know to be committed ends its log](corrupt-uncommitted-batch-ends-the-log.md)
+- [A journal that is cut off inside a group commit does not serve that commit's intact batches](cut-journal-loses-part-of-a-group-commit.md)
+- [Of five controllers, a wait of 0.8 s stands in for a proof](five-controllers-wait-for-a-proof.md)
+- [What a broker writes on waking from a suspension expires early, if it dies before a controller answers it](suspended-broker-dies-unheard.md)
+- [A reader sees the rest of a committed transaction of which a batch was given up](given-up-batch-tears-a-transaction.md)
+- [One record without a key gets its whole batch called invalid](good-records-called-invalid.md)
+- [A partition still forgets transactional producers, once 147,456 have expired there](unarchived-producers-are-forgotten.md)
+- [Fetches whose client has gone block a disk's reads](abandoned-fetches-block-reads.md)
+- [aiokafka is refused for good if the leader changes right after a batch that was too large](aiokafka-refused-after-change-of-leader.md)
+- [One broken link keeps a coordinator loading](broken-link-keeps-coordinator-loading.md)
+- [One broken link leaves transactions open, and visible in only some of their partitions](broken-link-leaves-transactions-open.md)
+- [A saturated disk fills with expired records](busy-disk-fills-with-expired-records.md)
+- [On a saturated disk, checkpoints starve repairs and moves](checkpoints-starve-a-repair.md)
+- [Client ids escape a coordinator's memory budget](client-ids-escape-the-budget.md)
+- [Repeated changes of large configs grow a controller by gigabytes](config-changes-fill-controller.md)
+- [A librdkafka consumer reads nothing if its coordinator moved just after an assignment](consumer-stalls-when-coordinator-moves.md)
+- [Consumers that replay history almost stop a repair](consumers-starve-a-repair.md)
+- [One heartbeat converts a classic group into gigabytes](converting-a-group-takes-gigabytes.md)
+- [A leader that loses its links evicts both followers, and refuses writes](cut-off-leader-evicts-its-followers.md)
+- [A broker's restart or death can hang librdkafka's transactions and consumers](dead-broker-leaves-metadata-at-once.md)
+- [A dead group member stays while coordinators keep changing](dead-member-outlives-coordinator-changes.md)
+- [Many large DescribeConfigs hold up all writes](describing-configs-holds-up-writes.md)
+- [Two histories of the metadata that both changed topics cannot be joined](diverged-metadata.md)
+- [A client that feigns a saturated link keeps new producers out](feigned-jam.md)
+- [A full copy-on-write file system stops a controller](full-copy-on-write-controller.md)
+- [A full disk puts retention off by an hour](full-disk-delays-retention.md)
+- [Deleting a topic does not free a disk that has no space left at all](full-disk-has-no-room-to-sort.md)
+- [A full disk keeps deleted records that are under an eighth of its journal](full-disk-keeps-small-deletions.md)
+- [Long group ids make one scrape of `/metrics` take hundreds of megabytes](group-names-blow-up-metrics.md)
+- [A large static group that restarts exhausts its coordinator](group-records-without-back-pressure.md)
+- [A hung disk fills its broker's memory](hung-disk-fills-memory.md)
+- [A nearly empty coordinator refuses everybody as full](idle-coordinator-says-it-is-full.md)
+- [A client can create an internal topic beyond the limits, which nobody can delete](internal-topic-escapes-the-limits.md)
+- [A record that its topic allows gets no answer if it is over `clients.max_request_bytes`](large-record-is-never-answered.md)
+- [Millions of segments stall a healthy disk at every checkpoint](many-segments-stall-a-disk.md)
+- [Many wide transactions that time out together exhaust the brokers](markers-without-a-window.md)
+- [A move to a disk that is slower than the partition's writes never ends](move-to-slower-disk-never-ends.md)
+- [One user can fill a coordinator, and lock others out of their groups](one-user-fills-a-coordinator.md)
+- [A regular expression stops a broker for seconds, and stored ones stall each coordinator in turn](patterns-stall-a-broker.md)
+- [One client fills every broker's memory with producers](producers-fill-memory.md)
+- [Refused batches are remembered without limit](refusals-remembered-without-limit.md)
+- [Huge admin requests get brokers fenced, although they are refused](refused-admin-requests-fence-brokers.md)
+- [Small compressed writes stop other producers, although they are refused](refused-batches-are-decompressed.md)
+- [Refused writes keep their whole frames in memory](refused-writes-pin-their-frames.md)
+- [Small answers that are never read escape the memory budget](small-unread-answers.md)
+- [Requests that stall halfway stop all large writes](stalled-requests-stop-large-writes.md)
+- [A stranger without a password can stop a broker's writes](stranger-stops-writes.md)
