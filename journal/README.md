@@ -68,6 +68,7 @@ rot for corruption, round for group commit, and ledger for producer state.
 - [The baseline](baseline.md)
 - [How the benchmark measures](benchmark.md)
 - [What closing the holes cost in speed](cost-of-the-fixes.md)
+- [What the fixes of feature level 3 cost in speed](cost-of-level-3.md)
 - [The controller with 1,000 brokers](controller-at-scale.md)
 - [Getting to 1.5 GB/s on separate machines](full-rate.md)
 - [Twenty-four million producer entries](many-producers.md)
