@@ -9,12 +9,15 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Clocks that were wrong together deleted fresh records](clocks-wrong-together.md)
 - [`hawser topic delete` deleted another topic, in another cluster](command-acts-on-another-cluster.md)
 - [A deleted user deleted a topic through a broker that was cut off](deleted-user-acts-through-a-cut-off-broker.md)
+- [A device that could read nothing had all its batches taken for corrupt](device-out-of-reach-passed-for-bad-sectors.md)
 - [New records were acknowledged and dropped after a client restarted its sequence](equal-records-dropped-after-purge.md)
 - [A change of active controller changed every topic's retention](failover-changes-retention.md)
 - [A group's deletion whose last batch was given up erased the offsets that were committed later](given-up-deletion-erased-later-offsets.md)
+- [A bad sector lost the rest of the journal, if the disk's new key was in no checkpoint yet](journal-not-mended-just-after-an-upgrade.md)
 - [A disk that was mounted after its broker had started was erased](late-mount-erased-the-disk.md)
 - [A late request of transactions v1 acted on the producer's next transaction](late-request-acts-on-next-transaction.md)
 - [The loss of controllers' disks deleted or stranded records that were intact on three brokers](lost-controller-disks.md)
+- [`hawser trust-clocks` deleted records that were seconds old by their timestamps and by right clocks](made-up-outage-overrules-timestamps.md)
 - [The copy of the metadata kept a full disk from freeing its journal](metadata-copy-jams-a-full-disk.md)
 - [A waiting move dropped the last intact replica](move-drops-last-intact-replica.md)
 - [A committed offset expired as soon as its topic's subscriber was briefly away](offset-expires-during-a-short-absence.md)
@@ -53,6 +56,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A member committed an offset for a partition that it had handed over](former-owner-commits-after-handover.md)
 - [After a batch of `__transaction_state` was given up, the next transaction could decide a forgotten one](given-up-batch-let-a-transaction-decide-another.md)
 - [`hawser move` said "Done" of a move that was given up](given-up-move-called-done.md)
+- [A slow controller handed over to one that needed another slow disk for its majority](handover-to-a-slow-majority.md)
 - [A member's late OffsetCommit set its offset back](late-offset-commit-sets-offset-back.md)
 - [A replica that had lost its last records gave their offsets to others](offsets-refilled-after-a-crash.md)
 - [A retry from before the last five batches was refused, although the batch was stored](old-retry-not-recognised.md)
@@ -61,6 +65,8 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A retry was not told its append time](retry-loses-its-append-time.md)
 - [A retry got a final error after its topic's settings had changed](retry-refused-after-settings-change.md)
 - [Brokers passed on the answers of a second cluster](second-cluster-answers.md)
+- [A crash just after an unclean election left transactions open for good](second-skip-leaves-transactions-open.md)
+- [An unclean election counted skipped offsets as records](skipped-offsets-counted-as-records.md)
 - [`hawser group list` showed a lag of 0 that it did not know](unknown-lag-shown-as-zero.md)
 
 ## Fixed: stalls, crashes and other broken promises
@@ -75,6 +81,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A controller that the brokers could not reach took over, and stayed](cut-off-standby-stays.md)
 - [A journal file of size zero crashed its broker at every start](empty-journal-file-crashed-the-broker.md)
 - [After a move of a compacted partition, consumers read nothing from it](fetch-stuck-in-removed-offsets.md)
+- [After a salvage a leader ignored one broker for good](follower-with-a-lower-epoch-is-ignored.md)
 - [One controller with a hung disk kept the other two from electing a leader](hung-controller-blocks-elections.md)
 - [KafkaJS was refused for good after one failed send](kafkajs-refused-for-good.md)
 - [A large batch was never delivered in a busy fetch session](large-batch-starves-in-session.md)
@@ -85,12 +92,14 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A new cluster served clients before it could spare a controller](new-cluster-cannot-spare-a-controller.md)
 - [No alert fired when the whole cluster was down](no-alert-for-a-dead-cluster.md)
 - [After a pause, a broker answered no Metadata for twice as long](pause-silences-metadata.md)
+- [A plain power loss during a move made offsets leap](plain-crash-during-a-move-skips-offsets.md)
 - [Consumers with a rack read nothing while the controllers were down](rack-consumer-sent-back-and-forth.md)
 - [Restored controllers ignored the running brokers for good](restored-controllers-ignore-brokers.md)
 - [No salvage began if the highest id in the list was not a member](salvage-waits-for-a-non-member.md)
 - [The scrub missed a journal file that was lost together with its index](scrub-missed-a-lost-journal-file.md)
 - [The status offered a loss where removing a broker would have lost nothing](status-offers-a-needless-loss.md)
 - [After an outage, a transaction outlived its timeout for as long as its coordinator kept moving](transaction-outlives-timeout.md)
+- [A transaction stayed open for good after its coordinator's log had skipped offsets](transaction-stays-open-after-a-skip.md)
 - [A transaction stayed open for good after its coordinator's log was lost](transaction-stays-open-after-coordinator-loss.md)
 - [An unclean election lost records that it did not name](unclean-election-understates-its-loss.md)
 - [Batches were stored that stock consumers cannot read](unreadable-batches-are-stored.md)
@@ -105,12 +114,21 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 - [A corrupt batch that the last replica did not know to be committed ends its log](corrupt-uncommitted-batch-ends-the-log.md)
 - [A journal that is cut off inside a group commit does not serve that commit's intact batches](cut-journal-loses-part-of-a-group-commit.md)
+- [A controller that was deposed while suspended sets a broker's time back, and its writes expire early if it then dies](deposed-controller-sets-stamps-back.md)
+- [Equal records are acknowledged and dropped if a client of Produce version 7 restarts its sequence after one batch](equal-first-batch-dropped-in-old-versions.md)
 - [Of five controllers, a wait of 0.8 s stands in for a proof](five-controllers-wait-for-a-proof.md)
+- [Batches stay missing although their sector can be read again](readable-again-sector-stays-a-gap.md)
+- [Under restored controllers, replicas that had been released lead, and use offsets again](records-committed-on-two-branches.md)
 - [What a broker writes on waking from a suspension expires early, if it dies before a controller answers it](suspended-broker-dies-unheard.md)
+- [Damage to the last writes before a power loss lets an only replica use their offsets again](damage-after-a-power-loss-reuses-an-offset.md)
 - [A reader sees the rest of a committed transaction of which a batch was given up](given-up-batch-tears-a-transaction.md)
 - [One record without a key gets its whole batch called invalid](good-records-called-invalid.md)
+- [A late EndTxn of transactions v1 can still end the next transaction](late-end-passes-for-a-timely-one.md)
+- [A late OffsetCommit sets an offset back if its client is no member, or its coordinator has returned](late-offset-commit-is-not-recognised.md)
+- [An aborted transaction's write joins the next one if it arrives late twice on one connection](late-write-sent-twice-is-taken.md)
+- [A retry is stored twice if its leader has lost both files of a page of expired producers](lost-page-doubles-a-first-batch.md)
+- [After a skip that lost records, a transaction can take the next one's outcome](skipped-marker-joins-two-transactions.md)
 - [A partition still forgets transactional producers, once 147,456 have expired there](unarchived-producers-are-forgotten.md)
-- [Fetches whose client has gone block a disk's reads](abandoned-fetches-block-reads.md)
 - [aiokafka is refused for good if the leader changes right after a batch that was too large](aiokafka-refused-after-change-of-leader.md)
 - [One broken link keeps a coordinator loading](broken-link-keeps-coordinator-loading.md)
 - [One broken link leaves transactions open, and visible in only some of their partitions](broken-link-leaves-transactions-open.md)
@@ -126,6 +144,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A dead group member stays while coordinators keep changing](dead-member-outlives-coordinator-changes.md)
 - [Many large DescribeConfigs hold up all writes](describing-configs-holds-up-writes.md)
 - [Two histories of the metadata that both changed topics cannot be joined](diverged-metadata.md)
+- [Emptied controllers found a second cluster if an emptied broker reaches them first](empty-broker-founds-a-second-cluster.md)
 - [A client that feigns a saturated link keeps new producers out](feigned-jam.md)
 - [A full copy-on-write file system stops a controller](full-copy-on-write-controller.md)
 - [A full disk puts retention off by an hour](full-disk-delays-retention.md)
@@ -136,12 +155,14 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A hung disk fills its broker's memory](hung-disk-fills-memory.md)
 - [A nearly empty coordinator refuses everybody as full](idle-coordinator-says-it-is-full.md)
 - [A client can create an internal topic beyond the limits, which nobody can delete](internal-topic-escapes-the-limits.md)
+- [KafkaJS's commit fails if its coordinator leaves a broker and returns to it](kafkajs-commit-fails-when-coordinator-returns.md)
 - [A record that its topic allows gets no answer if it is over `clients.max_request_bytes`](large-record-is-never-answered.md)
 - [Millions of segments stall a healthy disk at every checkpoint](many-segments-stall-a-disk.md)
 - [Many wide transactions that time out together exhaust the brokers](markers-without-a-window.md)
 - [A move to a disk that is slower than the partition's writes never ends](move-to-slower-disk-never-ends.md)
 - [One user can fill a coordinator, and lock others out of their groups](one-user-fills-a-coordinator.md)
 - [A regular expression stops a broker for seconds, and stored ones stall each coordinator in turn](patterns-stall-a-broker.md)
+- [A producer from before logins, or before feature level 3, can still be fenced by another user](producer-from-before-logins-is-fenced.md)
 - [One client fills every broker's memory with producers](producers-fill-memory.md)
 - [Refused batches are remembered without limit](refusals-remembered-without-limit.md)
 - [Huge admin requests get brokers fenced, although they are refused](refused-admin-requests-fence-brokers.md)

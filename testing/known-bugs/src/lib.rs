@@ -42,18 +42,17 @@ pub fn expect_failure(name: &str) -> Result<()> {
         entered => entered?,
     };
     let _turn = Turn::wait();
-    let mut outputs = String::new();
     for _ in 0..RUNS {
         let output = run(name, &hawser, &clients)?;
-        match verdict(&output) {
-            Verdict::BugShowed => return Ok(()),
-            other => outputs += &format!("--- {other:?}\n{output}"),
+        let verdict = verdict(&output);
+        println!("--- {name}: {verdict:?}\n{output}");
+        if verdict == Verdict::BugShowed {
+            return Ok(());
         }
     }
     bail!(
         "{name}.py is expected to show a bug, and did not in {RUNS} runs. If the bug is fixed, \
-         replace the script with a regression test, and take it off the README's known issues.\n\
-         {outputs}"
+         replace the script with a regression test, and take it off the README's known issues."
     )
 }
 

@@ -21,7 +21,6 @@ expected_failures! { expect_failure:
     transaction_hangs_at_graceful_restart
     librdkafka_deadlocks_when_two_leaders_die
     dead_member_outlives_coordinator_changes
-    full_disk_is_not_freed_by_deleting_a_topic
     full_disk_stays_full_after_delete
     full_disk_keeps_deleted_tenth
     full_disk_stops_retention_for_an_hour
@@ -35,7 +34,6 @@ expected_failures! { expect_failure:
     describing_configs_holds_up_all_writes
     stalled_requests_stop_large_writes
     feigned_jam_holds_up_new_producers
-    abandoned_fetches_block_disk_reads
     many_segments_stall_the_disk
     refused_writes_pin_memory
     refused_batches_fill_memory
@@ -51,10 +49,10 @@ expected_failures! { expect_failure:
     client_ids_escape_the_memory_budget
     idle_coordinator_says_it_is_full
     one_user_locks_others_out_of_their_groups
-    producer_from_before_logins_is_fenced
     internal_topic_escapes_the_limits
     good_records_are_called_invalid
     given_up_batch_tears_a_transaction
+    producer_from_before_logins_is_fenced
 }
 
 expected_failures! { expect_failure_on_capped_devices:
