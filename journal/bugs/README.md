@@ -73,6 +73,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 - [aiokafka was refused for good after a batch that was too large](aiokafka-refused-for-good.md)
 - [A backfill crawled through offsets that compaction had emptied](backfill-crawls-through-removed-offsets.md)
+- [A partition stayed without a leader if its move was called off during a comparison](called-off-move-leaves-no-leader.md)
 - [`hawser node --check` passed a node that could not start](check-passed-a-node-that-could-not-start.md)
 - [Two batches with one fingerprint crashed every broker](colliding-retry-kills-brokers.md)
 - [A replica that had every record was not elected](complete-replica-not-elected.md)
