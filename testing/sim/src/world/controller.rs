@@ -1,7 +1,6 @@
 //! The I/O layer around a controller: feeds it events, and persists what it asks to, in order.
 
 use hawser_controller::{Controller, Effect, Event, Store, Write};
-use hawser_model::metadata::Position;
 use hawser_model::{Instant, NodeId, Now};
 use hawser_storage::WorkQueue;
 use tracing::info;
@@ -21,11 +20,6 @@ impl Sim {
 
     pub fn runs_a_controller(&self, node: NodeId) -> bool {
         self.nodes[&node].process.as_ref().is_some_and(|process| process.controller.is_some())
-    }
-
-    /// How far a running controller has applied the metadata.
-    pub fn metadata_position_of(&self, node: NodeId) -> Option<Position> {
-        Some(self.nodes[&node].process.as_ref()?.controller.as_ref()?.machine.cluster().position)
     }
 
     pub(super) fn start_controller(&mut self, node: NodeId) {

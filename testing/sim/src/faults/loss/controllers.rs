@@ -43,13 +43,10 @@ impl Losses {
             self.controller_backups.take().filter(|it| Some(it.position) < last_structural);
         let wiped_share = sim.dice.one_of([0.0, 0.5, 1.0]);
         for node in sim.setup.controllers() {
-            // With one that lacks only failovers, some brokers could go on before a witness speaks.
-            // The checks cannot follow two branches on which records are committed.
-            let lags = sim.metadata_position_of(node) < Some(sim.cluster().position);
             let down = sim.dice.time(millis(30)..seconds(2));
             take_down(sim, node, down);
             match &backups {
-                _ if !sim.dice.chance(share) && !lags => {}
+                _ if !sim.dice.chance(share) => {}
                 Some(backups) if !sim.dice.chance(wiped_share) => {
                     sim.restore_image(Bay::Store(node), &backups.disks[&node])
                 }
