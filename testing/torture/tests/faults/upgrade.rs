@@ -58,8 +58,8 @@ fn expect_refusal(trial: &mut Trial, binary: &Path, node: u32, words: &str) -> R
     Ok(())
 }
 
-fn files_of(trial: &mut Trial, controller: u32) -> Result<Vec<Vec<u8>>> {
-    let folder = fs::read_dir(&trial.nemesis().cluster().node(controller).disks[0])?;
+fn files_of(trial: &mut Trial, node: u32) -> Result<Vec<Vec<u8>>> {
+    let folder = fs::read_dir(&trial.nemesis().cluster().node(node).disks[0])?;
     let mut files = folder.map(|entry| fs::read(entry?.path())).collect::<Result<Vec<_>, _>>()?;
     files.sort();
     Ok(files)
@@ -95,6 +95,11 @@ fn a_cluster_is_upgraded_rolled_back_and_upgraded_for_good_under_load() -> Resul
         hawser(trial, new, set_owner)?;
 
         trial.inject(&Fault::Terminate(1))?;
+        // Its own disks and the controllers both refuse the old build, and either may be first.
+        let before = files_of(trial, 1)?;
+        expect_refusal(trial, old, 1, " at feature level 4, and this build supports")?;
+        ensure!(files_of(trial, 1)? == before, "the refused disk was changed");
+        trial.nemesis().cluster().wipe(1)?;
         expect_refusal(trial, old, 1, "the cluster is at feature level 4")?;
         trial.nemesis().install(1, new);
         trial.lift(&Fault::Terminate(1))?;
