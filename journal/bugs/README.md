@@ -58,6 +58,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [`hawser move` said "Done" of a move that was given up](given-up-move-called-done.md)
 - [A slow controller handed over to one that needed another slow disk for its majority](handover-to-a-slow-majority.md)
 - [A member's late OffsetCommit set its offset back](late-offset-commit-sets-offset-back.md)
+- [A twin that a full disk had given up was logged as corruption](missing-twin-called-corruption.md)
 - [A replica that had lost its last records gave their offsets to others](offsets-refilled-after-a-crash.md)
 - [A retry from before the last five batches was refused, although the batch was stored](old-retry-not-recognised.md)
 - [The status promised a rebuild that could not happen](rebuild-promised-with-nowhere-to-go.md)
@@ -121,6 +122,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Batches stay missing although their sector can be read again](readable-again-sector-stays-a-gap.md)
 - [Under restored controllers, replicas that had been released lead, and use offsets again](records-committed-on-two-branches.md)
 - [What a broker writes on waking from a suspension expires early, if it dies before a controller answers it](suspended-broker-dies-unheard.md)
+- [A producer from before logins, or before feature level 3, can still be fenced by another user](producer-from-before-logins-is-fenced.md)
 - [Damage to the last writes before a power loss lets an only replica use their offsets again](damage-after-a-power-loss-reuses-an-offset.md)
 - [A reader sees the rest of a committed transaction of which a batch was given up](given-up-batch-tears-a-transaction.md)
 - [One record without a key gets its whole batch called invalid](good-records-called-invalid.md)
@@ -163,12 +165,12 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A move to a disk that is slower than the partition's writes never ends](move-to-slower-disk-never-ends.md)
 - [One user can fill a coordinator, and lock others out of their groups](one-user-fills-a-coordinator.md)
 - [A regular expression stops a broker for seconds, and stored ones stall each coordinator in turn](patterns-stall-a-broker.md)
-- [A producer from before logins, or before feature level 3, can still be fenced by another user](producer-from-before-logins-is-fenced.md)
 - [One client fills every broker's memory with producers](producers-fill-memory.md)
 - [Refused batches are remembered without limit](refusals-remembered-without-limit.md)
 - [Huge admin requests get brokers fenced, although they are refused](refused-admin-requests-fence-brokers.md)
 - [Small compressed writes stop other producers, although they are refused](refused-batches-are-decompressed.md)
 - [Refused writes keep their whole frames in memory](refused-writes-pin-their-frames.md)
+- [Each skip of offsets makes later backfills of its partition slower](skips-slow-later-backfills.md)
 - [Small answers that are never read escape the memory budget](small-unread-answers.md)
 - [Requests that stall halfway stop all large writes](stalled-requests-stop-large-writes.md)
 - [A stranger without a password can stop a broker's writes](stranger-stops-writes.md)

@@ -1,6 +1,6 @@
 # A producer from before logins, or before feature level 3, can still be fenced by another user
 
-Open. A stop. Found by a reviewer of the fix for [one user harming another's producer](one-user-harms-anothers-producer.md).
+Open. Security, and a stop. Found by a reviewer of the fix for [one user harming another's producer](one-user-harms-anothers-producer.md).
 
 **How it showed.** A producer wrote to a partition at level 2, and went on at level 3. Another user with the right to write that topic sent a batch under its id with a later epoch, and the producer's next batch was refused as fenced.
 The same happens if the producer began before logins were turned on.

@@ -112,7 +112,11 @@ impl StateFile {
 /// Writes each piece again at its position.
 fn repair(folder: &Folder, name: Name, pieces: &[(u64, Bytes)]) -> io::Result<()> {
     let disk = folder.label.disk;
-    tracing::warn!(%disk, file = %name, "found corruption: repairing it from its other copy");
+    if matches!(name, Name::Twin(..)) {
+        tracing::warn!(%disk, file = %name, "a twin lacks pieces, after a full disk or damage; writing them again");
+    } else {
+        tracing::warn!(%disk, file = %name, "found corruption: repairing it from its other copy");
+    }
     let file = folder.open_or_create(name)?;
     for (position, piece) in pieces {
         let mut frame = BytesMut::new();

@@ -39,7 +39,7 @@ pub use cluster::{Builder, Cluster};
 pub use hawser_stock::run;
 pub use kafka::{Kafka, KafkaShape};
 pub use metrics::Metrics;
-pub use next_release::{check_next_release_patch, next_release};
+pub use next_release::{NextRelease, check_next_release_patch, next_release};
 pub use node::{Node, last_lines};
 pub use ports::Ports;
 pub use sandbox::{Refused, Sandbox};

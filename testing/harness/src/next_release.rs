@@ -1,7 +1,7 @@
 //! Builds a stand-in for the next release: this source with `next-release.patch` applied.
 //!
 //! The patch adds a feature level, and fields at that level. It also changes the version and the
-//! binary's name, so the build can share the `target` folder, and the dependencies that are compiled
+//! binaries' names, so the build can share the `target` folder, and the dependencies that are compiled
 //! there, without overwriting anything.
 
 use std::path::{Path, PathBuf};
@@ -16,7 +16,13 @@ use crate::run;
 const SOURCES: [&str; 5] = ["Cargo.toml", "Cargo.lock", "crates", "testing", "xtask"];
 const PATCH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/next-release.patch");
 
-pub fn next_release() -> Result<PathBuf> {
+pub struct NextRelease {
+    pub hawser: PathBuf,
+    /// That release's torture harness, since ours cannot read a disk of its feature level.
+    pub torture: PathBuf,
+}
+
+pub fn next_release() -> Result<NextRelease> {
     // A test runs from target/PROFILE/deps.
     let target = env::current_exe()?.ancestors().nth(3).context("no target folder")?.to_owned();
     let (fresh, source) = (tempfile::tempdir_in(&target)?, target.join("next-release"));
@@ -31,7 +37,12 @@ pub fn next_release() -> Result<PathBuf> {
         fs::remove_dir_all(&source)?;
     }
     fs::rename(fresh.keep(), &source)?;
-    build(|cargo| _ = cargo.current_dir(source).args(["--offline", "--target-dir"]).arg(target))
+    let either = build(|cargo| {
+        cargo.current_dir(source).args(["--package=hawser-torture", "--offline", "--target-dir"]);
+        cargo.arg(target);
+    })?;
+    let [hawser, torture] = ["hawser-next", "torture-next"].map(|name| either.with_file_name(name));
+    Ok(NextRelease { hawser, torture })
 }
 
 pub fn check_next_release_patch() -> Result<()> {

@@ -43,6 +43,8 @@ pub struct Trial {
     locks: Option<Locks>,
     /// Disks that have been corrupted and not yet been seen sound.
     corrupt: Vec<DiskAt>,
+    /// Another build of this harness that reads the disks at the end, if this one cannot.
+    pub disk_reader: Option<std::path::PathBuf>,
 }
 
 impl Trial {
@@ -78,8 +80,16 @@ impl Trial {
             let client = Oversized::new(recorder.survey().clone(), pen.clone(), seed);
             recorder.runtime().spawn(client.work(desk.clone()));
         }
-        let trial =
-            Self { recorder, nemesis, pen: pen.clone(), scope, desk, locks, corrupt: Vec::new() };
+        let trial = Self {
+            recorder,
+            nemesis,
+            pen: pen.clone(),
+            scope,
+            desk,
+            locks,
+            corrupt: Vec::new(),
+            disk_reader: None,
+        };
         trial.progress()?;
         trial.set_quotas(setup.variety.quotas())?;
         if let Some(kind) = setup.variety.telltale() {
@@ -284,9 +294,11 @@ impl Trial {
         let name = self.recorder.survey().cluster_name();
         for broker in self.nemesis.cluster().brokers() {
             for disk in &broker.disks {
-                replicas::read(disk, &name, broker.id)?
-                    .into_iter()
-                    .for_each(|it| self.pen.write(it));
+                let found = match &self.disk_reader {
+                    None => replicas::read(disk, &name, broker.id)?,
+                    Some(program) => replicas::read_with(program, disk, &name, broker.id)?,
+                };
+                found.into_iter().for_each(|it| self.pen.write(it));
             }
         }
         Ok(())

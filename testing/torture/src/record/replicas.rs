@@ -35,6 +35,16 @@ pub fn read(path: &Path, cluster: &str, broker: u32) -> Result<Vec<Event>> {
     Ok(recovered.replicas.iter().map(event).collect())
 }
 
+/// Like [`read`], but by another build's `torture dump`.
+pub fn read_with(program: &Path, path: &Path, cluster: &str, broker: u32) -> Result<Vec<Event>> {
+    let folder = tempfile::tempdir()?;
+    let out = folder.path().join("replicas.jsonl");
+    let mut dump = std::process::Command::new(program);
+    dump.args(["dump", "--cluster", cluster, "--broker", &broker.to_string(), "--out"]);
+    hawser_harness::run(dump.arg(&out).arg(path))?;
+    Ok(crate::history::load(&[out])?.into_iter().map(|entry| entry.event).collect())
+}
+
 /// The first damage that [`read`] found, if any.
 pub fn corruption(replicas: &[Event]) -> Option<String> {
     replicas.iter().find_map(|replica| match replica {

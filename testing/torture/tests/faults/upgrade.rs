@@ -59,15 +59,20 @@ fn expect_refusal(trial: &mut Trial, binary: &Path, node: u32, words: &str) -> R
 }
 
 fn files_of(trial: &mut Trial, node: u32) -> Result<Vec<Vec<u8>>> {
-    let folder = fs::read_dir(&trial.nemesis().cluster().node(node).disks[0])?;
-    let mut files = folder.map(|entry| fs::read(entry?.path())).collect::<Result<Vec<_>, _>>()?;
+    let mut files = Vec::new();
+    for disk in &trial.nemesis().cluster().node(node).disks {
+        for entry in fs::read_dir(disk)? {
+            files.push(fs::read(entry?.path())?);
+        }
+    }
     files.sort();
     Ok(files)
 }
 
 #[test]
 fn a_cluster_is_upgraded_rolled_back_and_upgraded_for_good_under_load() -> Result<()> {
-    let (old, new) = (&hawser_harness::binary()?, &hawser_harness::next_release()?);
+    let next = hawser_harness::next_release()?;
+    let (old, new) = (&hawser_harness::binary()?, &next.hawser);
     let set_owner = "topic create owned --partitions 1 --set owner=depot";
     tell(Setup::default(), |trial| {
         restart_as(trial, new, &[1001, 1002, 1003, 1, 2])?;
@@ -93,12 +98,18 @@ fn a_cluster_is_upgraded_rolled_back_and_upgraded_for_good_under_load() -> Resul
         restart_as(trial, new, &[CONTROLLERS, BROKERS].concat())?;
         expect_words(trial, new, "features upgrade", "rises from 3 to 4")?;
         hawser(trial, new, set_owner)?;
+        trial.disk_reader = Some(next.torture.clone());
 
         trial.inject(&Fault::Terminate(1))?;
         // Its own disks and the controllers both refuse the old build, and either may be first.
         let before = files_of(trial, 1)?;
         expect_refusal(trial, old, 1, " at feature level 4, and this build supports")?;
         ensure!(files_of(trial, 1)? == before, "the refused disk was changed");
+        trial.nemesis().install(1, new);
+        trial.lift(&Fault::Terminate(1))?;
+        trial.heal()?;
+
+        trial.inject(&Fault::Terminate(1))?;
         trial.nemesis().cluster().wipe(1)?;
         expect_refusal(trial, old, 1, "the cluster is at feature level 4")?;
         trial.nemesis().install(1, new);
