@@ -84,6 +84,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A journal file of size zero crashed its broker at every start](empty-journal-file-crashed-the-broker.md)
 - [After a move of a compacted partition, consumers read nothing from it](fetch-stuck-in-removed-offsets.md)
 - [After a salvage a leader ignored one broker for good](follower-with-a-lower-epoch-is-ignored.md)
+- [A test of the benchmark failed now and then in a figure's last digit](generators-disagree-in-the-last-digit.md)
 - [One controller with a hung disk kept the other two from electing a leader](hung-controller-blocks-elections.md)
 - [KafkaJS was refused for good after one failed send](kafkajs-refused-for-good.md)
 - [A large batch was never delivered in a busy fetch session](large-batch-starves-in-session.md)

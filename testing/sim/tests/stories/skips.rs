@@ -1,5 +1,8 @@
 //! A log goes on working across the offsets that an election has skipped.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use hawser_model::Offset;
 use hawser_model::metadata::Topic;
 use hawser_protocol::batch::Outcome::{Abort, Commit};
@@ -265,4 +268,27 @@ fn damage_to_the_last_write_before_a_power_loss_gives_its_offset_to_no_other_rec
     sim.start(A);
 
     assert!(sim.write(&Parcel::plain(scans, "new")) > used, "an offset was used twice");
+}
+
+// A known bug: journal/bugs/skips-slow-later-backfills.md
+#[test]
+#[should_panic(expected = "requests for eight records")]
+fn a_backfill_passes_over_a_skip_in_a_few_requests() {
+    let mut sim = Sim::with(short_memory(4));
+    let scans = sim.create_partition_with([A, B, C], &[("segment.bytes", "1048576")]);
+    let mut truck = sim.sender(scans);
+    write_history(&mut sim, &mut truck, 4);
+    leave_one_survivor(&mut sim, scans);
+    write_history(&mut sim, &mut truck, 4);
+    let requests = Rc::new(Cell::new(0));
+    let counted = Rc::clone(&requests);
+    sim.lose(move |packet| {
+        counted.update(|it| it + usize::from(packet.from == D && is_backfill(packet)));
+        false
+    });
+
+    reassign(&mut sim, scans, [D, B, C]);
+    sim.run_for(seconds(30));
+
+    assert!(requests.get() < 50, "{} requests for eight records", requests.get());
 }
