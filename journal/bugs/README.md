@@ -42,6 +42,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A broker that was cut off went on serving a user who had been shut out](cut-off-broker-serves-a-revoked-user.md)
 - [A deleted user could finish a half-done login over HTTP, at any later time](deleted-user-finishes-a-login.md)
 - [A Deny in Kafka's spelling did not shut out a certificate](deny-misses-a-certificate.md)
+- [A producer from before logins, or before feature level 3, could be fenced by another user](producer-from-before-logins-is-fenced.md)
 - [SCRAM told a stranger which users exist](scram-tells-which-users-exist.md)
 - [A request that waited was answered under the rights that it came with](waiting-request-keeps-old-rights.md)
 
@@ -57,7 +58,9 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [After a batch of `__transaction_state` was given up, the next transaction could decide a forgotten one](given-up-batch-let-a-transaction-decide-another.md)
 - [`hawser move` said "Done" of a move that was given up](given-up-move-called-done.md)
 - [A slow controller handed over to one that needed another slow disk for its majority](handover-to-a-slow-majority.md)
+- [A late OffsetCommit set an offset back if its client was no member, or its coordinator had returned](late-offset-commit-is-not-recognised.md)
 - [A member's late OffsetCommit set its offset back](late-offset-commit-sets-offset-back.md)
+- [An aborted transaction's write joined the next one if it arrived late twice on one connection](late-write-sent-twice-is-taken.md)
 - [A twin that a full disk had given up was logged as corruption](missing-twin-called-corruption.md)
 - [A replica that had lost its last records gave their offsets to others](offsets-refilled-after-a-crash.md)
 - [A retry from before the last five batches was refused, although the batch was stored](old-retry-not-recognised.md)
@@ -72,6 +75,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Fixed: stalls, crashes and other broken promises
 
+- [aiokafka was refused for good if the leader changed right after a batch that was too large](aiokafka-refused-after-change-of-leader.md)
 - [aiokafka was refused for good after a batch that was too large](aiokafka-refused-for-good.md)
 - [A backfill crawled through offsets that compaction had emptied](backfill-crawls-through-removed-offsets.md)
 - [A partition stayed without a leader if its move was called off during a comparison](called-off-move-leaves-no-leader.md)
@@ -86,6 +90,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [After a salvage a leader ignored one broker for good](follower-with-a-lower-epoch-is-ignored.md)
 - [A test of the benchmark failed now and then in a figure's last digit](generators-disagree-in-the-last-digit.md)
 - [One controller with a hung disk kept the other two from electing a leader](hung-controller-blocks-elections.md)
+- [KafkaJS's commit failed if its coordinator left a broker and returned to it](kafkajs-commit-fails-when-coordinator-returns.md)
 - [KafkaJS was refused for good after one failed send](kafkajs-refused-for-good.md)
 - [A large batch was never delivered in a busy fetch session](large-batch-starves-in-session.md)
 - [A marker that had outlived an unclean election could be lost from the leader alone](marker-lost-from-one-replica.md)
@@ -97,6 +102,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [After a pause, a broker answered no Metadata for twice as long](pause-silences-metadata.md)
 - [A plain power loss during a move made offsets leap](plain-crash-during-a-move-skips-offsets.md)
 - [Consumers with a rack read nothing while the controllers were down](rack-consumer-sent-back-and-forth.md)
+- [Refused batches were remembered without limit](refusals-remembered-without-limit.md)
 - [Restored controllers ignored the running brokers for good](restored-controllers-ignore-brokers.md)
 - [No salvage began if the highest id in the list was not a member](salvage-waits-for-a-non-member.md)
 - [The scrub missed a journal file that was lost together with its index](scrub-missed-a-lost-journal-file.md)
@@ -123,17 +129,13 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Batches stay missing although their sector can be read again](readable-again-sector-stays-a-gap.md)
 - [Under restored controllers, replicas that had been released lead, and use offsets again](records-committed-on-two-branches.md)
 - [What a broker writes on waking from a suspension expires early, if it dies before a controller answers it](suspended-broker-dies-unheard.md)
-- [A producer from before logins, or before feature level 3, can still be fenced by another user](producer-from-before-logins-is-fenced.md)
 - [Damage to the last writes before a power loss lets an only replica use their offsets again](damage-after-a-power-loss-reuses-an-offset.md)
 - [A reader sees the rest of a committed transaction of which a batch was given up](given-up-batch-tears-a-transaction.md)
 - [One record without a key gets its whole batch called invalid](good-records-called-invalid.md)
-- [A late EndTxn of transactions v1 can still end the next transaction](late-end-passes-for-a-timely-one.md)
-- [A late OffsetCommit sets an offset back if its client is no member, or its coordinator has returned](late-offset-commit-is-not-recognised.md)
-- [An aborted transaction's write joins the next one if it arrives late twice on one connection](late-write-sent-twice-is-taken.md)
+- [A late EndTxn of transactions v1 can end the next transaction, if it is its connection's first request](late-end-passes-for-a-timely-one.md)
 - [A retry is stored twice if its leader has lost both files of a page of expired producers](lost-page-doubles-a-first-batch.md)
 - [After a skip that lost records, a transaction can take the next one's outcome](skipped-marker-joins-two-transactions.md)
 - [A partition still forgets transactional producers, once 147,456 have expired there](unarchived-producers-are-forgotten.md)
-- [aiokafka is refused for good if the leader changes right after a batch that was too large](aiokafka-refused-after-change-of-leader.md)
 - [One broken link keeps a coordinator loading](broken-link-keeps-coordinator-loading.md)
 - [One broken link leaves transactions open, and visible in only some of their partitions](broken-link-leaves-transactions-open.md)
 - [A saturated disk fills with expired records](busy-disk-fills-with-expired-records.md)
@@ -159,7 +161,6 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A hung disk fills its broker's memory](hung-disk-fills-memory.md)
 - [A nearly empty coordinator refuses everybody as full](idle-coordinator-says-it-is-full.md)
 - [A client can create an internal topic beyond the limits, which nobody can delete](internal-topic-escapes-the-limits.md)
-- [KafkaJS's commit fails if its coordinator leaves a broker and returns to it](kafkajs-commit-fails-when-coordinator-returns.md)
 - [A record that its topic allows gets no answer if it is over `clients.max_request_bytes`](large-record-is-never-answered.md)
 - [Millions of segments stall a healthy disk at every checkpoint](many-segments-stall-a-disk.md)
 - [Many wide transactions that time out together exhaust the brokers](markers-without-a-window.md)
@@ -167,7 +168,6 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [One user can fill a coordinator, and lock others out of their groups](one-user-fills-a-coordinator.md)
 - [A regular expression stops a broker for seconds, and stored ones stall each coordinator in turn](patterns-stall-a-broker.md)
 - [One client fills every broker's memory with producers](producers-fill-memory.md)
-- [Refused batches are remembered without limit](refusals-remembered-without-limit.md)
 - [Huge admin requests get brokers fenced, although they are refused](refused-admin-requests-fence-brokers.md)
 - [Small compressed writes stop other producers, although they are refused](refused-batches-are-decompressed.md)
 - [Refused writes keep their whole frames in memory](refused-writes-pin-their-frames.md)

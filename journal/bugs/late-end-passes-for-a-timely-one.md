@@ -1,15 +1,18 @@
-# A late EndTxn of transactions v1 can still end the next transaction
+# A late EndTxn of transactions v1 can end the next transaction, if it is its connection's first request
 
-Open. A wrong answer. What is left of the review's K11, named by the author of its fix.
+Open, and beyond any cure. A wrong answer. What is left of the review's K11.
 
-**How it showed.** In two stories, a late commit ends the next transaction halfway. In one, the client sent it to a broker that was not its coordinator, on a connection that it had used for
+**How it showed.** In two stories, a late commit ended the next transaction halfway. In one, the client sent it to a broker that was not its coordinator, on a connection that it had used for
 metadata, and that broker became the coordinator before it arrived. In the other, it was the first request of a connection whose handshake was delayed with it.
 
-**Cause.** A new coordinator trusts connections that were in use for other purposes. And a connection counts as opened when the broker accepts it. See [the design](../late-requests.md#what-is-left).
+**Cause.** A new coordinator trusted connections that were in use for other purposes. And a connection counts as opened when the broker accepts it. See [the design](../late-requests.md#what-is-left).
 
-**Fix.** None yet. Without that trust, every change of coordinator failed KafkaJS's commit. A delayed handshake looks like a new connection, so the second case can be kept out only by refusing
-every EndTxn that is a connection's first request, and with it the clients that send one so.
+**Fix.** The first is fixed: that trust is now given only to versions 0 and 1, for KafkaJS, which looks its coordinator up before every call and so never sends one to such a broker.
 
-**Cost.** None.
+No broker can cure the second. Take a client that opens a connection for each try, and sends EndTxn as its first bytes. Each try looks the same whether it is timely or late: a new connection with the same bytes.
+To let that client commit at all, a broker must take some try, say the third. The network can delay three tries of the transaction before, and the broker takes the third of those.
+Refusing a first request once would only help clients that repeat it on the same connection, and would refuse every other for good. A client is safe if it waits for any answer first, as to ApiVersions, a TLS handshake or a login.
 
-**Tests.** `a_late_end_is_kept_out_by_a_broker_that_has_only_since_become_the_coordinator` and `a_late_end_is_kept_out_although_its_handshake_was_delayed_with_it` are expected to fail.
+**Cost.** After a change of coordinator, franz-go and sarama reconnect once.
+
+**Tests.** `a_late_end_is_kept_out_by_a_broker_that_has_only_since_become_the_coordinator` was an expected failure. `a_late_end_is_kept_out_although_its_handshake_was_delayed_with_it` still is one.

@@ -1,15 +1,14 @@
-# A late OffsetCommit sets an offset back if its client is no member, or its coordinator has returned
+# A late OffsetCommit set an offset back if its client was no member, or its coordinator had returned
 
-Open. A wrong answer, as in Kafka. Named by the author of the fix for [a member's late commit](late-offset-commit-sets-offset-back.md).
+Fixed. A wrong answer, as in Kafka. Named by the author of the fix for [a member's late commit](late-offset-commit-sets-offset-back.md).
 
-**How it showed.** In two stories, a commit of 73 arrives on an abandoned connection after one of 101 was acknowledged, and the group's offset is then 73. In one the client is no member.
+**How it showed.** In two stories, a commit of 73 arrives on an abandoned connection after one of 101 was acknowledged, and the group's offset was then 73. In one the client is no member.
 In the other it committed 101 at another broker, and the coordinator then moved back.
 
-**Cause.** A broker remembers only the connections of the members that have committed there.
+**Cause.** A broker remembered only the connections of the members that had committed there.
 
-**Fix.** None yet. It could remember a connection for each partition that a non-member commits, and a coordinator that returns could close the connections of its earlier term at their first commit.
-Both close connections of correct clients, and have yet to be tried with the stock ones.
+**Fix.** For clients that are no members it remembers the connection of each partition's last commit. And a connection that is older than the coordinator's election is closed if its commit would lower an offset.
 
-**Cost.** None.
+**Cost.** A client that sets an offset back on purpose may have to send that commit again on a new connection. So may one of two clients that commit the same partition without being members.
 
-**Tests.** `a_late_commit_of_a_client_that_is_no_member_does_not_set_its_offset_back` and `a_members_late_commit_does_not_set_its_offset_back_at_a_coordinator_that_has_returned` are expected to fail.
+**Tests.** `a_late_commit_of_a_client_that_is_no_member_does_not_set_its_offset_back` and `a_members_late_commit_does_not_set_its_offset_back_at_a_coordinator_that_has_returned` were expected failures.

@@ -13,4 +13,4 @@ That does not cover clients that commit without being members, which cannot be t
 
 **Tests.** `a_members_late_commit_does_not_set_its_offset_back`, whose late commit is accepted without the fix.
 
-**Review.** Stories confirmed both cases that it does not cover. They are [open](late-offset-commit-is-not-recognised.md).
+**Review.** Stories confirmed both cases that it does not cover. They have [since been fixed](late-offset-commit-is-not-recognised.md).

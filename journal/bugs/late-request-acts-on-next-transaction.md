@@ -23,4 +23,4 @@ the leader's. The simulator's producer no longer takes a new epoch after a lost 
 Six stock clients play `transactions_go_on_through_aborts_and_moves`.
 
 **Review.** Read for retries that cross, changes of epoch and of leader, and calls that wait. Stories confirmed three holes that the author had named: a [late EndTxn](late-end-passes-for-a-timely-one.md) in two forms, and
-a [write that is sent twice](late-write-sent-twice-is-taken.md). Another shows the [cost to KafkaJS](kafkajs-commit-fails-when-coordinator-returns.md). All are open.
+a [write that is sent twice](late-write-sent-twice-is-taken.md). Another shows the [cost to KafkaJS](kafkajs-commit-fails-when-coordinator-returns.md). Their files say what has been fixed since.

@@ -89,7 +89,10 @@ impl Broker {
             Event::Request { id, request } => {
                 self.with_requests(|it, cx| it.serve(cx, id, request))
             }
-            Event::Disconnected(connection) => self.requests.disconnect(env.out, connection),
+            Event::Disconnected(connection) => {
+                self.requests.disconnect(env.out, connection);
+                self.coordinators.disconnect(connection);
+            }
             Event::Ask { id, .. } if self.access_watch.is_in_doubt() => {
                 env.out.push(Effect::Answer { id, reply: None })
             }

@@ -6,6 +6,7 @@
 //! are *deferred*: the shard keeps a ticket for them and replies later.
 
 mod add_partitions;
+mod callers;
 mod late_commits;
 mod late_writes;
 mod markers;
@@ -23,15 +24,17 @@ use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::transaction::{AddPartitions, Marker, Message, Protocol};
 
 use crate::env::Env;
+use crate::event::ConnectionId;
 use crate::outbox::Outbox;
 use crate::producer_ids::{ProducerIdKey, ProducerIds};
 use crate::replica_manager::ReplicaManager;
 use crate::waiter::{CoordinatorTask, InternalTopic, Outcome, RequestItem, Waiter};
 use add_partitions::PartitionAdds;
 pub use add_partitions::Writer;
+use callers::Callers;
 pub use late_commits::LateCommits;
-pub use late_writes::Contents;
 use late_writes::LateWrites;
+pub use late_writes::{Contents, REPEAT_PAUSE};
 use markers::Markers;
 use orphans::Orphans;
 use outputs::Outputs;
@@ -47,6 +50,7 @@ pub struct Coordinators {
     partition_adds: PartitionAdds,
     markers: Markers,
     late_commits: LateCommits,
+    callers: Callers,
     orphans: Orphans,
     pings: Pings,
     needs_review: bool,
@@ -88,6 +92,7 @@ impl Coordinators {
             partition_adds,
             markers,
             late_commits,
+            callers: Callers::default(),
             orphans,
             pings,
             needs_review: false,
@@ -187,6 +192,9 @@ impl Coordinators {
                 coordinating_partition::<Transactions>(env.view, id)
         {
             source.is_bystander &= !self.shards.transactions.has_run_since(index, source.opened_at);
+            if source.is_only_try {
+                self.callers.note(ConnectionId(source.connection), index);
+            }
         }
         self.call_deferred(env, replicas, id, waiter, |it: &mut Transactions, context, ticket| {
             it.call(context, id, ticket, source, call);
@@ -203,6 +211,10 @@ impl Coordinators {
         waiter: RequestItem,
     ) {
         self.partition_adds.request(env, replicas.replicas(), writer, partition, waiter);
+    }
+
+    pub fn disconnect(&mut self, connection: ConnectionId) {
+        self.callers.disconnect(connection);
     }
 
     pub fn late_commits(&mut self) -> &mut LateCommits {
@@ -321,7 +333,8 @@ impl Coordinators {
         if std::mem::take(&mut self.needs_review) | replicas.take_internal_topic_change() {
             let (shards, host) = &mut self.split(replicas);
             shards.groups.review(env, host);
-            shards.transactions.review(env, host);
+            let left = shards.transactions.review(env, host);
+            self.callers.close(env.out, &left);
         }
     }
 

@@ -88,6 +88,8 @@ pub enum Effect {
         id: RequestId,
         response: Response,
     },
+    /// Closes a client's connection, if it is still open, once its requests have been answered.
+    Close(ConnectionId),
     /// Answers an [`Event::Ask`]. The reply is `None` if no controller answered in time.
     Answer {
         id: u64,

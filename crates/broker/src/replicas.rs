@@ -50,6 +50,13 @@ pub struct Leading<'a> {
     pub log: &'a Log,
 }
 
+impl Leading<'_> {
+    /// When this leader took over from another. `None` if it is the partition's first.
+    pub fn elected_at(&self) -> Option<Instant> {
+        (self.leader.epoch() > LeaderEpoch::default()).then_some(self.hosted.leading_since)
+    }
+}
+
 /// A leader that is lent to the replication stream, which may only take its followers' next steps.
 pub struct Feeder<'a> {
     leader: &'a mut Leader,

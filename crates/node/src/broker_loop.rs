@@ -81,6 +81,7 @@ impl BrokerLoop {
     fn carry_out(&mut self, effect: Effect) {
         match effect {
             Effect::Respond { id, response } => self.answers.put(id, response),
+            Effect::Close(connection) => self.answers.close(connection),
             Effect::Answer { id, reply } => self.relay.answer(id, reply),
             Effect::Send { to, message } => self.peers.send(to, message),
             Effect::Controllers(controllers) => self.peers.set_controllers(&controllers),

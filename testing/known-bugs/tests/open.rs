@@ -36,8 +36,6 @@ expected_failures! { expect_failure:
     feigned_jam_holds_up_new_producers
     many_segments_stall_the_disk
     refused_writes_pin_memory
-    refused_batches_fill_memory
-    refusals_are_remembered_without_limit
     small_unread_answers_fill_memory
     group_names_blow_up_metrics
     one_client_fills_brokers_memory_with_producers
@@ -52,7 +50,6 @@ expected_failures! { expect_failure:
     internal_topic_escapes_the_limits
     good_records_are_called_invalid
     given_up_batch_tears_a_transaction
-    producer_from_before_logins_is_fenced
 }
 
 expected_failures! { expect_failure_on_capped_devices:

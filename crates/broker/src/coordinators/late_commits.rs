@@ -1,44 +1,53 @@
-//! Keeps a member's OffsetCommit from setting its offsets back, if it arrives late on a connection
-//! that the member has given up.
+//! Keeps an OffsetCommit from setting offsets back, if it arrives late on a connection that its
+//! client has given up.
 //!
 //! # Invariant
 //!
 //! Once a member has committed on one connection, this broker takes none of its commits on an older
-//! one. That connection is closed, so a member that still uses it commits again on a new one.
+//! one. That connection is closed, so a member that still uses it commits again on a new one. Clients
+//! that are no members cannot be told apart, so for them the same holds of each partition.
 
 use std::collections::BTreeMap;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
+use hawser_coordinator::groups::Commit;
 use hawser_coordinator::transactions::Source;
 use hawser_model::Instant;
 
-/// At least this many of the members that committed last are remembered, and at most twice as many.
+/// At least this many of the latest committers are remembered, and at most twice as many.
 const GENERATION: usize = 100_000;
 
-/// For a hash of each group and member id, when the connection of its last commit was opened.
+/// For each committer, when the connection of its last commit was opened.
 #[derive(Default)]
 pub struct LateCommits {
-    recent: BTreeMap<u64, Instant>,
-    older: BTreeMap<u64, Instant>,
+    recent: BTreeMap<Committer, Instant>,
+    older: BTreeMap<Committer, Instant>,
 }
+
+/// A hash of a group, and of a member id or a partition.
+type Committer = u64;
 
 impl LateCommits {
-    pub fn may_be_late(&self, group: &str, member: &str, source: Source) -> bool {
-        let key = key(group, member);
-        self.recent.get(&key).or(self.older.get(&key)) > Some(&source.opened_at)
-    }
-
-    /// Clients that are no members cannot be told apart, and so are not noted.
-    pub fn note(&mut self, group: &str, member: &str, source: Source) {
-        if self.recent.len() == GENERATION {
-            self.older = std::mem::take(&mut self.recent);
-        }
-        if !member.is_empty() {
-            self.recent.insert(key(group, member), source.opened_at);
+    pub fn committers(commit: &Commit) -> Vec<Committer> {
+        let hasher = BuildHasherDefault::<DefaultHasher>::default();
+        let group = hasher.hash_one(commit.group);
+        match commit.member {
+            "" => commit.offsets.iter().map(|(it, _)| hasher.hash_one((group, it))).collect(),
+            member => vec![hasher.hash_one((group, member))],
         }
     }
-}
 
-fn key(group: &str, member: &str) -> u64 {
-    BuildHasherDefault::<DefaultHasher>::default().hash_one((group, member))
+    pub fn may_be_late(&self, committers: &[Committer], source: Source) -> bool {
+        let last_of = |committer| self.recent.get(committer).or(self.older.get(committer));
+        committers.iter().any(|it| last_of(it) > Some(&source.opened_at))
+    }
+
+    pub fn note(&mut self, committers: &[Committer], source: Source) {
+        for &committer in committers {
+            if self.recent.len() == GENERATION {
+                self.older = std::mem::take(&mut self.recent);
+            }
+            self.recent.insert(committer, source.opened_at);
+        }
+    }
 }

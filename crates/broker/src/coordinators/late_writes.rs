@@ -12,12 +12,15 @@
 //! its connection, or if it repeats a write that was refused on that connection since the barrier,
 //! because a client that has given a connection up never reads the refusal.
 //!
-//! So a producer that keeps its connection through an abort is asked to repeat one write. Closing
-//! the connection would be simpler, but librdkafka waits longer before each reconnection, up to 10 s.
+//! A repeat proves that only for a client that waits for the refusal, so closing the connection is
+//! safer. But librdkafka waits longer before each reconnection, up to 10 s, unless its last was long
+//! ago. So records are repeated only on a young connection, and no repeat counts that comes too soon
+//! to follow from the refusal.
 //!
 //! Nothing here is written to the log. A new leader takes its election for everybody's barrier.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use hawser_coordinator::transactions::{MAY_BE_LATE, Source};
 use hawser_model::{
@@ -35,6 +38,13 @@ const MOST_REFUSED: usize = 16;
 
 /// Asks the client to send the same write again. Handlers turn it into an error that fits their API.
 const REPEAT: ErrorCode = ErrorCode::CoordinatorLoadInProgress;
+
+/// A repeat that comes sooner than this was sent before the refusal was read. The refusal of
+/// records is held back for this long, so that no client's back-off is too short.
+pub const REPEAT_PAUSE: Duration = Duration::from_millis(50);
+
+/// librdkafka replaces a connection of this age without waiting.
+const SETTLED_AGE: Duration = Duration::from_secs(20);
 
 #[derive(Default)]
 pub struct LateWrites {
@@ -60,8 +70,8 @@ struct Barrier {
 
 enum Since {
     Nothing,
-    /// These writes were refused on this connection.
-    Refused(u64, Vec<Contents>),
+    /// These writes were refused on this connection, at these times.
+    Refused(u64, Vec<(Contents, Instant)>),
     /// The last write was admitted on this connection.
     Admitted(u64),
 }
@@ -82,19 +92,28 @@ impl LateWrites {
         now: Instant,
     ) -> Result<(), ErrorCode> {
         let barrier = self.barrier(leading, producer, now);
+        // Offsets are always repeated, since KafkaJS does not send them again on a new connection.
+        let may_repeat = now - opened_at < SETTLED_AGE || !matches!(contents, Contents::Records(_));
         match &mut barrier.since {
             _ if Some(opened_at) > barrier.at => {}
             Since::Admitted(last) if *last == connection => {}
-            Since::Refused(last, refused) if *last == connection && refused.contains(&contents) => {
-            }
-            Since::Refused(last, refused)
-                if *last == connection && refused.len() < MOST_REFUSED =>
-            {
-                refused.push(contents);
-                return Err(REPEAT);
+            _ if !may_repeat => return Err(MAY_BE_LATE),
+            Since::Refused(last, refused) if *last == connection => {
+                match refused.iter().find(|(it, _)| *it == contents) {
+                    Some(&(_, at)) if now - at >= REPEAT_PAUSE => {}
+                    None if refused.len() < MOST_REFUSED => {
+                        refused.push((contents, now));
+                        return Err(REPEAT);
+                    }
+                    // What is pipelined behind this write must not pass for a repeat either.
+                    Some(_) | None => {
+                        barrier.since = Since::Nothing;
+                        return Err(MAY_BE_LATE);
+                    }
+                }
             }
             Since::Nothing => {
-                barrier.since = Since::Refused(connection, vec![contents]);
+                barrier.since = Since::Refused(connection, vec![(contents, now)]);
                 return Err(REPEAT);
             }
             Since::Admitted(_) | Since::Refused(..) => return Err(MAY_BE_LATE),
@@ -117,9 +136,7 @@ impl LateWrites {
         }
         let (leader_epoch, producer_epoch) = (leading.leader.epoch(), producer.epoch);
         let new = |at| Barrier { leader_epoch, producer_epoch, at, since: Since::Nothing };
-        let had_predecessor = leader_epoch > LeaderEpoch::default();
-        let unknown =
-            had_predecessor.then_some(leading.hosted.leading_since).max(self.forgotten_at);
+        let unknown = leading.elected_at().max(self.forgotten_at);
         let barrier =
             self.barriers.entry((leading.replica_id, producer.id)).or_insert(new(unknown));
         if barrier.leader_epoch != leader_epoch {

@@ -112,8 +112,11 @@ impl<M: Kind> Shards<M> {
         Some((ShardId { index, replica_id, epoch }, leading))
     }
 
-    pub fn review(&mut self, env: &mut Env, host: &mut Host) {
+    /// Returns the indexes of the partitions whose shards it has unloaded.
+    pub fn review(&mut self, env: &mut Env, host: &mut Host) -> Vec<u32> {
+        let mut unloaded = Vec::new();
         for (_, ended) in self.shards.extract_if(.., |_, it| it.leading(host.replicas).is_none()) {
+            unloaded.push(ended.id.index);
             self.ended_at.insert(ended.id.index, env.view.now());
             env.out.cancel(ended.wake_timer);
             for waiter in ended.tickets.into_values() {
@@ -133,6 +136,7 @@ impl<M: Kind> Shards<M> {
                 self.shards.entry(index).or_insert(shard).load(env, host, Offset::ZERO);
             }
         }
+        unloaded
     }
 
     pub fn resume(&mut self, env: &mut Env, host: &mut Host, task: ShardTask, outcome: Outcome) {

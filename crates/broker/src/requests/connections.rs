@@ -31,7 +31,8 @@ pub struct Connection {
 
 impl Connections {
     pub fn open(&mut self, id: ConnectionId, client: IpAddr, user: User, since: Instant) {
-        let source = Source { connection: id.0, opened_at: since, is_bystander: false };
+        let source =
+            Source { connection: id.0, opened_at: since, is_bystander: false, is_only_try: false };
         self.open.insert(id, Connection { client, user, source, rights: None });
     }
 

@@ -24,7 +24,7 @@ use hawser_protocol::peer::transaction::Protocol;
 
 use super::context::{Context, Progress, respond};
 use super::wire::code_of;
-use crate::coordinators::{Contents, Intent, Writer, coordinating_partition};
+use crate::coordinators::{Contents, Intent, LateCommits, Writer, coordinating_partition};
 use crate::view::View;
 use crate::waiter::Outcome;
 
@@ -137,15 +137,28 @@ pub fn handle(
         by: Committer::Client { version },
         offsets: offsets.valid,
     };
-    let (group, member) = (commit.group, commit.member);
-    if offsets.permitted.is_ok() && cx.late_commits().may_be_late(group, member, source) {
-        return respond(Response::HangUp);
-    }
-    let stored = offsets.permitted.and_then(|()| store(cx, commit));
-    if stored.is_ok() {
-        cx.late_commits().note(group, member, source);
-    }
+    let stored = offsets.permitted.and_then(|()| store_unless_late(cx, source, commit));
     cx.complete(OffsetCommit { response, stored, joining: None }, OffsetCommit::into_response)
+}
+
+/// This broker knows nothing of the connections on which a client committed at other coordinators.
+/// So a connection that is older than its election may advance offsets, but not set one back.
+fn store_unless_late(cx: &mut Context, source: Source, commit: Commit) -> Result<(), ErrorCode> {
+    let committers = LateCommits::committers(&commit);
+    if cx.late_commits().may_be_late(&committers, source) {
+        return Err(MAY_BE_LATE);
+    }
+    let log = coordinating_partition::<Groups>(cx.view, commit.group).ok();
+    let leading = log.and_then(|id| cx.leading(cx.view.cluster.partition(id)?).ok());
+    let predates_election = leading.is_some_and(|it| it.elected_at() >= Some(source.opened_at));
+    cx.call_coordinator(0, commit.group, Intent::Write, |groups: &mut Groups, context| {
+        if predates_election && groups.would_go_back(context, &commit) {
+            return Err(MAY_BE_LATE);
+        }
+        groups.commit(context, commit)
+    })?;
+    cx.late_commits().note(&committers, source);
+    Ok(())
 }
 
 pub fn in_transaction(
@@ -216,6 +229,9 @@ impl OffsetCommit {
     }
 
     fn into_response(mut self) -> Response {
+        if self.stored == Err(MAY_BE_LATE) {
+            return Response::HangUp;
+        }
         let fill = |code: &mut i16| *code = if *code == 0 { code_of(&self.stored) } else { *code };
         if let Response::OffsetCommit(OffsetCommitResponse { topics, .. }) = &mut self.response {
             topics

@@ -28,7 +28,7 @@ use self::decision::{Decision, decide, refuse_internal};
 use self::failed_sends::Attempt;
 use self::refusals::{Origin, Refusals};
 use super::context::{Context, Progress};
-use crate::coordinators::{Contents, Writer};
+use crate::coordinators::{Contents, REPEAT_PAUSE, Writer};
 use crate::disks::Query;
 use crate::event::ConnectionId;
 use crate::metrics::Counters;
@@ -104,11 +104,10 @@ impl Producers {
         let begin = |(place, PartitionData { topic, index, mut batch })| {
             let stamp_of = |it: &Result<Submitted, _>| it.as_ref().ok()?.contents.producer;
             let sent_id = stamp_of(&batch).map(|stamp| stamp.id);
-            if let Ok(batch) = &mut batch {
-                ownership::seal(cx, batch, user, &topic, index);
-            }
+            let sealed = batch.as_mut().map(|it| ownership::seal(cx, it, user, &topic, index));
+            let bound_id = sealed.ok().flatten();
             let stamp = stamp_of(&batch);
-            let origin = Origin { connection, topic, index, stamp, sent_id, version };
+            let origin = Origin { connection, topic, index, stamp, sent_id, bound_id, version };
             let permitted = (transactional_id.iter())
                 .try_for_each(|it| rights.check(Write, Resource::TransactionalId(it)))
                 .and_then(|()| cx.view.check_topic(rights, Write, &origin.topic));
@@ -147,7 +146,7 @@ impl Producers {
             outcome,
         ) {
             (Stage::Joining(batch), Outcome::Admitted(admission)) => admission
-                .and_then(|()| refuse_if_late(cx, request.source, origin, request.version))
+                .and_then(|()| refuse_if_late(cx, place, request.source, origin, request.version))
                 .map_err(|code| fit_for_producer(code, request.version))
                 .and_then(|()| self.write(cx, place, origin, batch, None, request.timeout)),
             (Stage::Searching(batch, mut search), Outcome::ReadHeaders(read)) => {
@@ -179,6 +178,7 @@ impl Producers {
                 Ok(Stage::Done(Ok(Written { base, log_start, log_append_time })))
             }
             (Stage::Committing { .. }, Outcome::Committed(Err(doubt))) => Err(doubt.code()),
+            (refused @ Stage::Done(_), Outcome::Due) => Ok(refused),
             (_, other) => unreachable!("the batch from {origin:?} does not wait for {other:?}"),
         };
         *stage = next.unwrap_or_else(|code| self.refuse(cx, origin, code));
@@ -202,8 +202,9 @@ impl Producers {
             Decision::Append(timestamps) => {
                 let now = cx.view.clock.cluster_now();
                 let time = (timestamps == TimestampKind::LogAppendTime).then_some(now.wall);
-                let batch =
+                let mut batch =
                     if time.is_some() { batch.with_log_append_time(now.wall) } else { batch };
+                origin.bound_id.into_iter().for_each(|id| ownership::rename(&mut batch, id));
                 self.counters.records_appended += span;
                 self.counters.bytes_appended += batch.size() as u64;
                 (cx.append(replica_id, batch, now.latest), time)
@@ -268,6 +269,7 @@ fn join_transaction(
 
 fn refuse_if_late(
     cx: &mut Context,
+    place: usize,
     source: Source,
     origin: &Origin,
     version: i16,
@@ -275,11 +277,12 @@ fn refuse_if_late(
     let stamp = origin.stamp.filter(|_| version < TRANSACTIONS_V2_VERSION);
     let Some(Stamp { id, epoch, sequence }) = stamp else { return Ok(()) };
     let partition = cx.view.find(&origin.topic, origin.index)?.id;
-    cx.refuse_if_late(
-        partition,
-        ProducerIdentity { id, epoch },
-        (source, Contents::Records(sequence)),
-    )
+    let write = (source, Contents::Records(sequence));
+    let admission = cx.refuse_if_late(partition, ProducerIdentity { id, epoch }, write);
+    if admission.is_err_and(|code| code != MAY_BE_LATE) {
+        cx.sleep(place, REPEAT_PAUSE);
+    }
+    admission
 }
 
 /// Turns a transaction coordinator's error into one that a producer expects from Produce.

@@ -29,6 +29,9 @@ use crate::waiter::Outcome;
 const INIT_FENCED_VERSION: i16 = 4;
 const FENCED_VERSION: i16 = 2;
 
+/// The first version of all four that KafkaJS does not send.
+const REPEATED_VERSION: i16 = 2;
+
 /// From this version on, EndTxn gives the producer a new epoch.
 const TRANSACTIONS_V2_VERSION: i16 = 5;
 
@@ -162,7 +165,8 @@ fn producer(id: i64, epoch: i16) -> Result<ProducerIdentity, ErrorCode> {
 
 impl Transaction {
     fn call(self, cx: &mut Context, id: &str, call: Result<Call, ErrorCode>) -> Progress<Self> {
-        match call.map(|call| cx.call_transactions(id, self.source, call)) {
+        let source = Source { is_only_try: self.version < REPEATED_VERSION, ..self.source };
+        match call.map(|call| cx.call_transactions(id, source, call)) {
             Ok(()) => Progress::Wait(self),
             Err(code) => self.answer(Err(code)),
         }

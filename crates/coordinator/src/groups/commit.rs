@@ -53,6 +53,16 @@ impl Groups {
         Ok(())
     }
 
+    /// Whether the commit has an offset that is lower than the one it would replace.
+    pub fn would_go_back(&self, context: &Context, commit: &Commit) -> bool {
+        let Some(offsets) = self.groups.get(commit.group).map(Group::offsets) else { return false };
+        commit.offsets.iter().any(|(partition, new)| {
+            let old =
+                TopicPartition::of(*partition, context.cluster).and_then(|it| offsets.get(&it));
+            old.is_some_and(|old| new.offset < old.committed.offset)
+        })
+    }
+
     /// The memory that a commit would add. Replacing an offset adds only the growth of its
     /// metadata, unless a transaction keeps the new offset beside the old one.
     fn charge_for(&self, commit: &Commit, new: &[(TopicPartition, Stored)]) -> Charge {

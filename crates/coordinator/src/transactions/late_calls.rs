@@ -12,7 +12,7 @@
 //!
 //! Nothing here is written to the log. A new coordinator trusts the connections that are opened after
 //! it has loaded, since its predecessors' last EndTxn came before that. It also trusts those that
-//! were in use [for other purposes](Source::is_bystander), because KafkaJS never repeats an EndTxn.
+//! were in use [for other purposes](Source::is_bystander) by a client that may never repeat an EndTxn.
 
 use hawser_model::{Instant, ProducerIdentity};
 use hawser_protocol::kafka::ErrorCode;
@@ -32,6 +32,8 @@ pub struct Source {
     /// coordinator of its transactions while the connection was open. So the client had no reason to
     /// send it a call before the present coordinator took over.
     pub is_bystander: bool,
+    /// The request is of a version that KafkaJS sends, which repeats no call whose connection closes.
+    pub is_only_try: bool,
 }
 
 #[derive(Debug, Default)]
@@ -69,7 +71,8 @@ impl LateCalls {
         source: Source,
         now: Instant,
     ) -> Result<(), ErrorCode> {
-        let follows_load = source.is_bystander || Some(source.opened_at) > self.loaded_at;
+        let follows_load =
+            source.is_bystander && source.is_only_try || Some(source.opened_at) > self.loaded_at;
         let follows = |end: &End| end.connection == source.connection || source.opened_at > end.at;
         let last_end = self.last_end.as_ref().filter(|end| end.producer == current);
         let is_timely = follows_load && last_end.is_none_or(follows);

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use hawser_broker::RequestId;
+use hawser_broker::{ConnectionId, RequestId};
 use hawser_model::Instant;
 use hawser_model::metadata::Quotas;
 use hawser_protocol::kafka::Response;
@@ -36,6 +36,12 @@ impl Outbox {
                 self.crossing.resize_with(self.crossing.len().max(index + 1), Vec::new);
                 self.crossing[index].push((id, response));
             }
+        }
+    }
+
+    pub fn close(&self, connection: ConnectionId) {
+        if let Some(pipeline) = self.clients.pipelines.read().get(&connection) {
+            pipeline.hang_up_when_empty();
         }
     }
 

@@ -34,6 +34,7 @@ struct State {
     task: Option<Waker>,
     wants_room: bool,
     is_abandoned: bool,
+    hangs_up_when_empty: bool,
 }
 
 struct Slot {
@@ -101,11 +102,22 @@ impl Pipeline {
         }
     }
 
+    pub fn hang_up_when_empty(&self) {
+        let mut state = self.0.lock();
+        state.hangs_up_when_empty = true;
+        state.wake();
+    }
+
     /// Waits for the next response in order. Call it only after the responses taken earlier have
     /// been written, since it releases their memory.
     pub async fn next_answer(&self) -> (Header, Response) {
         self.when(|state| {
             state.large.retain(|(serial, _)| *serial >= state.first);
+            if state.hangs_up_when_empty && state.slots.is_empty() {
+                let key = ApiKey::ApiVersions;
+                let nothing = Header { key, version: 0, correlation_id: 0, client_id: None };
+                return Some((nothing, Response::HangUp));
+            }
             state.pop()
         })
         .await

@@ -158,13 +158,6 @@ pub fn transactions_go_on_through_aborts_and_moves(client: Client) -> Result<()>
         producer.write(&format!("begin\n{}", lines(c..d)))?;
         committed.extend(b..c);
         retry(|| Ledger::read(&cluster, TOPIC)?.check_holds_exactly(committed.clone()))?;
-        // KafkaJS repeats no EndTxn, which it would have to if an earlier coordinator came back.
-        let commits_first = client == Client::KafkaJs && round > 0;
-        if commits_first {
-            producer.write("commit\nbegin\n")?;
-            let all = || committed.iter().copied().chain(c..d);
-            retry(|| Ledger::read(&cluster, TOPIC)?.check_holds_exactly(all()))?;
-        }
         admin.move_leaders("__transaction_state")?;
         admin.move_leaders(TOPIC)?;
         producer.write("commit\n")?;

@@ -43,6 +43,7 @@ impl Sim {
     fn carry_out(&mut self, node: NodeId, effect: Effect) {
         match effect {
             Effect::Respond { id, response } => self.respond(node, id, response),
+            Effect::Close(connection) => self.hang_up_after_answers(connection),
             Effect::Answer { id, reply } => self.hear_answer(id, reply),
             Effect::Send { to, message } => self.send_message(node, to, message),
             Effect::Locate { node: peer, .. } => {

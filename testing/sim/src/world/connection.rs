@@ -327,6 +327,14 @@ impl Sim {
         }
     }
 
+    pub(super) fn hang_up_after_answers(&mut self, id: ConnectionId) {
+        if let Some(session) = self.connections.sessions.get_mut(&id).filter(|it| !it.closed) {
+            session.admitted += 1;
+            session.exchanges.push_back(Exchange::HangUp);
+            self.send_answers(id);
+        }
+    }
+
     fn send_answers(&mut self, id: ConnectionId) {
         let (now, arrival) = (self.now(), self.arrival_time());
         let Some(session) = self.connections.sessions.get_mut(&id) else { return };

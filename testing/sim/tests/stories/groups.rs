@@ -123,9 +123,7 @@ fn a_members_late_commit_does_not_set_its_offset_back() {
     assert_eq!(fetch_offset(&mut sim, coordinator, scans), Ok(101));
 }
 
-// A known bug: journal/bugs/late-offset-commit-is-not-recognised.md
 #[test]
-#[should_panic(expected = "the offset went back")]
 fn a_members_late_commit_does_not_set_its_offset_back_at_a_coordinator_that_has_returned() {
     let (mut sim, scans, offsets, coordinator) = billing();
     let [late, latest] = commits_of_a_member(&mut sim, coordinator, scans);
@@ -140,9 +138,7 @@ fn a_members_late_commit_does_not_set_its_offset_back_at_a_coordinator_that_has_
     assert_eq!(fetch_offset(&mut sim, coordinator, scans), Ok(101), "the offset went back");
 }
 
-// A known bug: journal/bugs/late-offset-commit-is-not-recognised.md
 #[test]
-#[should_panic(expected = "the offset went back")]
 fn a_late_commit_of_a_client_that_is_no_member_does_not_set_its_offset_back() {
     let (mut sim, scans, _, coordinator) = billing();
     let abandoned = sim.open(coordinator);

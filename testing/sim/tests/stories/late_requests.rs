@@ -14,6 +14,9 @@ use crate::groups::{coordinate, fetch_offset};
 use crate::stage::*;
 use crate::transactions::{Truck, result, truck};
 
+/// The newest version of EndTxn and AddPartitionsToTxn that KafkaJS sends.
+const KAFKAJS: i16 = 1;
+
 fn connect(sim: &mut Sim, partition: PartitionId) -> Connection {
     connect_to(sim, sim.leader(partition).unwrap())
 }
@@ -99,8 +102,8 @@ fn a_new_coordinator_takes_an_end_on_a_connection_that_was_open_for_other_purpos
     let (unused, used) = (sim.open(heir), connect_to(&mut sim, heir));
     lead_elsewhere(&mut sim, truck.log, |sim| {
         let end = truck.end_request(Commit);
-        assert_eq!(sim.request_on(&unused, &end, 3).err(), Some(NetworkException));
-        assert_eq!(sim.request_on(&used, &end, 3).unwrap().error_code, 0);
+        assert_eq!(sim.request_on(&unused, &end, KAFKAJS).err(), Some(NetworkException));
+        assert_eq!(sim.request_on(&used, &end, KAFKAJS).unwrap().error_code, 0);
     });
 }
 
@@ -188,6 +191,7 @@ fn late_offsets_neither_go_back_nor_commit_with_the_next_transaction() {
                 if outcome != Some(Abort) {
                     let request = truck.offset_request(sim, offset);
                     let first_try = commit(sim, &group, &request);
+                    sim.run_for(millis(100));
                     first_try.or_else(|_| commit(sim, &group, &request)).unwrap();
                 }
                 outcome.into_iter().for_each(|it| truck.end(sim, it).unwrap());
@@ -208,9 +212,7 @@ fn late_offsets_neither_go_back_nor_commit_with_the_next_transaction() {
     }
 }
 
-// A known bug: journal/bugs/late-end-passes-for-a-timely-one.md
 #[test]
-#[should_panic(expected = "half of the second transaction is committed")]
 fn a_late_end_is_kept_out_by_a_broker_that_has_only_since_become_the_coordinator() {
     let (mut sim, mut truck) = under_way();
     let heir = if sim.leader(truck.log) == Some(A) { B } else { A };
@@ -240,9 +242,7 @@ fn a_late_end_is_kept_out_although_its_handshake_was_delayed_with_it() {
     assert_eq!(truck.bounds(&mut sim), [2, 3], "half of the second transaction is committed");
 }
 
-// A known bug: journal/bugs/late-write-sent-twice-is-taken.md
 #[test]
-#[should_panic(expected = "the aborted write is in the next transaction")]
 fn a_late_write_is_kept_out_although_it_was_sent_twice_on_its_connection() {
     let (mut sim, mut truck) = under_way();
     let abandoned = connect(&mut sim, truck.scans);
@@ -257,14 +257,46 @@ fn a_late_write_is_kept_out_although_it_was_sent_twice_on_its_connection() {
     assert_eq!(truck.bounds(&mut sim), [2, 2], "the aborted write is in the next transaction");
 }
 
-// A known bug: journal/bugs/kafkajs-commit-fails-when-coordinator-returns.md
 #[test]
-#[should_panic(expected = "the only try to commit is refused")]
-fn a_coordinator_that_has_returned_takes_an_end_on_the_connection_that_stayed_open() {
+fn a_connection_that_is_old_enough_to_have_timed_out_is_closed_and_not_asked_to_repeat() {
+    let (mut sim, mut truck) = truck(Protocol::V1);
+    let abandoned = connect(&mut sim, truck.scans);
+    sim.run_for(seconds(20));
+    truck.begin(&mut sim);
+    let late = Truck { ..truck }.write_request(&sim, "aborted");
+    truck.end(&mut sim, Abort).unwrap();
+    truck.begin(&mut sim);
+
+    assert_eq!(write(&mut sim, &abandoned, &late), Err(NetworkException));
+    assert_eq!(truck.write(&mut sim, "second"), Ok(1));
+}
+
+#[test]
+fn late_offsets_are_kept_out_although_they_were_sent_twice_on_their_connection() {
+    let (mut sim, mut truck) = under_way();
+    let offsets = coordinate(&mut sim, Topic::GROUPS);
+    let (abandoned, late) = (connect(&mut sim, offsets), truck.offset_request(&sim, 73));
+    for outcome in [Some(Abort), None] {
+        let control = connect(&mut sim, truck.log);
+        assert_eq!(
+            sim.request_on(&control, &truck.add_offsets_request(), 3).unwrap().error_code,
+            0
+        );
+        outcome.into_iter().for_each(|it| truck.end(&mut sim, it).unwrap());
+    }
+
+    let results = [(); 2].map(|()| commit(&mut sim, &abandoned, &late));
+    assert_eq!(results, [Err(CoordinatorLoadInProgress), Err(NetworkException)]);
+}
+
+#[test]
+fn a_client_that_never_repeats_an_end_commits_at_a_coordinator_that_has_returned() {
     let (mut sim, truck) = under_way();
     let kept = connect(&mut sim, truck.log);
+    sim.request_on(&kept, &truck.add_request(&sim), KAFKAJS).unwrap();
     lead_elsewhere(&mut sim, truck.log, |_| {});
 
-    let ended = sim.request_on(&kept, &truck.end_request(Commit), 3);
+    // Like a stock client, the story opens a connection again if it has been closed meanwhile.
+    let ended = sim.request_on(&kept, &truck.end_request(Commit), KAFKAJS);
     assert_eq!(ended.map(|it| it.error_code), Ok(0), "the only try to commit is refused");
 }

@@ -232,20 +232,26 @@ fn a_client_that_skips_the_sequence_of_a_batch_that_was_too_large_goes_on() {
     }
 }
 
-/// Open: `journal/bugs/aiokafka-refused-after-change-of-leader.md`.
 #[test]
-#[should_panic(expected = "still answers OutOfOrderSequenceNumber")]
-fn a_client_that_skips_a_sequence_goes_on_at_the_next_leader() {
+fn a_client_that_skips_a_sequence_goes_on_at_the_next_leader_after_one_more_failure() {
     let mut sim = Sim::with_brokers(3);
     let scans = sim.create_partition_with([A, B, C], &[("max.message.bytes", "1000")]);
     let mut truck = sim.sender(scans);
-    let (large, small) = (truck.pack(&"x".repeat(2000)), truck.pack("small"));
+    let large = truck.pack(&"x".repeat(2000)).in_version(OLD);
+    let [failed, next] = ["failed", "next"].map(|value| truck.pack(value).in_version(OLD));
     assert_eq!(sim.write_at(A, &large), Err(ErrorCode::MessageTooLarge));
     sim.kill(A, Crash);
     sim.run_until_led_by_another_than(scans, A);
+    sim.run_for(seconds(11));
 
-    sim.checks.expect_out_of_turn(scans, small.stamp());
-    sim.write(&small);
+    // A client that retries the first of these has not given it up, and the second must wait.
+    let leader = sim.leader(scans).unwrap();
+    for _ in 0..2 {
+        assert_eq!(sim.write_at(leader, &failed), OUT_OF_ORDER);
+        assert_eq!(sim.write_at(leader, &next), Err(ErrorCode::NotLeaderOrFollower));
+    }
+    sim.checks.expect_out_of_turn(scans, next.stamp());
+    assert_eq!(sim.write_at(leader, &next), Ok(0));
 }
 
 #[test]

@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use hawser_model::metadata::ClusterSecret;
-use hawser_model::{Instant, LeaderEpoch, Offset, ReplicaId, Sequence, Timestamp, TimestampKind};
+use hawser_model::{Instant, Offset, ReplicaId, Sequence, Timestamp, TimestampKind};
 use hawser_protocol::batch::{Kind, Stamp, Submitted};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::produce::UNCHANGED_RETRIES_VERSION;
@@ -148,6 +148,9 @@ fn decide_on_new(
             Decision::Reject(ErrorCode::UnknownProducerId, None)
         }
         _ if is_early && !follows_unfit || verdict == Verdict::SequenceUsed => {
+            if is_early && may_follow_earlier_refusal(leading, origin, batch, due()) {
+                failed_sends.unfit(named.id, stamp, batch.contents.span, due());
+            }
             Decision::Reject(ErrorCode::OutOfOrderSequenceNumber, None)
         }
         _ if batch.contents.kind == Kind::Plain && leading.log.in_transaction(stamp.id) => {
@@ -223,10 +226,25 @@ fn may_follow_skipped_records(log: &Log, named: Named, batch: &Submitted) -> boo
         && stamp.sequence.is_some_and(|sequence| sequence.is_after(due_sequence(log, stamp)))
 }
 
+/// Whether the client may have skipped a batch that an earlier leader refused. It is told of this
+/// failure too, and may then go on as after a batch that is unfit here. In a transaction the skipped
+/// batch may instead have been lost, and the producer must not commit the rest.
+fn may_follow_earlier_refusal(
+    leading: Leading,
+    origin: &Origin,
+    batch: &Submitted,
+    due: Sequence,
+) -> bool {
+    leading.elected_at().is_some()
+        && origin.version < UNCHANGED_RETRIES_VERSION
+        && batch.contents.kind == Kind::Plain
+        && origin.stamp.and_then(|it| it.sequence).is_some_and(|it| it.is_after(due))
+}
+
 /// Whether the producer may still have to resend earlier batches that it had sent to the previous
 /// leader. That is possible even after some have arrived, since each batch is retried separately.
-fn may_have_overtaken(Leading { hosted, leader, .. }: Leading, now: Instant) -> bool {
-    leader.epoch() > LeaderEpoch::default() && now - hosted.leading_since < CHANGEOVER
+fn may_have_overtaken(leading: Leading, now: Instant) -> bool {
+    leading.elected_at().is_some_and(|at| now - at < CHANGEOVER)
 }
 
 pub fn refuse_internal(Named { topic, .. }: Named) -> Result<(), ErrorCode> {

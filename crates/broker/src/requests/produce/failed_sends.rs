@@ -95,7 +95,7 @@ impl FailedSends {
         })
     }
 
-    /// Notes that a batch of `span` records was in turn, and that its topic does not take it.
+    /// Notes that a batch of `span` records is refused for good, and that no earlier one is awaited.
     pub fn unfit(&mut self, partition: PartitionId, stamp: Stamp, span: u32, due: Sequence) {
         if let Some(next) = stamp.sequence.map(|it| it.plus(span)) {
             let skip = Skip { due, next, has_been_refused: false };

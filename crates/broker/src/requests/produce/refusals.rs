@@ -1,7 +1,7 @@
 //! Remembers the retriable errors that producers were given, for the sake of the batches that are
 //! pipelined behind the refused ones, and of the retries.
 
-use hawser_model::{Instant, Map, PartitionId, ProducerId, Sequence};
+use hawser_model::{Instant, PartitionId, ProducerId, Sequence};
 use hawser_protocol::batch::{Fingerprints, Stamp};
 use hawser_protocol::kafka::{ErrorCode, TopicRef};
 
@@ -21,12 +21,14 @@ pub struct Origin {
     pub stamp: Option<Stamp>,
     /// The producer id as the client sent it.
     pub sent_id: Option<ProducerId>,
+    /// The id under which the batch is appended, if that is not the one in `stamp`.
+    pub bound_id: Option<ProducerId>,
     pub version: i16,
 }
 
 #[derive(Default)]
 pub struct Refusals {
-    by_connection: Map<ConnectionId, RetriableErrors>,
+    errors: RetriableErrors,
     resume_points: ResumePoints,
     pub failed_sends: FailedSends,
     pub unfinished_searches: UnfinishedSearches,
@@ -35,17 +37,17 @@ pub struct Refusals {
 impl Origin {
     fn writer(&self) -> Option<(Writer, Sequence)> {
         let stamp = self.stamp?;
-        Some((Writer::new(&self.topic, self.index, stamp.id), stamp.sequence?))
+        Some((Writer::new(self.connection, &self.topic, self.index, stamp.id), stamp.sequence?))
     }
 }
 
 impl Refusals {
     pub fn connect(&mut self, connection: ConnectionId) {
-        self.by_connection.insert(connection, RetriableErrors::default());
+        self.errors.connect(connection);
     }
 
     pub fn disconnect(&mut self, connection: ConnectionId) {
-        self.by_connection.remove(&connection);
+        self.errors.disconnect(connection);
     }
 
     pub fn record(
@@ -56,10 +58,8 @@ impl Refusals {
         now: Instant,
     ) {
         let Some(stamp) = origin.stamp.filter(|_| code.is_retriable()) else { return };
-        if let Some((errors, (writer, sequence))) =
-            self.by_connection.get_mut(&origin.connection).zip(origin.writer())
-        {
-            errors.record(writer, sequence, code, now);
+        if let Some((writer, sequence)) = origin.writer() {
+            self.errors.record(writer, sequence, code, now);
         }
         if let Some(partition) = partition {
             self.resume_points.refused(partition, stamp, origin.connection);
@@ -68,15 +68,13 @@ impl Refusals {
 
     pub fn inherited(&self, origin: &Origin, now: Instant) -> Option<ErrorCode> {
         let (writer, sequence) = origin.writer()?;
-        self.by_connection.get(&origin.connection)?.inherited(writer, sequence, now)
+        self.errors.inherited(writer, sequence, now)
     }
 
     /// Notes that the batch is refused with the error that it has inherited.
     pub fn record_inherited(&mut self, origin: &Origin) {
-        if let Some((errors, (writer, sequence))) =
-            self.by_connection.get_mut(&origin.connection).zip(origin.writer())
-        {
-            errors.record_inherited(writer, sequence);
+        if let Some((writer, sequence)) = origin.writer() {
+            self.errors.record_inherited(writer, sequence);
         }
     }
 
