@@ -9,6 +9,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Clocks that were wrong together deleted fresh records](clocks-wrong-together.md)
 - [`hawser topic delete` deleted another topic, in another cluster](command-acts-on-another-cluster.md)
 - [A deleted user deleted a topic through a broker that was cut off](deleted-user-acts-through-a-cut-off-broker.md)
+- [A controller that was deposed while suspended set a broker's time back, and its writes expired early if it then died](deposed-controller-sets-stamps-back.md)
 - [A device that could read nothing had all its batches taken for corrupt](device-out-of-reach-passed-for-bad-sectors.md)
 - [New records were acknowledged and dropped after a client restarted its sequence](equal-records-dropped-after-purge.md)
 - [A change of active controller changed every topic's retention](failover-changes-retention.md)
@@ -31,6 +32,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Brokers deleted acknowledged topics when the controllers' metadata had gone back](restored-controllers-delete-topics.md)
 - [Retiring a node's first disk took the controller's store with it](retired-disk-took-the-metadata.md)
 - [The retry of a batch that an unclean election had given up was refused](retry-of-given-up-batch-refused.md)
+- [What a broker wrote on waking from a suspension expired early, if it died before a controller answered it](suspended-broker-dies-unheard.md)
 - [What a broker wrote on waking from a suspension expired early](suspended-broker-stamps-early.md)
 - [One flipped bit in each checkpoint lost a whole disk](two-flipped-bits-lost-a-disk.md)
 - [One sector that could not be read failed its whole disk at every opening](unreadable-sector-failed-its-disk.md)
@@ -123,12 +125,10 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 - [A corrupt batch that the last replica did not know to be committed ends its log](corrupt-uncommitted-batch-ends-the-log.md)
 - [A journal that is cut off inside a group commit does not serve that commit's intact batches](cut-journal-loses-part-of-a-group-commit.md)
-- [A controller that was deposed while suspended sets a broker's time back, and its writes expire early if it then dies](deposed-controller-sets-stamps-back.md)
 - [Equal records are acknowledged and dropped if a client of Produce version 7 restarts its sequence after one batch](equal-first-batch-dropped-in-old-versions.md)
 - [Of five controllers, a wait of 0.8 s stands in for a proof](five-controllers-wait-for-a-proof.md)
 - [Batches stay missing although their sector can be read again](readable-again-sector-stays-a-gap.md)
 - [Under restored controllers, replicas that had been released lead, and use offsets again](records-committed-on-two-branches.md)
-- [What a broker writes on waking from a suspension expires early, if it dies before a controller answers it](suspended-broker-dies-unheard.md)
 - [Damage to the last writes before a power loss lets an only replica use their offsets again](damage-after-a-power-loss-reuses-an-offset.md)
 - [A reader sees the rest of a committed transaction of which a batch was given up](given-up-batch-tears-a-transaction.md)
 - [One record without a key gets its whole batch called invalid](good-records-called-invalid.md)

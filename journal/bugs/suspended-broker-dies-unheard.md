@@ -1,15 +1,17 @@
-# What a broker writes on waking from a suspension expires early, if it dies before a controller answers it
+# What a broker wrote on waking from a suspension expired early, if it died before a controller answered it
 
-Open. Lost data. What is left of [the review's faults 5](suspended-broker-stamps-early.md).
+Fixed. Lost data. What was left of [the review's faults 5](suspended-broker-stamps-early.md).
 
-**How it shows.** A broker's monotonic clock stands still for 15 s, and no other replica takes over its partition. It wakes, takes a write, and is killed before
-its next heartbeat is answered. That write expires 15 s early, unless its producer's own timestamp keeps it.
+**How it showed.** A broker's monotonic clock stood still for 15 s, and no other replica took over its partition. It woke, took a write, and was killed before
+its next heartbeat was answered. That write expired 15 s early, unless its producer's own timestamp kept it.
 
-**Cause.** The broker learns what its clock has missed only from a controller's answer.
+**Cause.** The broker learns what its clock has missed only from a controller's answer. Its disks are the same as if it had written first and been down for 15 s.
 
-**Why it is open.** The disks, and all that the controllers have heard, are the same as if it had written first and been down for 15 s. To treat every crash as
-such a suspension would delay all expiry by every broker's downtime. To ask a controller before each write would stop writes while there is none. Neither was built.
+**Fix.** The two cases are not told apart. Each heartbeat says up to when a controller has confirmed the broker's time. When a partition changes its leader, the controller
+records a *leader gap* in the partition: from the old leader's confirmed time until the new one has taken over. A stamp within a gap counts from the gap's end.
+A partition keeps three gaps, and merges those of like length, so a long absence delays only what was written just before it, in the partitions that were offline.
 
-**Tests.** `what_a_leader_writes_on_waking_is_kept_even_if_it_dies_before_a_controller_answers` is expected to fail.
+**Cost.** What was written in the last moments of a leader expires later by the time without a leader, and 1.2 s more. Once gaps are merged, so may what lies between them.
+Each partition's metadata grows by up to 60 bytes. It needs feature level 3.
 
-**Review.** No small cure was found. To count from the restart instead would keep the records of a broker that restarts often for ever.
+**Tests.** `what_a_leader_writes_on_waking_is_kept_even_if_it_dies_before_a_controller_answers` was an expected failure, and passes unchanged.

@@ -7,7 +7,7 @@ Fixed. Lost data. The review's faults 5.
 **Cause.** A broker carries the time for its stamps forward on its monotonic clock, which had stood still.
 
 **Fix.** The controller's next answer shows the broker how much it missed. From then on it counts every earlier stamp as that much later, and tells the controller,
-which stores that and tells the other brokers. [One case remains](../uptime.md#what-it-cannot-do) that no broker can tell from a crash.
+which stores that and tells the other brokers. If it dies first, [a leader gap](suspended-broker-dies-unheard.md) covers its stamps.
 
 **Cost.** After a suspension, all that was written before expires late by the longest suspension so far. At level 2 the controller keeps this only in memory, and
 the broker repeats it for as long as it runs.

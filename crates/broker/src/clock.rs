@@ -52,7 +52,9 @@ impl Clock {
 
     pub fn reading(&self, boot: Nonce) -> ClockReading {
         let Now { wall, instant: taken_at } = self.outside;
-        ClockReading { wall, boot, taken_at, suspension: self.cluster_time.own_suspension() }
+        let (suspension, confirmed) =
+            (self.cluster_time.own_suspension(), self.cluster_time.confirmed());
+        ClockReading { wall, boot, taken_at, suspension, confirmed }
     }
 
     pub fn hear(&mut self, reply: TimeReply) {

@@ -7,7 +7,7 @@
 //!
 //! Only a monotonic clock that stands still, as on a suspended machine, makes stamps early. The next
 //! reply shows that. From then on this broker, and through the controller every other, counts
-//! earlier stamps as that much later.
+//! earlier stamps as that much later. If it dies first, its partitions' leader gaps cover them.
 
 use std::time::Duration;
 
@@ -29,6 +29,8 @@ pub struct ClusterTime {
     earliest: Option<Timestamp>,
     latest: Option<Bound>,
     least_stamp: Timestamp,
+    /// The cluster time in the last reply.
+    confirmed: Option<Timestamp>,
     /// The last reply was from a controller of feature level 2, whose time follows the wall clocks.
     may_leap: bool,
     adjustments: AgeAdjustments,
@@ -59,6 +61,10 @@ impl ClusterTime {
         self.own_suspension
     }
 
+    pub fn confirmed(&self) -> Option<Timestamp> {
+        self.confirmed
+    }
+
     /// Takes the controller's reply to a clock reading that this process sent. `awake` is the same
     /// moment as `now`, on the clock that stops while the broker is paused.
     pub fn hear(&mut self, reply: TimeReply, now: Instant, awake: Instant) {
@@ -82,7 +88,7 @@ impl ClusterTime {
 
     fn follow(&mut self, uptime: Uptime, now: Instant) {
         (self.earliest, self.adjustments) = (Some(uptime.earliest), uptime.adjustments);
-        self.least_stamp = uptime.least_stamp;
+        (self.least_stamp, self.confirmed) = (uptime.least_stamp, Some(uptime.current));
         let told = Bound { time: uptime.current, at: self.asked_at };
         let Some(own) = self.latest.filter(|_| !self.may_leap).map(|it| it.carried_to(now)) else {
             return self.latest = Some(told);
@@ -115,6 +121,7 @@ impl ClusterTime {
             earliest: self.earliest.unwrap_or(Timestamp::MIN) - MARGIN,
             latest: latest.max(self.least_stamp),
             adjustments: AgeAdjustments { suspension, ..self.adjustments },
+            leader_gaps: Default::default(),
             wall: if believable.contains(&outside.wall) { outside.wall } else { agreed },
             earliest_wall: self.wall.map_or(Timestamp::MIN, |(it, _)| it.carried_to(awake)),
         }

@@ -42,6 +42,7 @@ pub fn partition() -> Partition {
         written_off: None,
         evidence: Default::default(),
         skips: Vec::new(),
+        leader_gaps: Default::default(),
         moving: None,
     }
 }

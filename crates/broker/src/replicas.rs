@@ -8,7 +8,7 @@
 
 use hawser_model::metadata::Partition;
 use hawser_model::{
-    Instant, LeaderEpoch, Map, NodeId, Nonce, Offset, PartitionId, ReplicaId, Retention,
+    Instant, LeaderEpoch, LeaderGaps, Map, NodeId, Nonce, Offset, PartitionId, ReplicaId, Retention,
 };
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::fetch::Bounds;
@@ -28,6 +28,7 @@ pub struct Hosted {
     pub bytes: u64,
     pub compacting: Compacting,
     pub retention: Option<Retention>,
+    pub leader_gaps: LeaderGaps,
     /// The log's bounds and committed weight when the replica was last settled. A change wakes the
     /// waiting fetches, and is charged to the tail budget.
     pub settled_bounds: Bounds,
@@ -80,6 +81,7 @@ impl Hosted {
             bytes,
             compacting: Compacting::default(),
             retention: None,
+            leader_gaps: LeaderGaps::default(),
             settled_bounds: replica.log.bounds(),
             settled_weight: weight,
             is_scanning: false,

@@ -3,7 +3,7 @@
 
 use hawser_access::{Operation, Resource, Rights};
 use hawser_model::metadata::{self, Cluster, Partition, Topic};
-use hawser_model::{Instant, LeaderEpoch, NodeId, PartitionId};
+use hawser_model::{ClusterNow, Instant, LeaderEpoch, NodeId, PartitionId};
 use hawser_protocol::kafka::{ErrorCode, LeaderHint, TopicRef};
 
 use crate::clock::Clock;
@@ -35,6 +35,12 @@ impl Named<'_> {
 }
 
 impl View {
+    /// The time by which to judge the age of what was stamped in a partition.
+    pub fn cluster_now_in(&self, id: PartitionId) -> ClusterNow {
+        let now = self.clock.cluster_now();
+        self.cluster.partition(id).map_or(now, |partition| now.across(&partition.leader_gaps))
+    }
+
     pub fn now(&self) -> Instant {
         self.clock.now()
     }

@@ -11,7 +11,7 @@ const SHORTEST_TIMEOUT: Duration = Duration::from_millis(20);
 const MOST_METADATA_BYTES: usize = 900 << 20;
 /// The most that a topic with the longest name takes in the metadata, and a partition's only replica.
 const BYTES_PER_TOPIC: usize = 400;
-const BYTES_PER_REPLICA: usize = 100;
+const BYTES_PER_REPLICA: usize = 160;
 
 #[derive(Clone, Debug)]
 pub struct Settings {

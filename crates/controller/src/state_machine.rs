@@ -16,6 +16,7 @@
 mod access;
 mod balance;
 mod brokers;
+mod confirmed_times;
 mod controllers;
 mod disks;
 mod drain;
@@ -115,6 +116,7 @@ impl StateMachine {
         metadata_log_id: MetadataLogId,
     ) -> Self {
         pending.take_over(image);
+        *pending.confirmed_times_mut() = clocks.inherited_confirmations();
         let now = pending.now();
         if image.cluster.metadata_log_id().is_none() {
             pending.record(Record::Genesis(metadata_log_id));
@@ -150,7 +152,7 @@ impl StateMachine {
 
     /// Begins a step. Unlike every other time here, `now` includes the controller's pauses.
     pub fn read_clocks(&mut self, now: Now) {
-        self.clocks.read_clocks(&self.pending, now);
+        self.clocks.read_clocks(&mut self.pending, now);
     }
 
     pub fn tell_time(
@@ -181,6 +183,10 @@ impl StateMachine {
         self.progress.take_passed_over(id, &heartbeat.passed_over);
         if !self.sessions.was_sent_since_takeover(heartbeat) {
             return;
+        }
+        // This broker has seen our term, and so takes no time from an earlier controller.
+        if let Some(time) = heartbeat.clock.confirmed {
+            pending.confirmed_times_mut().confirm(id, time);
         }
         self.disks.follow(pending, id, heartbeat);
         self.sessions.follow_state(pending, id, heartbeat.stopping);

@@ -40,6 +40,8 @@ pub struct SteadyTime {
     last_dated: Option<Dated>,
     /// The same, as it was before an outage that has not been confirmed.
     before_outage: Option<Dated>,
+    /// Every running broker is known to have had the right cluster time up to this.
+    pub confirmed: Option<Timestamp>,
 }
 
 /// One moment, by the cluster time and by the wall clocks.
@@ -61,6 +63,12 @@ pub struct Timekeeper {
     paused_at: Option<Timestamp>,
 }
 
+impl SteadyTime {
+    pub fn with_confirmed(self, confirmed: Option<Timestamp>) -> Self {
+        Self { confirmed, ..self }
+    }
+}
+
 impl Timekeeper {
     pub fn new(mut inherited: SteadyTime, now: Now) -> Self {
         let least_stamp = inherited.time + REACH;
@@ -75,6 +83,10 @@ impl Timekeeper {
             resumed_at: Some(current.time),
             paused_at: None,
         }
+    }
+
+    pub fn current(&self) -> SteadyTime {
+        self.current
     }
 
     /// Begins a step. Returns false if it follows a long pause.
@@ -157,6 +169,7 @@ hawser_format::schema! {
     struct SteadyTime {
         0 time: Timestamp, 1 agreeing_clocks: usize, 2 adjustments: AgeAdjustments [since 3],
         3 last_dated: Option<Dated> [since 3], 4 before_outage: Option<Dated> [since 3],
+        5 confirmed: Option<Timestamp> [since 3],
     }
     struct Dated { 0 time: Timestamp, 1 wall: Timestamp }
 }

@@ -7,10 +7,12 @@
 //! # Invariant
 //!
 //! [`ClusterNow::age_of`] a stamp is no more than the time that has truly passed since that stamp
-//! was [`ClusterNow::latest`] on any broker.
+//! was [`ClusterNow::latest`] on any broker, provided that a partition's stamps are judged
+//! [with its leader gaps](ClusterNow::across).
 
 use std::time::Duration;
 
+use crate::leader_gaps::{LeaderGap, LeaderGaps, MOST_LEADER_GAPS};
 use crate::time::{Instant, Timestamp};
 
 /// A broker's view of the time.
@@ -23,6 +25,8 @@ pub struct ClusterNow {
     /// An upper bound on the cluster time. Whatever will expire is stamped with it.
     pub latest: Timestamp,
     pub adjustments: AgeAdjustments,
+    /// Those of the partition whose stamps are being judged.
+    pub leader_gaps: [LeaderGap; MOST_LEADER_GAPS],
     /// The date, for the timestamps that clients see. Nothing expires by it.
     pub wall: Timestamp,
     /// The date that most nodes' clocks have reached. A record is kept until it is old by this too.
@@ -50,15 +54,22 @@ pub struct Interruption {
 impl ClusterNow {
     /// A cluster time that is known exactly, and equals the date.
     pub fn exactly(instant: Instant, time: Timestamp) -> Self {
-        let adjustments = AgeAdjustments::default();
-        Self { instant, earliest: time, latest: time, adjustments, wall: time, earliest_wall: time }
+        let (earliest, latest, wall, earliest_wall) = (time, time, time, time);
+        Self { instant, earliest, latest, wall, earliest_wall, ..Self::default() }
+    }
+
+    /// The time by which to judge the stamps in a partition that has these gaps.
+    pub fn across(self, gaps: &LeaderGaps) -> Self {
+        Self { leader_gaps: gaps.to_array(), ..self }
     }
 
     /// How much time has certainly passed since something was stamped.
     pub fn age_of(self, stamp: Timestamp) -> Duration {
         let AgeAdjustments { began_at, suspension, outage } = self.adjustments;
+        let unconfirmed = self.leader_gaps.map(|gap| gap.postpone(stamp));
         let stamp = stamp.max(began_at);
         let stamp = stamp.max((stamp + suspension.length).min(suspension.stamps_before));
+        let stamp = unconfirmed.into_iter().fold(stamp, Timestamp::max);
         let added = if stamp < outage.stamps_before { outage.length } else { Duration::ZERO };
         (self.earliest - stamp).saturating_add(added)
     }

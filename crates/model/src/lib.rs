@@ -4,6 +4,7 @@ mod cluster_time;
 mod compaction;
 mod epoch;
 mod id;
+mod leader_gaps;
 pub mod metadata;
 mod offset;
 mod producer;
@@ -17,6 +18,7 @@ pub use compaction::CompactionMarks;
 pub use epoch::{BrokerEpoch, LeaderEpoch, LogPosition, PartitionEpoch};
 pub use hawser_format::{FeatureLevel, FeatureLevels};
 pub use id::{DiskId, MetadataLogId, NodeId, Nonce, PartitionId, ReplicaId, TopicId};
+pub use leader_gaps::{LeaderGap, LeaderGaps};
 pub use offset::Offset;
 pub use producer::{
     ProducerEpoch, ProducerId, ProducerIdentity, Recreation, Sequence, TransactionSerial,

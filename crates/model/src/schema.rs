@@ -14,6 +14,7 @@ use crate::cluster_time::{AgeAdjustments, Interruption};
 use crate::compaction::CompactionMarks;
 use crate::epoch::{BrokerEpoch, LeaderEpoch, LogPosition, PartitionEpoch};
 use crate::id::{DiskId, MetadataLogId, NodeId, Nonce, PartitionId, ReplicaId, TopicId};
+use crate::leader_gaps::{LeaderGap, LeaderGaps};
 use crate::metadata::*;
 use crate::offset::Offset;
 use crate::producer::{ProducerEpoch, ProducerId, ProducerIdentity, Recreation};
@@ -108,7 +109,10 @@ schema! {
         3 replicas: Vec<Replica>, 4 min_isr: u8, 5 known_committed: LogPosition, 6 start: LogStart,
         7 written_off: Option<Box<WriteOff>>, 8 moving: Option<Box<Move>>,
         9 evidence: Evidence [since 3], 10 skips: Vec<OffsetSkip> [since 3],
+        20 leader_gaps: LeaderGaps [since 3],
     }
+    struct LeaderGaps { 0 gaps: Vec<LeaderGap> }
+    struct LeaderGap { 0 from: Timestamp, 1 until: Timestamp, 2 longest: Option<Duration> }
     struct Evidence { 0 commit_bounds: Vec<CommitBound>, 1 damaged_ends: Vec<ReplicaId> }
     struct CommitBound { 0 holder: ReplicaId, 1 last: LogPosition }
     struct OffsetSkip { 0 epoch: LeaderEpoch, 1 from: LogPosition, 2 to: Offset, 3 is_written_off: bool }

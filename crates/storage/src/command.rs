@@ -16,7 +16,8 @@ use bytes::Bytes;
 use hawser_format::FeatureLevel;
 use hawser_model::metadata::Witness;
 use hawser_model::{
-    BrokerEpoch, ClusterNow, LeaderEpoch, Offset, PartitionId, ReplicaId, Retention, Timestamp,
+    BrokerEpoch, ClusterNow, LeaderEpoch, LeaderGaps, Offset, PartitionId, ReplicaId, Retention,
+    Timestamp,
 };
 use hawser_model::{Compaction, CompactionMarks, ProducerId};
 use hawser_protocol::batch::{Batch, BatchHeader};
@@ -63,6 +64,9 @@ pub enum Command {
     /// Gives the cluster's feature level, at which all later writes are stored. The disk remembers
     /// it, and ignores a lower one.
     SetLevel(FeatureLevel),
+    /// Says which of a replica's stamps may be too early. It is not remembered across a restart,
+    /// and must be given before [`Command::Retain`].
+    SetLeaderGaps { replica_id: ReplicaId, gaps: LeaderGaps },
     /// Sets a replica's retention settings, which are not remembered across a restart. Until this
     /// is given, none of the replica's records expire.
     Retain {
@@ -250,6 +254,7 @@ pub enum Completion {
         replica_id: ReplicaId,
         before: Offset,
         retention: Retention,
+        leader_gaps: LeaderGaps,
     },
     /// Under `compaction` it would be worth compacting up to this offset. It is repeated like
     /// `Expired`.

@@ -75,7 +75,7 @@ impl Disk {
             | Command::ReadPage { .. }
             | Command::FindTime { .. } => Some(WorkQueue::Reads),
             Command::Fill { .. } | Command::Compact { .. } => Some(WorkQueue::Maintenance),
-            Command::SetTime(_) | Command::Retain { .. } => None,
+            Command::SetTime(_) | Command::SetLeaderGaps { .. } | Command::Retain { .. } => None,
         };
         if !self.has_failed.load(Ordering::Acquire) {
             self.inbox.lock().push(command);

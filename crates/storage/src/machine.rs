@@ -80,6 +80,9 @@ impl Machine {
             }
             Command::SetLevel(level) => self.commits.raise_to(level),
             Command::SetTime(time) => self.maintenance.retainer.set_time(time),
+            Command::SetLeaderGaps { replica_id, gaps } => {
+                self.maintenance.retainer.set_leader_gaps(replica_id, gaps)
+            }
             Command::Retain { replica_id, retention, compaction } => {
                 self.catalog.policies.insert(replica_id, Policy { retention, compaction });
                 self.maintenance.retainer.note_new_policy(replica_id);
@@ -104,6 +107,7 @@ impl Machine {
         }
         if let Change::Delete { replica_id } = change {
             self.catalog.policies.remove(replica_id);
+            self.maintenance.retainer.forget(*replica_id);
         }
     }
 

@@ -195,10 +195,11 @@ impl<M: Kind> Shard<M> {
     ) -> T {
         let leading = self.leading(host.replicas).filter(|_| self.is_loaded);
         let mut end = leading.expect("only a loaded shard runs, and only while it leads").log.end();
+        let partition = partition_at::<M>(env.view, self.id.index).expect("it leads the partition");
         let (view, replica_id, mut out) = (env.view, self.id.replica_id, Output::default());
         let broker_epoch = env.controller.broker_epoch().expect("only a registered broker leads");
         let mut context = Context {
-            now: view.clock.cluster_now(),
+            now: view.clock.cluster_now().across(&partition.leader_gaps),
             epoch: self.id.epoch,
             settings: &view.config.settings.coordinator,
             cluster: &view.cluster,

@@ -121,6 +121,11 @@ impl ReplicaManager {
                 0,
             )
         });
+        if hosted.leader_gaps != partition.leader_gaps {
+            let gaps = partition.leader_gaps.clone();
+            hosted.leader_gaps = gaps.clone();
+            self.disks.command(hosted.slot, Command::SetLeaderGaps { replica_id, gaps });
+        }
         let retention = topic.settings.effective_retention();
         let compaction = topic.settings.effective_compaction();
         if (hosted.retention, hosted.compacting.settings) != (Some(retention), compaction) {

@@ -79,7 +79,13 @@ impl ReplicaManager {
                     log.save_soon();
                 }
             }
-            Completion::Expired { replica_id, before, retention } => {
+            // The disk judged it before it had heard of the last change of leader.
+            Completion::Expired { replica_id, ref leader_gaps, .. }
+                if self
+                    .replicas
+                    .get(replica_id)
+                    .is_some_and(|it| it.leader_gaps != *leader_gaps) => {}
+            Completion::Expired { replica_id, before, retention, .. } => {
                 let reason = DeletionReason::Retention(retention);
                 self.propose_log_start(env, replica_id, before, reason, Waiter::Nobody);
             }

@@ -60,7 +60,8 @@ impl ReplicaManager {
     }
 
     fn settle(&mut self, env: &mut Env, hosted: &mut Hosted) {
-        let (replica_id, now) = (hosted.replica.id, env.view.clock.cluster_now());
+        let (replica_id, now) =
+            (hosted.replica.id, env.view.cluster_now_in(hosted.replica.partition));
         let mut needs_watching = !hosted.waits.is_empty();
         if let Some(order) = hosted.compacting.settle(&mut hosted.replica, env.out, now) {
             self.disks.command(hosted.slot, order);

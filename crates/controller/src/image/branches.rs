@@ -193,6 +193,7 @@ mod tests {
             moving: None,
             evidence: Default::default(),
             skips: Vec::new(),
+            leader_gaps: Default::default(),
         };
         Record::Partition(SCANS, partition)
     }

@@ -99,6 +99,8 @@ impl Sessions {
         });
         pending.review_broker(id);
         self.contacts.insert(id, new_contact(pending));
+        let times = pending.confirmed_times_mut();
+        times.confirm(id, times.now);
         Admission::Accepted
     }
 

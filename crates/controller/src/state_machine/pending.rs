@@ -21,6 +21,7 @@ use hawser_protocol::peer::admin::Place;
 use hawser_protocol::peer::control::Candidate;
 use hawser_storage::fs::Space;
 
+use super::confirmed_times::ConfirmedTimes;
 use super::index::{Index, Size, is_displaced, place};
 use super::racks::{Racks, most_in_one_rack};
 use super::reporter::{ChangeCounts, ChangeKind, EventReporter, EventText};
@@ -28,6 +29,7 @@ use crate::Settings;
 use crate::image::{Decisions, MetadataImage};
 use crate::notes::{Note, Notes};
 use crate::rules::{self, Environment, Health, Report};
+use crate::timekeeper::FULL_NOTES_SINCE;
 
 pub struct PendingImage {
     settings: Settings,
@@ -46,6 +48,7 @@ pub struct PendingImage {
     displaced: BTreeMap<PartitionId, Instant>,
     /// Each disk's total and free space, as last reported.
     spaces: Map<Place, Space>,
+    confirmed_times: ConfirmedTimes,
 }
 
 /// An election in progress: the state of an offline partition during one leader epoch.
@@ -82,6 +85,7 @@ impl PendingImage {
             elections: BTreeMap::new(),
             displaced: BTreeMap::new(),
             spaces: Map::default(),
+            confirmed_times: ConfirmedTimes::default(),
         };
         for (id, partition) in image.cluster.partitions() {
             pending.index.replace(id, None, Some(partition));
@@ -248,6 +252,14 @@ impl PendingImage {
         self.elections.get_mut(&id)
     }
 
+    pub fn confirmed_times(&self) -> &ConfirmedTimes {
+        &self.confirmed_times
+    }
+
+    pub fn confirmed_times_mut(&mut self) -> &mut ConfirmedTimes {
+        &mut self.confirmed_times
+    }
+
     pub fn set_space(&mut self, place: Place, space: Space) {
         self.spaces.insert(place, space);
     }
@@ -366,6 +378,9 @@ impl PendingImage {
         let mut new = old.clone();
         edit(&mut new, &view);
         self.settle(id, &mut new);
+        if self.cluster.feature_level() >= FULL_NOTES_SINCE {
+            self.confirmed_times.note_gap(old, &mut new, self.settings.broker_session_timeout);
+        }
         if new != *old {
             new.version = old.version.next();
             self.record(Record::Partition(id, new));

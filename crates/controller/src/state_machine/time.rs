@@ -7,6 +7,7 @@ use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::admin::{ClockStatus, Plan};
 use hawser_protocol::peer::control::{ClockReading, TimeReply, Uptime};
 
+use super::confirmed_times::ConfirmedTimes;
 use super::outcome::{Outcome, reject, remark};
 use super::pending::PendingImage;
 use super::reporter::EventText;
@@ -35,11 +36,17 @@ impl Clocks {
         ClockStatus { wrong_clocks: self.wall_clocks.wrong().to_vec(), leap_ms }
     }
 
-    pub fn read_clocks(&mut self, pending: &PendingImage, now: Now) {
+    pub fn inherited_confirmations(&self) -> ConfirmedTimes {
+        let SteadyTime { time, confirmed, .. } = self.timekeeper.current();
+        ConfirmedTimes::new(time, confirmed)
+    }
+
+    pub fn read_clocks(&mut self, pending: &mut PendingImage, now: Now) {
         self.now = now;
         if !self.timekeeper.advance(now.instant) {
             self.wall_clocks = WallClocks::default();
         }
+        pending.confirmed_times_mut().now = self.timekeeper.current().time;
         self.review_clocks(pending);
     }
 
@@ -79,7 +86,9 @@ impl Clocks {
         let (last, level) = (pending.notes().steady_time(), pending.cluster().feature_level());
         // One at a time, or they would pile up on a slow disk.
         if let Some(next) = self.timekeeper.next_note(last, level).filter(|_| last == committed) {
-            pending.note(Note::Time(next));
+            let confirmed = pending.confirmed_times().earliest(pending.cluster());
+            let confirmed = confirmed.filter(|_| level >= FULL_NOTES_SINCE);
+            pending.note(Note::Time(next.with_confirmed(confirmed)));
         }
         let status = self.status();
         if !is_same_trouble(&status, &self.reported_clocks) {

@@ -326,6 +326,7 @@ fn empty_partition(first_replica: ReplicaId, places: &[Place]) -> Partition {
         written_off: None,
         evidence: Default::default(),
         skips: Vec::new(),
+        leader_gaps: Default::default(),
         moving: None,
     }
 }

@@ -54,6 +54,7 @@ impl<M: Machine> Stage<M> {
             moving: None,
             evidence: Default::default(),
             skips: Vec::new(),
+            leader_gaps: Default::default(),
         };
         self.cluster.apply(&Record::Topic { id, name: name.into(), settings });
         for index in 0..partitions {

@@ -13,7 +13,9 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use super::{Evidence, OffsetSkip};
-use crate::{DiskId, LeaderEpoch, LogPosition, NodeId, Offset, PartitionEpoch, ReplicaId};
+use crate::{
+    DiskId, LeaderEpoch, LeaderGaps, LogPosition, NodeId, Offset, PartitionEpoch, ReplicaId,
+};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Partition {
@@ -41,6 +43,8 @@ pub struct Partition {
     /// The offsets that elections have skipped, in ascending order. A leader whose log ends before
     /// the last of these fills it before it appends anything else.
     pub skips: Vec<OffsetSkip>,
+    /// The stamps that former leaders may have made too early.
+    pub leader_gaps: LeaderGaps,
 }
 
 /// Records before `offset` are deleted, if they were written in `epoch` or earlier. The epoch

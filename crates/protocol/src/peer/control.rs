@@ -110,6 +110,8 @@ pub struct ClockReading {
     pub taken_at: Instant,
     /// The stamps that this process may have made too early, because its monotonic clock stood still.
     pub suspension: Interruption,
+    /// The cluster time in the last reply that it took. It cannot vouch for later stamps.
+    pub confirmed: Option<Timestamp>,
 }
 
 /// The time as the active controller saw it when `asked` arrived.
@@ -361,6 +363,7 @@ hawser_format::schema! {
     struct ClockReading {
         0 wall: Timestamp, 1 boot: Nonce, 2 taken_at: Instant,
         3 suspension: Interruption [since 3, ignorable],
+        4 confirmed: Option<Timestamp> [since 3, ignorable],
     }
     struct TimeReply {
         0 asked: ClockReading, 1 earliest: Option<Timestamp>, 2 latest: Timestamp,

@@ -79,6 +79,7 @@ impl Trio {
             written_off: None,
             evidence: Default::default(),
             skips: Vec::new(),
+            leader_gaps: Default::default(),
             moving: None,
         };
         let create = |who| {

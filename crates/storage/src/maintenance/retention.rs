@@ -12,7 +12,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use hawser_model::{ClusterNow, Compaction, Offset, ReplicaId, Retention, Timestamp};
+use hawser_model::{ClusterNow, Compaction, LeaderGaps, Offset, ReplicaId, Retention, Timestamp};
 
 use crate::catalog::{Catalog, Log};
 use crate::command::Completion;
@@ -41,6 +41,7 @@ pub struct Retainer {
     written_by: BTreeMap<ReplicaId, (Part, Timestamp)>,
     /// Entries for `written_by` that await their time. The last one given may be older than they are.
     undated: BTreeMap<ReplicaId, Part>,
+    leader_gaps: BTreeMap<ReplicaId, LeaderGaps>,
     due_at: BTreeMap<ReplicaId, Timestamp>,
     due: BTreeSet<(Timestamp, ReplicaId)>,
     /// The replicas that have had a verdict on each of the last ticks, oldest first. These wait by
@@ -52,6 +53,15 @@ impl Retainer {
     /// Schedules a check of the replica for the next tick.
     pub fn note_new_policy(&mut self, replica_id: ReplicaId) {
         self.schedule(replica_id, AT_ONCE);
+    }
+
+    pub fn set_leader_gaps(&mut self, replica_id: ReplicaId, gaps: LeaderGaps) {
+        self.leader_gaps.insert(replica_id, gaps);
+        self.schedule(replica_id, AT_ONCE);
+    }
+
+    pub fn forget(&mut self, replica_id: ReplicaId) {
+        self.leader_gaps.remove(&replica_id);
     }
 
     pub fn set_time(&mut self, now: ClusterNow) {
@@ -113,12 +123,13 @@ impl Retainer {
             return Vec::new();
         };
         let written_by = self.written_by.get(&replica_id).copied();
-        let mut ages = Ages { now, written_by, has_met_the_future: false };
+        let gaps = self.leader_gaps.get(&replica_id).cloned().unwrap_or_default();
+        let mut ages = Ages { now: now.across(&gaps), written_by, has_met_the_future: false };
         let policy = catalog.policy(replica_id);
         let compaction = policy
             .compaction
             .map(|it| judge_compaction(replica_id, log, &it, policy.segment_age(), &mut ages));
-        let expiry = judge_expiry(replica_id, log, &policy.retention, &mut ages);
+        let expiry = judge_expiry(replica_id, log, &policy.retention, gaps, &mut ages);
         if ages.has_met_the_future && self.now.is_some() {
             let newest = log.history.extents(log.start..log.committed).map(|(_, it)| it.id).max();
             self.undated.insert(replica_id, Part { end: log.committed, newest });
@@ -179,6 +190,7 @@ fn judge_expiry(
     replica_id: ReplicaId,
     log: &Log,
     retention: &Retention,
+    leader_gaps: LeaderGaps,
     ages: &mut Ages,
 ) -> Verdict {
     let surplus_end = retention.bytes.map_or(log.start, |limit| surplus_end(log, limit));
@@ -203,7 +215,7 @@ fn judge_expiry(
     if before == log.start {
         return Verdict::Wait(kept_for);
     }
-    Verdict::Now(Completion::Expired { replica_id, before, retention: *retention })
+    Verdict::Now(Completion::Expired { replica_id, before, retention: *retention, leader_gaps })
 }
 
 /// The end of the segments that exceed `retention.bytes`. As in Kafka, at least `limit` bytes must

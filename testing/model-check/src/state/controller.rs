@@ -343,6 +343,7 @@ impl Metadata {
         let (epoch, from, is_written_off) = Default::default();
         let skip = OffsetSkip { epoch, from, to: self.skipped_to.unpack(), is_written_off };
         Partition {
+            leader_gaps: Default::default(),
             version: Default::default(),
             epoch: LeaderEpoch::new(self.epoch.into()),
             leader: self.leader.map(replica_id),

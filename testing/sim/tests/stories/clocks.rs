@@ -389,9 +389,7 @@ fn write_on_waking() -> (Sim, PartitionId, ObstacleId) {
     (sim, scans, silence)
 }
 
-// A known bug: journal/bugs/suspended-broker-dies-unheard.md
 #[test]
-#[should_panic(expected = "too soon")]
 fn what_a_leader_writes_on_waking_is_kept_even_if_it_dies_before_a_controller_answers() {
     let (mut sim, scans, silence) = write_on_waking();
     sim.kill(A, Crash);
@@ -451,9 +449,7 @@ fn what_is_stamped_by_a_deposed_controllers_time_is_kept_for_its_whole_retention
     expires_after(&mut sim, scans, seconds(19), seconds(6));
 }
 
-// A known bug: journal/bugs/deposed-controller-sets-stamps-back.md
 #[test]
-#[should_panic(expected = "too soon")]
 fn it_is_kept_even_if_its_leader_dies_before_the_active_controller_answers() {
     let (mut sim, scans) = write_by_a_deposed_controllers_time();
     sim.kill(A, Crash);

@@ -105,7 +105,7 @@ impl Broker {
             wall: super::at(now).wall,
             boot: run.boot,
             taken_at: now,
-            suspension: Default::default(),
+            ..Default::default()
         };
         let Some(broker_epoch) = self.broker_epoch() else {
             let address = Address { host: self.host.clone(), port: 1 };
