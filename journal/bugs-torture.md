@@ -75,9 +75,9 @@ Each of these first looked like a bug in the system.
 - Three flipped bits usually hit both of a disk's checkpoints, and then the broker rightly gives the
   disk up. One twin and both twins are now separate stories.
 - librdkafka's `send_offsets_to_transaction` can ignore its timeout and hang when the group's
-  coordinator dies (its issues 5456 and 5511). The worker abandons the call and takes a new epoch.
+  coordinator dies (its issues 5456 and 5511). The broker [now prevents that](bugs/dead-broker-leaves-metadata-at-once.md).
 - librdkafka reports `NOT_COORDINATOR` on an offset fetch to the application, and the member read
-  nothing more in that run. The worker subscribes again.
+  nothing more in that run. The broker [now makes it ask again](bugs/consumer-stalls-when-coordinator-moves.md).
 - Java's new consumer once threw "Cannot set a new position without a valid current position" just
   after a leader died. It checks its position, deserializes, and sets the position, while its other thread
   may invalidate that. With a slow deserializer and 600 changes of leader, six consumers threw it 48 times against
@@ -91,8 +91,7 @@ three partitions again. In 12 runs of 16 plain consumers, 8 got stuck. In each l
 thread fell silent for good just after it dropped a broker that had left the metadata with an
 `OffsetForLeaderEpoch` queued. Listing dead brokers for a while would avoid that, but would leave the request to
 time out, a minute by default, for every client. A later run under a debugger showed the two stacks of librdkafka's issue 5476:
-the main thread holds a partition's lock and wants the client's, and a broker's thread the reverse. The worker now replaces a consumer whose main thread has stopped,
-at the same offsets. A consumer that the brokers merely fail to serve still fails the run.
+the main thread holds a partition's lock and wants the client's, and a broker's thread the reverse. Dead brokers are now [listed under a live one's address](bugs/dead-broker-leaves-metadata-at-once.md).
 
 ## Where the harness had no teeth
 

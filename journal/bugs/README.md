@@ -84,9 +84,11 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [`hawser node --check` passed a node that could not start](check-passed-a-node-that-could-not-start.md)
 - [Two batches with one fingerprint crashed every broker](colliding-retry-kills-brokers.md)
 - [A replica that had every record was not elected](complete-replica-not-elected.md)
+- [A librdkafka consumer read nothing if its coordinator moved just after an assignment](consumer-stalls-when-coordinator-moves.md)
 - [`hawser controller add` with a broker's id cut that broker off, even after it was called off](controller-with-a-brokers-id.md)
 - [A copy of a disk displaced the original, and a mistyped path became a disk](copy-of-a-disk-displaced-it.md)
 - [A controller that the brokers could not reach took over, and stayed](cut-off-standby-stays.md)
+- [A broker's restart or death could hang librdkafka's transactions and consumers](dead-broker-leaves-metadata-at-once.md)
 - [A journal file of size zero crashed its broker at every start](empty-journal-file-crashed-the-broker.md)
 - [After a move of a compacted partition, consumers read nothing from it](fetch-stuck-in-removed-offsets.md)
 - [After a salvage a leader ignored one broker for good](follower-with-a-lower-epoch-is-ignored.md)
@@ -142,11 +144,9 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [On a saturated disk, checkpoints starve repairs and moves](checkpoints-starve-a-repair.md)
 - [Client ids escape a coordinator's memory budget](client-ids-escape-the-budget.md)
 - [Repeated changes of large configs grow a controller by gigabytes](config-changes-fill-controller.md)
-- [A librdkafka consumer reads nothing if its coordinator moved just after an assignment](consumer-stalls-when-coordinator-moves.md)
 - [Consumers that replay history almost stop a repair](consumers-starve-a-repair.md)
 - [One heartbeat converts a classic group into gigabytes](converting-a-group-takes-gigabytes.md)
 - [A leader that loses its links evicts both followers, and refuses writes](cut-off-leader-evicts-its-followers.md)
-- [A broker's restart or death can hang librdkafka's transactions and consumers](dead-broker-leaves-metadata-at-once.md)
 - [A dead group member stays while coordinators keep changing](dead-member-outlives-coordinator-changes.md)
 - [Many large DescribeConfigs hold up all writes](describing-configs-holds-up-writes.md)
 - [Two histories of the metadata that both changed topics cannot be joined](diverged-metadata.md)

@@ -1,14 +1,16 @@
-# A librdkafka consumer reads nothing if its coordinator moved just after an assignment
+# A librdkafka consumer read nothing if its coordinator moved just after an assignment
 
-Open. A stall. The review's K14.
+Fixed. A stall. The review's K14.
 
 **How it showed.** The group's coordinator was handed over between a consumer's assignment and its OffsetFetch. The consumer kept its partitions, and read none of them.
 
-**Cause.** We answered `NOT_COORDINATOR`, as Kafka does. librdkafka passes that on to the application, and does not ask again until its next assignment.
+**Cause.** We answered `NOT_COORDINATOR`, as Kafka does. librdkafka then looks for the coordinator, but does not ask for the offsets again until its next assignment.
 
-**Fix.** None yet. We tried closing the connection instead, if a member had used it. That is not enough: librdkafka 2.16 connects to the same broker again, and repeats
-the OffsetFetch there before any heartbeat has told it of the move. The former coordinator probably has to pass the request on to the new one.
+**Fix.** When OffsetFetch refuses a group because its coordinator is elsewhere, unavailable or loading, each partition that was asked for also says `UNSTABLE_OFFSET_COMMIT`.
+That is the one error after which librdkafka repeats the request. Other clients go by the group's error, which is unchanged. Closing the connection was tried first, and is not
+enough: librdkafka repeats the request at the same broker.
 
-**Cost.** None.
+**Cost.** Such an answer lists the partitions, where Kafka's lists none.
 
-**Tests.** `consumer_stalls_when_coordinator_moves_at_assignment` is expected to fail.
+**Tests.** `a_broker_that_is_not_the_coordinator_tells_librdkafka_to_ask_for_the_offsets_again` checks the answer; it was not run without the fix. The review's script, which failed before, passes.
+Torture's worker no longer subscribes again, and reports these errors as complaints.

@@ -1,11 +1,16 @@
-# A broker's restart or death can hang librdkafka's transactions and consumers
+# A broker's restart or death could hang librdkafka's transactions and consumers
 
-Open. A stall. The review's K17, R1 and clients 3.
+Fixed. A stall. The review's K17, R1 and clients 3.
 
-**How it showed.** On real processes, as the top of its script describes.
+**How it showed.** After a graceful restart of a group's coordinator, `send_offsets_to_transaction` never returned. After the deaths of a leader and its successor, some consumers deadlocked.
 
-**Cause.** A broker that is down leaves the Metadata answer at once, which sets off two faults in that client.
+**Cause.** A broker that was down left the Metadata answer at once. That sets off two faults in librdkafka, its issues 5476 and 5511.
 
-**Fix.** None has been tried yet.
+**Fix.** For 15 minutes, a broker that is down stays in the answers to librdkafka, under the address of the broker that answers. The client is recognised by the software name in its ApiVersions,
+also when that comes before a login. Other clients are told what they were told before, because they send some requests to one broker by its id.
 
-**Tests.** [`transaction_hangs_at_graceful_restart`](../../testing/known-bugs/scripts/transaction_hangs_at_graceful_restart.py) and [`librdkafka_deadlocks_when_two_leaders_die`](../../testing/known-bugs/scripts/librdkafka_deadlocks_when_two_leaders_die.py) are expected to fail.
+**Cost.** During those minutes librdkafka's admin client counts the broker as present, and may list the answering broker's groups twice. An application that sets a `client.software.name`
+which neither contains `rdkafka` nor begins with `confluent-kafka` is not protected.
+
+**Tests.** `only_librdkafka_is_told_of_a_dead_broker_under_a_live_ones_address_and_only_for_a_while` checks the answer; it was not run without the fix. The review's two scripts, which failed before, pass.
+Torture's worker no longer replaces a consumer or abandons a call.

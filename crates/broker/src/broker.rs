@@ -86,6 +86,7 @@ impl Broker {
             Event::Connected { connection, client, user } => {
                 self.requests.connect(connection, client, user, env.view.now());
             }
+            Event::Software { connection, name } => self.requests.note_software(connection, &name),
             Event::Request { id, request } => {
                 self.with_requests(|it, cx| it.serve(cx, id, request))
             }
@@ -298,7 +299,7 @@ impl Broker {
     fn act_on(&mut self, affected: Affected) {
         let Shared { view, out, controller } = &mut self.shared;
         if affected.metadata_answers {
-            self.requests.forget_metadata_responses();
+            self.requests.forget_metadata_responses(view);
         }
         if affected.controllers {
             controller.forget_referrals();

@@ -35,6 +35,11 @@ pub enum Event {
         client: IpAddr,
         user: User,
     },
+    /// The client named its software before it logged in, in an ApiVersions that the I/O layer answered.
+    Software {
+        connection: ConnectionId,
+        name: String,
+    },
     /// A connection's requests come in order, without waiting for earlier responses.
     Request {
         id: RequestId,

@@ -37,6 +37,7 @@ use self::admin::{delete_records, describe_cluster, describe_log_dirs};
 use crate::event::{ConnectionId, RequestId};
 use crate::metrics::{Counters, WaitingRequests};
 use crate::outbox::Outbox;
+use crate::view::View;
 use crate::waiter::{Outcome, RequestItem, SessionKey};
 use connections::{Connection, Connections};
 pub use context::Context;
@@ -68,6 +69,10 @@ impl Requests {
         self.producers.connect(connection);
     }
 
+    pub fn note_software(&mut self, connection: ConnectionId, software: &str) {
+        self.connections.note_software(connection, software);
+    }
+
     pub fn disconnect(&mut self, out: &mut Outbox, connection: ConnectionId) {
         self.connections.close(connection);
         self.producers.disconnect(connection);
@@ -86,6 +91,9 @@ impl Requests {
             for key in self.fetches.sessions_of(id.connection) {
                 self.answer_fetch(cx, key, false);
             }
+        }
+        if let RequestBody::ApiVersions(it) = &request.body {
+            self.note_software(id.connection, &it.client_software_name);
         }
         self.connections.note_use(id.connection, request.header.key);
         let reviewed = self.connections.review(id.connection, cx.view.cluster.access());
@@ -171,8 +179,8 @@ impl Requests {
         });
     }
 
-    pub fn forget_metadata_responses(&mut self) {
-        self.metadata.forget_responses();
+    pub fn forget_metadata_responses(&mut self, view: &View) {
+        self.metadata.forget_responses(view);
     }
 
     pub fn counters(&self) -> &Counters {
@@ -200,7 +208,9 @@ fn handle(
         Metadata(_) | FindCoordinator(_) if should_send_elsewhere(cx, sender) => {
             respond(Response::HangUp)
         }
-        Metadata(it) => metadata.handle(cx, rights, version, it).map(Waiting::Metadata),
+        Metadata(it) => {
+            metadata.handle(cx, rights, sender.is_librdkafka, version, it).map(Waiting::Metadata)
+        }
         FindCoordinator(it) => {
             find_coordinator::handle(cx, rights, version, it).map(Waiting::FindCoordinator)
         }

@@ -17,9 +17,6 @@ expected_failures! { expect_failure:
     one_broken_link_stops_a_coordinator
     cut_off_leader_evicts_both_followers
     broken_link_leaves_transactions_open
-    consumer_stalls_when_coordinator_moves_at_assignment
-    transaction_hangs_at_graceful_restart
-    librdkafka_deadlocks_when_two_leaders_die
     dead_member_outlives_coordinator_changes
     full_disk_stays_full_after_delete
     full_disk_keeps_deleted_tenth

@@ -15,7 +15,6 @@ import threading
 import time
 import traceback
 import zlib
-from concurrent import futures
 
 from confluent_kafka import (
     OFFSET_BEGINNING,
@@ -31,8 +30,6 @@ CODECS = ("none", "gzip", "snappy", "lz4", "zstd")
 HABITS = sys.argv[2].split(",")
 PRODUCERS, MEMBERS = 2, 2
 REQUEST_TIMEOUT_S = 2
-COORDINATOR_MOVED = (KafkaError.NOT_COORDINATOR, KafkaError.COORDINATOR_NOT_AVAILABLE)
-DEADLOCKED_AFTER_S = 10
 
 COMMON = {
     "bootstrap.servers": sys.argv[1],
@@ -142,7 +139,7 @@ class Clerk:
                 self.producer.commit_transaction(self.PATIENCE_S)
                 outcome = "committed"
             is_in_doubt = False
-        except (KafkaException, futures.TimeoutError) as error:
+        except KafkaException as error:
             print(transaction, "failed:", error, file=sys.stderr)
             is_in_doubt = True
         note("transaction_ended", transaction=transaction, outcome=outcome)
@@ -156,11 +153,7 @@ class Clerk:
                 self.send(self.producer, topic, self.writer, transaction)
         bookmark = [TopicPartition(LEDGER, 0, number)]
         group = self.group.consumer_group_metadata()
-        # This call can ignore its timeout and hang for good when the group's coordinator dies
-        # (librdkafka's issues 5456 and 5511), so it is left behind on a thread of its own.
-        call = self.producer.send_offsets_to_transaction
-        helper = futures.ThreadPoolExecutor(1)
-        helper.submit(call, bookmark, group, self.PATIENCE_S).result(self.PATIENCE_S + 1)
+        self.producer.send_offsets_to_transaction(bookmark, group, self.PATIENCE_S)
 
     def send(self, producer, topic, writer, transaction):
         tag = f"{writer}#{next(self.records)}"
@@ -226,75 +219,43 @@ def desert(name):
             return
 
 
-class Reader:
-    """A consumer that can tell when librdkafka's main thread has deadlocked.
-
-    Version 2.16 can, when a broker leaves the metadata with an OffsetForLeaderEpoch still queued
-    for it. That thread reports statistics on a timer, whatever the brokers do or fail to do, so
-    their absence blames the client alone.
-    """
-
-    def __init__(self, settings):
-        self.pulse = time.monotonic()
-        self.consumer = Consumer(settings | {"statistics.interval.ms": 500, "stats_cb": self.beat})
-
-    def beat(self, _):
-        self.pulse = time.monotonic()
-
-    def is_alive(self):
-        return time.monotonic() - self.pulse < DEADLOCKED_AFTER_S
-
-    def abandon(self):
-        print("librdkafka's main thread has stopped; replacing the consumer", file=sys.stderr)
-        threading.Thread(target=self.consumer.close, daemon=True).start()
-
-
 def read_alone(name, topic):
     note("reader", reader=name, team=name, topic=topic)
     settings = {"group.id": name, "enable.auto.commit": False, "auto.offset.reset": "error"}
-    reader = Reader(READING | settings)
-    positions = dict.fromkeys(range(count_partitions(reader.consumer, topic)), 0)
+    consumer = Consumer(READING | settings)
+    consumer.assign([TopicPartition(topic, it, 0) for it in range(count_partitions(consumer, topic))])
     while True:
-        reader.consumer.assign([TopicPartition(topic, *it) for it in positions.items()])
-        while reader.is_alive():
-            poll(name, reader.consumer, positions)
-        reader.abandon()
-        reader = Reader(READING | settings)
+        poll(name, consumer)
 
 
 def read_tables(name):
     """Reads each compacted partition from its start, over and over, and once more at the end."""
     settings = {"group.id": name, "enable.auto.commit": False, "auto.offset.reset": "error"}
     settings = READING | settings | {"enable.partition.eof": True, "fetch.wait.max.ms": 10}
-    reader, is_last = Reader(settings), False
-    counts = {topic: count_partitions(reader.consumer, topic) for topic in (LATEST, BALANCES)}
+    consumer, is_last = Consumer(settings), False
+    counts = {topic: count_partitions(consumer, topic) for topic in (LATEST, BALANCES)}
     while not is_last:
         is_last = stopping.is_set()
         for topic, count in counts.items():
             for index in range(count):
-                while (rows := read_table(name, reader, topic, index)) is None:
-                    reader.abandon()
-                    reader = Reader(settings)
-                stopping.wait(0.1 + rows / 1000)
-                reader.beat(None)
+                stopping.wait(0.1 + read_table(name, consumer, topic, index) / 1000)
 
 
-def read_table(name, reader, topic, index):
-    """Counts the rows, unless the consumer has deadlocked."""
-    reader.consumer.assign([TopicPartition(topic, index, OFFSET_BEGINNING)])
+def read_table(name, consumer, topic, index):
+    """Returns the number of rows."""
+    consumer.assign([TopicPartition(topic, index, OFFSET_BEGINNING)])
     rows = []
-    while reader.is_alive():
-        if (message := reader.consumer.poll(0.1)) is None:
+    while True:
+        if (message := consumer.poll(0.1)) is None:
             continue
         if not message.error():
             rows.append((message.offset(), tag_of(message), digest(message.value())))
         elif message.error().code() == KafkaError._PARTITION_EOF:
             note("table", reader=name, partition=f"{topic}/{index}", end=message.offset(), rows=rows)
-            reader.consumer.unassign()
+            consumer.unassign()
             return len(rows)
         else:
             note("complaint", client=name, error=str(message.error()))
-    return None
 
 
 def read_in_group(name, group):
@@ -311,30 +272,19 @@ def read_in_group(name, group):
         "session.timeout.ms": 6000,
         "heartbeat.interval.ms": 1000,
     }
-    reader = Reader(READING | settings)
+    consumer = Consumer(READING | settings)
+    consumer.subscribe([SCANS], on_assign=assigned)
     while True:
-        reader.consumer.subscribe([SCANS], on_assign=assigned)
-        while reader.is_alive() and poll(name, reader.consumer, {}):
-            pass
-        if reader.is_alive():
-            # librdkafka does not ask again for the offsets that it missed, until it is reassigned.
-            reader.consumer.unsubscribe()
-        else:
-            reader.abandon()
-            reader = Reader(READING | settings)
+        poll(name, consumer)
 
 
-def poll(name, consumer, positions):
-    """False if the group's coordinator had moved when it was asked for offsets."""
+def poll(name, consumer):
     message = consumer.poll(0.1)
     if message is None:
-        return True
+        return
     if message.error():
-        if message.error().code() in COORDINATOR_MOVED:
-            return False
         note("complaint", client=name, error=str(message.error()))
-        return True
-    positions[message.partition()] = message.offset() + 1
+        return
     note(
         "read",
         reader=name,
@@ -343,7 +293,6 @@ def poll(name, consumer, positions):
         record=tag_of(message),
         digest=digest(message.value()),
     )
-    return True
 
 
 def start(role, name, *arguments):

@@ -14,6 +14,7 @@ use hawser_model::metadata::{Access, AccessVersion};
 use hawser_model::{Instant, Map};
 use hawser_protocol::kafka::messages::ApiKey;
 
+use super::metadata::is_librdkafka;
 use crate::event::ConnectionId;
 
 #[derive(Default)]
@@ -26,6 +27,7 @@ pub struct Connection {
     pub client: IpAddr,
     pub user: User,
     pub source: Source,
+    pub is_librdkafka: bool,
     rights: Option<(AccessVersion, Rights)>,
 }
 
@@ -33,7 +35,15 @@ impl Connections {
     pub fn open(&mut self, id: ConnectionId, client: IpAddr, user: User, since: Instant) {
         let source =
             Source { connection: id.0, opened_at: since, is_bystander: false, is_only_try: false };
-        self.open.insert(id, Connection { client, user, source, rights: None });
+        self.open
+            .insert(id, Connection { client, user, source, is_librdkafka: false, rights: None });
+    }
+
+    /// Notes the name of the client's software, from its ApiVersions request.
+    pub fn note_software(&mut self, id: ConnectionId, software: &str) {
+        if let Some(connection) = self.open.get_mut(&id) {
+            connection.is_librdkafka |= is_librdkafka(software);
+        }
     }
 
     pub fn close(&mut self, id: ConnectionId) {

@@ -2,6 +2,7 @@
 
 mod cache;
 mod describe;
+mod stand_ins;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -16,6 +17,8 @@ use hawser_protocol::peer::admin::{Layout, NewTopic, Reply, Request};
 
 use self::cache::MetadataCache;
 use self::describe::{Question, describe, refusal};
+use self::stand_ins::StandIns;
+pub use self::stand_ins::is_librdkafka;
 use super::context::{Context, Progress, respond};
 use super::wire::text;
 use crate::clock::Every;
@@ -32,6 +35,7 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 #[derive(Default)]
 pub struct Responder {
     cache: MetadataCache,
+    stand_ins: StandIns,
     /// The number of partitions in the responses that wait for a topic to be created.
     awaited_partitions: usize,
     creation_warnings: Every,
@@ -43,11 +47,13 @@ pub struct AwaitingTopics {
     question: Question,
     names: Vec<String>,
     extras: Extras,
+    is_librdkafka: bool,
     partitions: usize,
 }
 
 impl Responder {
-    pub fn forget_responses(&mut self) {
+    pub fn forget_responses(&mut self, view: &View) {
+        self.stand_ins.review(view);
         self.cache = MetadataCache::default();
     }
 
@@ -55,6 +61,7 @@ impl Responder {
         &mut self,
         cx: &mut Context,
         rights: Rights,
+        is_librdkafka: bool,
         version: i16,
         request: MetadataRequest,
     ) -> Progress<AwaitingTopics> {
@@ -64,6 +71,7 @@ impl Responder {
         let (question, denied) =
             remove_denied(view, &rights, question(version, request.topics), may_create);
         let names = if may_create { missing_topics(view, &question) } else { Vec::new() };
+        let stand_ins = self.stand_ins.listed(is_librdkafka, view.now());
         let extras = Extras {
             rights,
             denied,
@@ -71,11 +79,11 @@ impl Responder {
             cluster_operations: request.include_cluster_authorized_operations,
         };
         if !names.is_empty() {
-            self.create(cx, question, names, extras)
+            self.create(cx, question, names, extras, is_librdkafka)
         } else if extras.are_none() {
-            respond(Response::Encoded(self.cache.answer(view, version, question)))
+            respond(Response::Encoded(self.cache.answer(view, version, question, stand_ins)))
         } else {
-            respond(extras.add_to(describe(view, &question, &BTreeMap::new())))
+            respond(extras.add_to(describe(view, &question, &stand_ins, &BTreeMap::new())))
         }
     }
 
@@ -85,6 +93,7 @@ impl Responder {
         question: Question,
         names: Vec<String>,
         extras: Extras,
+        is_librdkafka: bool,
     ) -> Progress<AwaitingTopics> {
         let topics = names.iter().map(|name| NewTopic {
             name: name.clone(),
@@ -97,7 +106,7 @@ impl Responder {
         let existing = question.iter().flatten().filter_map(|named| cx.view.find_topic(named).ok());
         let partitions = existing.map(|topic| topic.partitions.len()).sum();
         self.awaited_partitions += partitions;
-        cx.complete(AwaitingTopics { question, names, extras, partitions }, |it| {
+        cx.complete(AwaitingTopics { question, names, extras, is_librdkafka, partitions }, |it| {
             self.resume(cx.view, it, None)
         })
     }
@@ -124,7 +133,13 @@ impl Responder {
             let error = lasting.into_iter().find(|code| Some(code.code()) == refused);
             (name, error.unwrap_or(ErrorCode::LeaderNotAvailable))
         });
-        request.extras.add_to(describe(view, &request.question, &creation_errors.collect()))
+        let stand_ins = self.stand_ins.listed(request.is_librdkafka, view.now());
+        request.extras.add_to(describe(
+            view,
+            &request.question,
+            &stand_ins,
+            &creation_errors.collect(),
+        ))
     }
 }
 

@@ -72,10 +72,10 @@ impl OffsetFetch {
     fn into_response(self) -> OffsetFetchResponse {
         let groups = self.groups.into_iter().map(|(asked, read)| {
             read.unwrap_or_else(|code| {
-                // The oldest version has error codes only on its partitions.
-                let topics =
-                    asked.topics.iter().flatten().filter(|_| self.version < GROUP_ERROR_VERSION);
-                let topics = topics.map(|topic| answer(topic, |_| failed(code))).collect();
+                let each = partition_error(self.version, code);
+                let topics = asked.topics.iter().flatten();
+                let topics = topics.filter_map(|it| each.map(|code| answer(it, |_| failed(code))));
+                let topics = topics.collect();
                 Group::default()
                     .with_group_id(asked.group_id)
                     .with_error_code(code.code())
@@ -87,6 +87,21 @@ impl OffsetFetch {
             BATCH_VERSION.. => OffsetFetchResponse::default().with_groups(groups),
             _ => as_old_response(groups.remove(0)),
         }
+    }
+}
+
+/// What each partition says when its whole group is refused with `code`.
+fn partition_error(version: i16, code: ErrorCode) -> Option<ErrorCode> {
+    use ErrorCode::*;
+    match code {
+        // The oldest version has error codes only on its partitions.
+        _ if version < GROUP_ERROR_VERSION => Some(code),
+        // The group's error makes librdkafka look for the coordinator, but only this error on a
+        // partition makes it ask again. Without it, a consumer keeps its assignment and never reads.
+        NotCoordinator | CoordinatorNotAvailable | CoordinatorLoadInProgress => {
+            Some(UnstableOffsetCommit)
+        }
+        _ => None,
     }
 }
 

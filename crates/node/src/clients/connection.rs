@@ -45,8 +45,8 @@ impl Connection<'_> {
         match &self.clients.tls {
             Some(tls) => Box::pin(self.serve_securely(tls, stream)).await,
             None => {
-                let Some(user) = self.log_in(&mut &stream, None).await else { return };
-                self.converse(user, &stream, &stream).await;
+                let Some(login) = self.log_in(&mut &stream, None).await else { return };
+                self.converse(login, &stream, &stream).await;
             }
         }
     }
@@ -55,9 +55,9 @@ impl Connection<'_> {
         match tls.accept_client(stream).await {
             Ok(mut stream) => {
                 let certificate = tls::certificate_of(&stream);
-                let Some(user) = self.log_in(&mut stream, certificate).await else { return };
+                let Some(login) = self.log_in(&mut stream, certificate).await else { return };
                 let (input, output) = tokio::io::split(stream);
-                self.converse(user, input, output).await;
+                self.converse(login, input, output).await;
             }
             Err(error) if error.kind() == io::ErrorKind::InvalidData => {
                 self.clients.metrics.client_handshakes_failed.inc();
@@ -67,16 +67,18 @@ impl Connection<'_> {
         }
     }
 
-    /// `None` if the connection must close.
+    /// The user, and the software that it named while logging in. `None` if the connection must close.
     async fn log_in(
         &self,
         stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
         certificate: Option<Vec<u8>>,
-    ) -> Option<User> {
+    ) -> Option<(User, Option<String>)> {
         let Some(authenticator) = &self.clients.authenticator else {
-            return Some(User::anonymous());
+            return Some((User::anonymous(), None));
         };
-        let outcome = login::identify(stream, certificate, authenticator, self.client).await;
+        let mut software = None;
+        let outcome =
+            login::identify(stream, certificate, authenticator, self.client, &mut software).await;
         match &outcome {
             Ok(_) | Err(Failure::Closed(_) | Failure::Refused) => {}
             Err(failure) => {
@@ -84,12 +86,12 @@ impl Connection<'_> {
                 self.complain(failure);
             }
         }
-        outcome.ok()
+        Some((outcome.ok()?, software))
     }
 
     pub(super) async fn converse(
         &self,
-        user: User,
+        (user, software): (User, Option<String>),
         input: impl AsyncRead + Unpin,
         output: impl AsyncWrite + Unpin,
     ) {
@@ -102,6 +104,9 @@ impl Connection<'_> {
             client: self.client,
             user,
         });
+        if let Some(name) = software {
+            self.clients.events.send(Event::Software { connection: self.id, name });
+        }
         // In this order, a response that is ready is written before the reading half ends the
         // connection.
         tokio::select! {

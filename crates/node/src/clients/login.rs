@@ -43,16 +43,18 @@ pub enum Failure {
 }
 
 /// Finds out who the client is: by its certificate if it has shown one, or else by a SASL login.
+/// Sets `software` if the client names its software meanwhile.
 pub async fn identify(
     stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
     certificate: Option<Vec<u8>>,
     authenticator: &Arc<Authenticator>,
     client: IpAddr,
+    software: &mut Option<String>,
 ) -> Result<User, Failure> {
     if let Some(certificate) = certificate {
         return authenticator.certified(&certificate).ok_or(Failure::Nameless);
     }
-    let login = Login { stream, authenticator, client, is_bare: false };
+    let login = Login { stream, authenticator, client, software, is_bare: false };
     Box::pin(timeout(TIMEOUT, login.run())).await.unwrap_or(Err(Failure::TooSlow))
 }
 
@@ -60,6 +62,7 @@ struct Login<'a, S> {
     stream: &'a mut S,
     authenticator: &'a Arc<Authenticator>,
     client: IpAddr,
+    software: &'a mut Option<String>,
     /// After a SaslHandshake of version 0, messages have a length and no header.
     is_bare: bool,
 }
@@ -98,7 +101,8 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Login<'_, S> {
             let Request { header, body } = self.read_request().await?;
             let asked = match body {
                 RequestBody::SaslHandshake(asked) => asked,
-                RequestBody::ApiVersions(_) => {
+                RequestBody::ApiVersions(asked) => {
+                    *self.software = Some(asked.client_software_name.to_string());
                     self.respond(&header, api_versions(header.version)).await?;
                     continue;
                 }

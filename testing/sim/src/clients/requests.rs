@@ -154,5 +154,8 @@ pub fn offset_fetch(group: &StrBytes, target: &Target) -> OffsetFetchRequest {
 }
 
 pub fn offset_fetch_code(response: &OffsetFetchResponse) -> i16 {
-    response.topics.first().map_or(response.error_code, |topic| topic.partitions[0].error_code)
+    match response.topics.first() {
+        Some(topic) if response.error_code == 0 => topic.partitions[0].error_code,
+        _ => response.error_code,
+    }
 }

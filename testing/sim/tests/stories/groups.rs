@@ -7,8 +7,9 @@ use hawser_protocol::kafka::messages::offset_fetch_request::{
     OffsetFetchRequestGroup, OffsetFetchRequestTopics,
 };
 use hawser_protocol::kafka::messages::{
-    ConsumerGroupHeartbeatRequest, DeleteGroupsRequest, FindCoordinatorRequest, HeartbeatRequest,
-    JoinGroupRequest, OffsetCommitRequest, OffsetFetchRequest, SyncGroupRequest,
+    ApiVersionsRequest, ConsumerGroupHeartbeatRequest, DeleteGroupsRequest, FindCoordinatorRequest,
+    HeartbeatRequest, JoinGroupRequest, MetadataRequest, OffsetCommitRequest, OffsetFetchRequest,
+    SyncGroupRequest,
 };
 use hawser_protocol::peer::admin;
 use hawser_sim::agenda::micros;
@@ -383,4 +384,38 @@ fn a_broker_names_a_coordinator_that_does_not_answer_its_ping() {
     sim.lose(move |packet| packet.from == coordinator && packet.to == asked);
 
     assert_eq!(find_coordinator(&mut sim, asked), coordinator.to_wire());
+}
+
+#[test]
+fn a_broker_that_is_not_the_coordinator_tells_librdkafka_to_ask_for_the_offsets_again() {
+    let (mut sim, scans, offsets, _) = billing();
+    let other = brokers_of(&sim, offsets)[1];
+
+    let fetch = requests::offset_fetch(&GROUP, &sim.target(scans));
+    let response = sim.request(other, &fetch, 7).unwrap();
+
+    assert_eq!(response.error_code, ErrorCode::NotCoordinator.code());
+    let each = response.topics.iter().flat_map(|it| &it.partitions).map(|it| it.error_code);
+    assert!(each.eq([ErrorCode::UnstableOffsetCommit.code()]));
+}
+
+#[test]
+fn only_librdkafka_is_told_of_a_dead_broker_under_a_live_ones_address_and_only_for_a_while() {
+    let (mut sim, _, offsets, dead) = billing();
+    cut_off(&mut sim, dead);
+    let live = successor(&mut sim, offsets, dead);
+    let own = sim.cluster().broker(live).unwrap().kafka.clone();
+    let addresses = |sim: &mut Sim, software: &'static str| {
+        let connection = sim.open(live);
+        let hello = ApiVersionsRequest::default().with_client_software_name(software.into());
+        sim.request_on(&connection, &hello, 3).unwrap();
+        let brokers = sim.request_on(&connection, &MetadataRequest::default(), 9).unwrap().brokers;
+        let is_own = |host: &str, port| host == own.host && port == i32::from(own.port);
+        (brokers.len(), brokers.iter().filter(|it| is_own(&it.host, it.port)).count())
+    };
+
+    assert_eq!(addresses(&mut sim, "confluent-kafka-python"), (3, 2));
+    assert_eq!(addresses(&mut sim, "apache-kafka-java"), (2, 1));
+    sim.run_for(seconds(15 * 60));
+    assert_eq!(addresses(&mut sim, "librdkafka"), (2, 1));
 }

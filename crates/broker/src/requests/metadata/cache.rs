@@ -9,6 +9,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use hawser_model::NodeId;
 use hawser_protocol::kafka::Response;
 
 use super::describe::{Question, describe};
@@ -19,18 +20,24 @@ const MOST_ANSWERS: usize = 256;
 
 #[derive(Default)]
 pub struct MetadataCache {
-    /// Keyed by the request's version and topics.
-    answers: BTreeMap<(i16, Question), Bytes>,
+    /// Keyed by the request's version and topics, and the brokers that are listed although they are down.
+    answers: BTreeMap<(i16, Question, Vec<NodeId>), Bytes>,
     bytes: usize,
 }
 
 impl MetadataCache {
-    pub fn answer(&mut self, view: &View, version: i16, question: Question) -> Bytes {
-        let key = (version, question);
+    pub fn answer(
+        &mut self,
+        view: &View,
+        version: i16,
+        question: Question,
+        stand_ins: Vec<NodeId>,
+    ) -> Bytes {
+        let key = (version, question, stand_ins);
         if let Some(known) = self.answers.get(&key) {
             return known.clone();
         }
-        let response = Response::from(describe(view, &key.1, &BTreeMap::new()));
+        let response = Response::from(describe(view, &key.1, &key.2, &BTreeMap::new()));
         let answer = response.encode_body(version).expect("it sets no field that a version lacks");
         if self.bytes > MOST_BYTES || self.answers.len() >= MOST_ANSWERS {
             *self = Self::default();

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use hawser_model::NodeId;
 use hawser_model::metadata::{Cluster, DiskState, Partition, Replica, Topic};
 use hawser_protocol::kafka::messages::metadata_response::{
     MetadataResponseBroker, MetadataResponsePartition, MetadataResponseTopic,
@@ -15,10 +16,12 @@ use crate::view::View;
 /// The topics that a Metadata request asks for. `None` means all topics.
 pub type Question = Option<BTreeSet<TopicRef>>;
 
-/// `creation_errors` has the error for each topic that could not be auto-created.
+/// `creation_errors` has the error for each topic that could not be auto-created. The
+/// brokers in `stand_ins` are down, and are listed under this broker's address.
 pub fn describe(
     view: &View,
     question: &Question,
+    stand_ins: &[NodeId],
     creation_errors: &BTreeMap<String, ErrorCode>,
 ) -> MetadataResponse {
     let cluster = &view.cluster;
@@ -33,13 +36,15 @@ pub fn describe(
         Some(named) => named.iter().map(describe_named).collect(),
         None => cluster.topics().map(|topic| describe_topic(cluster, topic)).collect(),
     };
-    let brokers = cluster.brokers().filter(|it| it.is_up()).map(|it| {
-        MetadataResponseBroker::default()
-            .with_node_id(broker_id(it.id))
-            .with_host(text(&it.kafka.host))
-            .with_port(it.kafka.port.into())
-            .with_rack(it.rack.as_ref().map(text))
-    });
+    let brokers =
+        cluster.brokers().filter(|it| it.is_up() || stand_ins.contains(&it.id)).map(|it| {
+            let address = if it.is_up() { &it.kafka } else { &view.config.kafka };
+            MetadataResponseBroker::default()
+                .with_node_id(broker_id(it.id))
+                .with_host(text(&address.host))
+                .with_port(address.port.into())
+                .with_rack(it.rack.as_ref().map(text))
+        });
     MetadataResponse::default()
         .with_cluster_id(Some(text(&view.config.cluster)))
         // Any broker forwards admin requests to the controller, and the client can reach this one.

@@ -285,7 +285,7 @@ async fn a_slow_reader_that_keeps_reading_outlasts_one_that_has_stopped() {
                 clients: &clients,
                 pool_entry: None.into(),
             };
-            connection.converse(User::anonymous(), input, output).await;
+            connection.converse((User::anonymous(), None), input, output).await;
         });
         reader.write_all(&fetch()).await.unwrap();
         let (id, _) = rig.request().await;
