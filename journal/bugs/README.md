@@ -59,10 +59,12 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A member committed an offset for a partition that it had handed over](former-owner-commits-after-handover.md)
 - [After a batch of `__transaction_state` was given up, the next transaction could decide a forgotten one](given-up-batch-let-a-transaction-decide-another.md)
 - [`hawser move` said "Done" of a move that was given up](given-up-move-called-done.md)
+- [One record without a key got its whole batch called invalid](good-records-called-invalid.md)
 - [A slow controller handed over to one that needed another slow disk for its majority](handover-to-a-slow-majority.md)
 - [A late OffsetCommit set an offset back if its client was no member, or its coordinator had returned](late-offset-commit-is-not-recognised.md)
 - [A member's late OffsetCommit set its offset back](late-offset-commit-sets-offset-back.md)
 - [An aborted transaction's write joined the next one if it arrived late twice on one connection](late-write-sent-twice-is-taken.md)
+- [An error message or a quota that quoted a very long name could not be encoded](long-name-cannot-be-encoded.md)
 - [A twin that a full disk had given up was logged as corruption](missing-twin-called-corruption.md)
 - [A replica that had lost its last records gave their offsets to others](offsets-refilled-after-a-crash.md)
 - [A retry from before the last five batches was refused, although the batch was stored](old-retry-not-recognised.md)
@@ -89,7 +91,9 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A copy of a disk displaced the original, and a mistyped path became a disk](copy-of-a-disk-displaced-it.md)
 - [A controller that the brokers could not reach took over, and stayed](cut-off-standby-stays.md)
 - [A broker's restart or death could hang librdkafka's transactions and consumers](dead-broker-leaves-metadata-at-once.md)
+- [Many large DescribeConfigs held up all writes](describing-configs-holds-up-writes.md)
 - [A journal file of size zero crashed its broker at every start](empty-journal-file-crashed-the-broker.md)
+- [A client that feigned a saturated link kept new producers out](feigned-jam.md)
 - [After a move of a compacted partition, consumers read nothing from it](fetch-stuck-in-removed-offsets.md)
 - [After a salvage a leader ignored one broker for good](follower-with-a-lower-epoch-is-ignored.md)
 - [A test of the benchmark failed now and then in a figure's last digit](generators-disagree-in-the-last-digit.md)
@@ -97,6 +101,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [KafkaJS's commit failed if its coordinator left a broker and returned to it](kafkajs-commit-fails-when-coordinator-returns.md)
 - [KafkaJS was refused for good after one failed send](kafkajs-refused-for-good.md)
 - [A large batch was never delivered in a busy fetch session](large-batch-starves-in-session.md)
+- [A record that its topic allowed got no answer if it was over `clients.max_request_bytes`](large-record-is-never-answered.md)
 - [A marker that had outlived an unclean election could be lost from the leader alone](marker-lost-from-one-replica.md)
 - [A shortage of memory for two seconds failed sound disks for good](memory-shortage-failed-disks-for-good.md)
 - [Raised limits let the metadata outgrow one message](metadata-outgrows-a-message.md)
@@ -107,10 +112,16 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A plain power loss during a move made offsets leap](plain-crash-during-a-move-skips-offsets.md)
 - [Consumers with a rack read nothing while the controllers were down](rack-consumer-sent-back-and-forth.md)
 - [Refused batches were remembered without limit](refusals-remembered-without-limit.md)
+- [Huge admin requests got brokers fenced, although they were refused](refused-admin-requests-fence-brokers.md)
+- [Small compressed writes stopped other producers, although they were refused](refused-batches-are-decompressed.md)
+- [Refused writes kept their whole frames in memory](refused-writes-pin-their-frames.md)
 - [Restored controllers ignored the running brokers for good](restored-controllers-ignore-brokers.md)
 - [No salvage began if the highest id in the list was not a member](salvage-waits-for-a-non-member.md)
 - [The scrub missed a journal file that was lost together with its index](scrub-missed-a-lost-journal-file.md)
+- [Small answers that were never read escaped the memory budget](small-unread-answers.md)
+- [Requests that stalled halfway stopped all large writes](stalled-requests-stop-large-writes.md)
 - [The status offered a loss where removing a broker would have lost nothing](status-offers-a-needless-loss.md)
+- [A stranger without a password stopped a broker's writes](stranger-stops-writes.md)
 - [After an outage, a transaction outlived its timeout for as long as its coordinator kept moving](transaction-outlives-timeout.md)
 - [A transaction stayed open for good after its coordinator's log had skipped offsets](transaction-stays-open-after-a-skip.md)
 - [A transaction stayed open for good after its coordinator's log was lost](transaction-stays-open-after-coordinator-loss.md)
@@ -133,7 +144,6 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Under restored controllers, replicas that had been released lead, and use offsets again](records-committed-on-two-branches.md)
 - [Damage to the last writes before a power loss lets an only replica use their offsets again](damage-after-a-power-loss-reuses-an-offset.md)
 - [A reader sees the rest of a committed transaction of which a batch was given up](given-up-batch-tears-a-transaction.md)
-- [One record without a key gets its whole batch called invalid](good-records-called-invalid.md)
 - [A late EndTxn of transactions v1 can end the next transaction, if it is its connection's first request](late-end-passes-for-a-timely-one.md)
 - [A retry is stored twice if its leader has lost both files of a page of expired producers](lost-page-doubles-a-first-batch.md)
 - [After a skip that lost records, a transaction can take the next one's outcome](skipped-marker-joins-two-transactions.md)
@@ -148,10 +158,8 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [One heartbeat converts a classic group into gigabytes](converting-a-group-takes-gigabytes.md)
 - [A leader that loses its links evicts both followers, and refuses writes](cut-off-leader-evicts-its-followers.md)
 - [A dead group member stays while coordinators keep changing](dead-member-outlives-coordinator-changes.md)
-- [Many large DescribeConfigs hold up all writes](describing-configs-holds-up-writes.md)
 - [Two histories of the metadata that both changed topics cannot be joined](diverged-metadata.md)
 - [Emptied controllers found a second cluster if an emptied broker reaches them first](empty-broker-founds-a-second-cluster.md)
-- [A client that feigns a saturated link keeps new producers out](feigned-jam.md)
 - [A full copy-on-write file system stops a controller](full-copy-on-write-controller.md)
 - [A full disk puts retention off by an hour](full-disk-delays-retention.md)
 - [Deleting a topic does not free a disk that has no space left at all](full-disk-has-no-room-to-sort.md)
@@ -161,17 +169,10 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A hung disk fills its broker's memory](hung-disk-fills-memory.md)
 - [A nearly empty coordinator refuses everybody as full](idle-coordinator-says-it-is-full.md)
 - [A client can create an internal topic beyond the limits, which nobody can delete](internal-topic-escapes-the-limits.md)
-- [A record that its topic allows gets no answer if it is over `clients.max_request_bytes`](large-record-is-never-answered.md)
 - [Millions of segments stall a healthy disk at every checkpoint](many-segments-stall-a-disk.md)
 - [Many wide transactions that time out together exhaust the brokers](markers-without-a-window.md)
 - [A move to a disk that is slower than the partition's writes never ends](move-to-slower-disk-never-ends.md)
 - [One user can fill a coordinator, and lock others out of their groups](one-user-fills-a-coordinator.md)
 - [A regular expression stops a broker for seconds, and stored ones stall each coordinator in turn](patterns-stall-a-broker.md)
 - [One client fills every broker's memory with producers](producers-fill-memory.md)
-- [Huge admin requests get brokers fenced, although they are refused](refused-admin-requests-fence-brokers.md)
-- [Small compressed writes stop other producers, although they are refused](refused-batches-are-decompressed.md)
-- [Refused writes keep their whole frames in memory](refused-writes-pin-their-frames.md)
 - [Each skip of offsets makes later backfills of its partition slower](skips-slow-later-backfills.md)
-- [Small answers that are never read escape the memory budget](small-unread-answers.md)
-- [Requests that stall halfway stop all large writes](stalled-requests-stop-large-writes.md)
-- [A stranger without a password can stop a broker's writes](stranger-stops-writes.md)

@@ -1,11 +1,13 @@
-# One record without a key gets its whole batch called invalid
+# One record without a key got its whole batch called invalid
 
-Open. A wrong answer. The review's clients 6.
+Fixed. A wrong answer. The review's clients 6.
 
-**How it showed.** On real processes, as the top of its script describes.
+**How it showed.** Two of ten records for a compacted topic had no key. librdkafka was told that all ten were invalid, where Kafka names the two.
 
-**Cause.** The answer does not name the records that are at fault.
+**Cause.** The check kept one flag for a batch, and the answer never had record errors.
 
-**Fix.** None has been tried yet.
+**Fix.** The check keeps the runs of records that have no key, and the refusal names them and gives the reason (KIP-467).
 
-**Tests.** [`good_records_are_called_invalid`](../../testing/known-bugs/scripts/good_records_are_called_invalid.py) is expected to fail.
+**Cost.** None to speak of. Records beyond 8,192 separate runs in one batch are named only when they are sent again.
+
+**Tests.** `a_compacted_topic_names_the_records_that_have_no_key` fails without it. The review's script holds, and so does its control.

@@ -1,11 +1,13 @@
-# A record that its topic allows gets no answer if it is over `clients.max_request_bytes`
+# A record that its topic allowed got no answer if it was over `clients.max_request_bytes`
 
-Open. A stall. The review's clients 4.
+Fixed. A stall. The review's clients 4.
 
-**How it showed.** On real processes, as the top of its script describes.
+**How it showed.** A topic allowed 50 MiB. A record of 40 MiB timed out with no error code, and so did the small one behind it.
 
-**Cause.** `max.message.bytes` may be set above what a request can carry, and such a request closes its connection.
+**Cause.** A request over the limit closed its connection, and the client sent it again.
 
-**Fix.** None has been tried yet.
+**Fix.** Such a Produce is read and discarded, and is answered `MESSAGE_TOO_LARGE` with the setting's name, if it has a single batch. That is how librdkafka sends every batch, and Java one that fills its request.
 
-**Tests.** [`large_record_is_never_answered`](../../testing/known-bugs/scripts/large_record_is_never_answered.py) is expected to fail.
+**Cost.** The discarded bytes cross the link, once. An oversized request of several batches still closes its connection, as in Kafka: one of them may be a retry of a batch that is stored, and must not be told that it failed.
+
+**Tests.** `a_batch_that_is_larger_than_a_request_may_be_is_refused_and_the_next_is_served` fails without it. The review's script holds, and so does its control.

@@ -8,8 +8,7 @@ Listed. None has a test yet. Each gets a file of its own once it has been reprod
 | R9 | With the journals' reservations used up, a new leader gives no end offset |
 | R10 | A full replica of a partition that has no leader frees nothing by retention |
 | R18 | Saving, loading or expiring millions of producers is one step, which costs a failover |
-| R19 | Creating tens of thousands of partitions, changing many configs, or a flood of empty batches holds up other writes for seconds |
-| R20 | A large request on a slow link is dropped while others want its memory |
+| R19 | Creating tens of thousands of partitions, or changing many configs, holds up other writes for seconds |
 | R21 | Listings and the deletion of a large group take the broker's thread, and budgets are shared by connection and not by user |
 | R22 | A compacted topic's list of aborted transactions only grows |
 | R23 | Batches that expand enormously delay the compaction of other topics |
@@ -17,7 +16,6 @@ Listed. None has a test yet. Each gets a file of its own once it has been reprod
 | R26 | Heartbeats share a saturated link, so overload can cause a failover |
 | storage 5, the rest | A disk's reads wait in a queue with no bound, and are not withdrawn when their client goes. The review's script passes now that [each read is quick](record-passes-for-frames.md) |
 | shell, smaller things | `hawser verify` says that all agree on a compacted topic although one replica lacks a key's latest record |
-| shell, smaller things | An error message or a quota that quotes a very long name cannot be encoded |
 | shell, smaller things | A Produce without idempotence whose connection has closed can be appended after later writes |
 
 Those who wrote or attacked the fixes since have named these, which have no test either:

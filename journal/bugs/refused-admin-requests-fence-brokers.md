@@ -1,11 +1,15 @@
-# Huge admin requests get brokers fenced, although they are refused
+# Huge admin requests got brokers fenced, although they were refused
 
-Open. A stall. The review's shell 6.
+Fixed. A stall. The review's shell 6.
 
-**How it showed.** On real processes, as the top of its script describes.
+**How it showed.** A user without rights repeated a DeleteTopics of 480,000 names. Each took 0.9 s of a broker's thread, and writes stopped.
 
-**Cause.** A request may have half a million items, and work that is resumed after a wait earns no rest.
+**Cause.** A request could have half a million items. An admin request does its work when the controller has answered, and only the step in which it arrived earned a rest.
 
-**Fix.** None has been tried yet.
+**Fix.** A request has at most 131,072 strings and as many partitions, which is checked when it is decoded. An admin lane rests after each answer for three times
+the longest step that the request lived through. One Metadata request creates at most 1,000 topics.
 
-**Tests.** [`refused_admin_requests_stop_writes`](../../testing/known-bugs/scripts/refused_admin_requests_stop_writes.py) is expected to fail.
+**Cost.** A larger request closes its connection. On a broker whose steps take over 10 ms for other reasons, admin requests follow each other more slowly.
+
+**Tests.** `a_request_has_only_as_many_items_as_one_step_can_serve` and `an_admin_lane_rests_after_work_that_was_done_when_the_controller_answered`. Each fails with its rule
+taken out. The review's script holds, and so does its control.

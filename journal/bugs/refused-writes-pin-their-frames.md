@@ -1,11 +1,13 @@
-# Refused writes keep their whole frames in memory
+# Refused writes kept their whole frames in memory
 
-Open. A crash. The review's shell 3.
+Fixed. A crash. The review's shell 3.
 
-**How it showed.** On real processes, as the top of its script describes.
+**How it showed.** Two connections of a user without rights held 1.9 GiB, with refused writes of 31 MiB whose answers waited behind a Fetch.
 
-**Cause.** The waiting answer holds the topic's name as a slice of the request.
+**Cause.** The answer held the topic's name, which was a slice of the request.
 
-**Fix.** None has been tried yet.
+**Fix.** The name is copied when it is decoded, and is counted in the answer's size.
 
-**Tests.** [`refused_writes_pin_memory`](../../testing/known-bugs/scripts/refused_writes_pin_memory.py) is expected to fail.
+**Cost.** One small allocation for each topic of a Produce.
+
+**Tests.** `the_name_that_an_answer_keeps_does_not_keep_the_frame` fails without the copy. The review's script holds, and so does its control.

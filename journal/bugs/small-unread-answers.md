@@ -1,11 +1,15 @@
-# Small answers that are never read escape the memory budget
+# Small answers that were never read escaped the memory budget
 
-Open. A crash. The review's shell 10.
+Fixed. A crash. The review's shell 10.
 
-**How it showed.** On real processes, as the top of its script describes.
+**How it showed.** 800 connections each left 31 answers of just under 64 KiB unread, and held 1.2 GiB.
 
-**Cause.** Answers under 64 KiB are not counted.
+**Cause.** An answer of up to 64 KiB was not counted, and nor were the rows of a Fetch.
 
-**Fix.** None has been tried yet.
+**Fix.** All that waits on a connection beyond 4 KiB is counted, and the connection is not read while over 64 KiB wait. One client may hold one and a half times
+the budget, and all together twice. Beyond that a Fetch gets no large batch, where it used to get one whatever was held.
 
-**Tests.** [`small_unread_answers_fill_memory`](../../testing/known-bugs/scripts/small_unread_answers_fill_memory.py) is expected to fail.
+**Cost.** While over half of the budget is taken, a client that leaves 4 KiB of answers behind a long poll for 5 s is disconnected.
+
+**Tests.** `small_answers_that_wait_are_counted_and_stop_their_connection_from_being_read` and `a_user_who_reads_nothing_leaves_room_for_the_large_answers_of_others`.
+Each fails with its rule taken out. The review's script holds, and so does its control.

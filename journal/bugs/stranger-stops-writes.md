@@ -1,11 +1,13 @@
-# A stranger without a password can stop a broker's writes
+# A stranger without a password stopped a broker's writes
 
-Open. A stall. The review's shell 4.
+Fixed. A stall. The review's shell 4.
 
-**How it showed.** On real processes, as the top of its script describes.
+**How it showed.** 3,000 connections pipelined ApiVersions and never logged in. A producer waited up to 18 s.
 
-**Cause.** Any number of ApiVersions requests is answered before a login, on the threads that carry replication.
+**Cause.** Any number of those requests was answered before a login, outside admission and quotas, on the threads that carry replication.
 
-**Fix.** None has been tried yet.
+**Fix.** A connection gets four answers to ApiVersions before its login, and is closed at the fifth.
 
-**Tests.** [`stranger_stops_writes_before_login`](../../testing/known-bugs/scripts/stranger_stops_writes_before_login.py) is expected to fail.
+**Cost.** None. Stock clients ask once or twice.
+
+**Tests.** `a_stranger_gets_only_a_few_answers` fails without the limit. The review's script holds, and so does its control.

@@ -35,12 +35,13 @@ use hawser_model::Instant;
 use hawser_protocol::kafka::messages::ApiKey;
 use hawser_protocol::kafka::{Request, RequestBody};
 
-pub use self::turns::Account;
-use self::turns::Turns;
+pub use self::turns::{Account, Turns};
 use self::window::{Mark, Window};
 
 /// The memory that even the smallest request takes once it is decoded and waiting.
 const REQUEST_OVERHEAD_BYTES: u64 = 512;
+/// A batch counts as at least this large, for the work and the memory that even an empty one takes.
+const LEAST_BATCH_BYTES: u64 = 256;
 /// Requests of this total size cost a few milliseconds of work, at worst.
 const BYTES_PER_STEP: u64 = 256 << 10;
 /// A request up to this size is small. None counts as less toward [`BYTES_PER_STEP`].
@@ -50,6 +51,9 @@ const SMALL_BYTES: u64 = 2 << 10;
 const REST_PER_WORK: u32 = 3;
 /// Bounds that rest, since a step also seems long if the process was paused during it.
 const LONGEST_REST: Duration = Duration::from_secs(3);
+/// An admin request does its work when the controller has answered, in any later step. If it was
+/// unanswered during a step that took longer than this, its lane rests after it.
+const LONG_STEP: Duration = Duration::from_millis(10);
 pub const ADMIN_AT_ONCE: u64 = 4;
 /// A Fetch request larger than this keeps its ticket while it waits for records, and so may wait
 /// only for [`SHORT_POLL_MS`].
@@ -59,6 +63,8 @@ const SHORT_POLL_MS: i32 = 500;
 /// after this time.
 const MOST_CLAIMED_BYTES: u64 = 1 << 20;
 const CLAIM_LAPSES_AFTER: Duration = Duration::from_secs(1);
+/// How long after the last [idle claim](Admission::found_idle) further claims are still let in for it.
+const IDLENESS_LASTS: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Lane {
@@ -111,7 +117,18 @@ pub struct Admission<W> {
     claims: BTreeMap<u64, (Instant, u64)>,
     claims_made: u64,
     claimed_bytes: u64,
+    /// By how much claims may exceed the window, and until when, because earlier ones were idle.
+    idle: (u64, Instant),
     step: Step,
+    rests: [Rest; LANES],
+}
+
+/// An admin lane's pause after the work of one of its requests.
+#[derive(Clone, Copy, Default)]
+struct Rest {
+    /// The longest step since the lane's last answer, while it had an unanswered request.
+    longest_step: Duration,
+    until: Instant,
 }
 
 /// The use of [`BYTES_PER_STEP`].
@@ -160,9 +177,18 @@ impl Demand {
         Some(Self { lane, bytes: frame_bytes as u64, arrive_within: None })
     }
 
+    pub fn write(frame_bytes: usize) -> Self {
+        Self { lane: Lane::Write, bytes: frame_bytes as u64, arrive_within: None }
+    }
+
     /// A write of which only the first bytes have come, and whose client waits for `timeout`.
     pub fn arriving_write(frame_bytes: usize, timeout: Duration) -> Self {
         Self { lane: Lane::Write, bytes: frame_bytes as u64, arrive_within: Some(timeout / 4) }
+    }
+
+    /// The same write, now that its batches have been counted.
+    pub fn of_batches(self, batches: usize) -> Self {
+        Self { bytes: self.bytes.max(batches as u64 * LEAST_BATCH_BYTES), ..self }
     }
 
     fn cost(self) -> u64 {
@@ -172,12 +198,22 @@ impl Demand {
         }
     }
 
+    fn claimed_bytes(self) -> u64 {
+        self.cost().min(MOST_CLAIMED_BYTES)
+    }
+
     fn step_bytes(self) -> u64 {
         if self.lane == Lane::Write { 0 } else { self.bytes.clamp(SMALL_BYTES, BYTES_PER_STEP) }
     }
 }
 
 impl Ticket {
+    /// See [`Demand::of_batches`]. It is for a claim that has arrived.
+    pub fn count_batches(&mut self, batches: usize) {
+        assert!(self.is_claim(), "what an admitted request has taken does not change");
+        self.demand = self.demand.of_batches(batches);
+    }
+
     /// Whether it is only a claim, which must go to [`Admission::arrived`].
     pub fn is_claim(&self) -> bool {
         matches!(self.stage, Stage::Arriving(_))
@@ -196,7 +232,9 @@ impl<W> Admission<W> {
             claims: BTreeMap::new(),
             claims_made: 0,
             claimed_bytes: 0,
+            idle: Default::default(),
             step: Step::default(),
+            rests: Default::default(),
         }
     }
 
@@ -262,6 +300,7 @@ impl<W> Admission<W> {
             panic!("only a claim arrives");
         };
         self.end_claim(number);
+        self.idle.0 = self.idle.0.saturating_sub(claim.demand.claimed_bytes());
         if now - claim.since.time > within {
             self.window.narrow(claim.demand.cost(), claim.since, now);
         }
@@ -270,6 +309,15 @@ impl<W> Admission<W> {
             return self.wait(demand, account, waiter);
         }
         Place(Lane::Write, self.waiting[Lane::Write as usize].push_front((demand, waiter)))
+    }
+
+    /// Ends a claim for which hardly any bytes are coming. It has left the link unused, so two are
+    /// let in for it. However many idle claims wait, they are then through in a few rounds. Each
+    /// write that arrives takes as much back.
+    pub fn found_idle(&mut self, claim: &Ticket, now: Instant) {
+        let Stage::Arriving(number) = claim.stage else { panic!("only a claim can be idle") };
+        self.end_claim(number);
+        self.idle = (self.idle_bytes(now) + claim.demand.claimed_bytes(), now + IDLENESS_LASTS);
     }
 
     /// Notes that a request is being sent to the broker, which a write need not do. One that may
@@ -304,20 +352,31 @@ impl<W> Admission<W> {
             Stage::Delivered => {}
         }
         self.taken[demand.lane as usize] -= demand.cost();
+        let rest = &mut self.rests[demand.lane as usize];
+        let work = std::mem::take(&mut rest.longest_step);
+        if work > LONG_STEP {
+            rest.until = rest.until.max(now + LONGEST_REST.min(work * REST_PER_WORK));
+        }
     }
 
-    /// Call it after each of the broker's steps. Returns the time by which another is due, if a rest
+    /// Call it after each of the broker's steps, before the tickets of its answers are given back. Returns the time by which another is due, if a rest
     /// ends then.
     pub fn end_step(&mut self, took: Duration, now: Instant) -> Option<Instant> {
         while let Some(claim) = self.claims.first_entry().filter(|claim| claim.get().0 <= now) {
             self.claimed_bytes -= claim.remove().1;
+        }
+        for lane in [Lane::AdminRead, Lane::AdminChange].map(|lane| lane as usize) {
+            if self.taken[lane] > 0 {
+                self.rests[lane].longest_step = self.rests[lane].longest_step.max(took);
+            }
         }
         let step = &mut self.step;
         step.admitted_bytes -= std::mem::take(&mut step.delivered_bytes);
         if std::mem::take(&mut step.was_filled_by_one) {
             step.rests_until = now + LONGEST_REST.min(took * REST_PER_WORK);
         }
-        (step.rests_until > now).then_some(step.rests_until)
+        let ends = self.rests.iter().map(|rest| rest.until).chain([step.rests_until]);
+        ends.filter(|&end| end > now).min()
     }
 
     pub fn writes_wait(&self) -> bool {
@@ -332,7 +391,11 @@ impl<W> Admission<W> {
         let (taken, cost) = (self.taken[demand.lane as usize], demand.cost());
         let limit = match demand.lane {
             Lane::Write => {
-                let claimed = if demand.arrive_within.is_some() { self.claimed_bytes } else { 0 };
+                let claimed = if demand.arrive_within.is_some() {
+                    self.claimed_bytes.saturating_sub(self.idle_bytes(now))
+                } else {
+                    0
+                };
                 // A large write need not wait until the window is empty, which would idle the disks.
                 let window = self.window.bytes();
                 return taken + claimed + cost.min(window / 2) <= window;
@@ -342,12 +405,16 @@ impl<W> Admission<W> {
         };
         taken + cost.min(limit) <= limit
             && self.step.admitted_bytes < BYTES_PER_STEP
-            && self.step.rests_until <= now
+            && self.step.rests_until.max(self.rests[demand.lane as usize].until) <= now
+    }
+
+    fn idle_bytes(&self, now: Instant) -> u64 {
+        if now < self.idle.1 { self.idle.0 } else { 0 }
     }
 
     fn admit(&mut self, demand: Demand, now: Instant) -> Ticket {
         let stage = if demand.arrive_within.is_some() {
-            let bytes = demand.cost().min(MOST_CLAIMED_BYTES);
+            let bytes = demand.claimed_bytes();
             self.claims_made += 1;
             self.claims.insert(self.claims_made, (now + CLAIM_LAPSES_AFTER, bytes));
             self.claimed_bytes += bytes;

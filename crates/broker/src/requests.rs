@@ -139,7 +139,7 @@ impl Requests {
             OffsetFetch(it) => it.resume(cx, place, outcome).map(OffsetFetch),
             Transaction(it) => it.resume(cx, outcome).map(Transaction),
             DeleteRecords(it) => it.resume(cx, place, outcome).map(DeleteRecords),
-            Admin(it) => it.resume(cx, place, outcome.answer()).map(Admin),
+            Admin(it) => it.resume(cx, place, outcome).map(Admin),
             Held(mut response) => {
                 purgatory::withdraw_if_unsafe(&mut response, place, outcome);
                 cx.complete(response, |response| *response).map(Held)

@@ -274,11 +274,9 @@ impl StateMachine {
                 Reply::Each(lists.into_iter().map(|it| change_access(pending, it)).collect())
             }
             Request::Status => Reply::Status(Box::new(self.status(heard))),
-            Request::SetQuotas(lists) => {
-                let records = |list: Vec<_>| list.into_iter().map(Box::new).map(Record::Quota);
-                let set = |list| record_configs(pending, records(list).collect());
-                Reply::Each(lists.into_iter().map(set).collect())
-            }
+            Request::SetQuotas(lists) => Reply::Each(
+                lists.into_iter().map(|it| limits::record_quotas(pending, it)).collect(),
+            ),
             Request::SetThrottles(throttles) => {
                 let records = throttles.into_iter().map(Record::Throttle).collect();
                 Reply::Each(vec![record_configs(pending, records)])

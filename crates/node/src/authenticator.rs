@@ -17,7 +17,7 @@ use std::time::Duration;
 use anyhow::Result;
 use hawser_access::sasl::{self, Mechanism, Proving, Step};
 use hawser_access::{Accounts, Refused, Rights, Secret, User};
-use hawser_model::metadata::{Access, Cluster};
+use hawser_model::metadata::{Access, AccessVersion, Cluster};
 use parking_lot::RwLock;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
@@ -114,6 +114,11 @@ impl Authenticator {
     /// `None` if the user's login has been revoked.
     pub fn rights(&self, user: &User, host: IpAddr) -> Option<Rights> {
         Rights::of(user, host, &self.known.read().access)
+    }
+
+    /// Changes whenever [`Self::rights`] may.
+    pub fn access_version(&self) -> AccessVersion {
+        self.known.read().access.version()
     }
 
     pub fn certified(&self, certificate: &[u8]) -> Option<User> {

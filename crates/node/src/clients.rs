@@ -17,6 +17,8 @@ mod login;
 mod new_producers;
 mod pipeline;
 mod quotas;
+mod screen;
+mod shares;
 mod token_buckets;
 mod unread;
 
@@ -36,6 +38,7 @@ use self::gate::Gate;
 use self::new_producers::NewProducerLimiter;
 use self::pipeline::Pipeline;
 use self::quotas::Limiter;
+use self::shares::Shares;
 use self::unread::Unread;
 use crate::authenticator::Authenticator;
 use crate::config::ClientLimits;
@@ -52,6 +55,7 @@ pub struct Clients {
     limits: ClientLimits,
     io_threads: Arc<IoThreads>,
     budget: Budget,
+    shares: Shares,
     gate: Arc<Gate>,
     limiter: Limiter,
     new_producers: NewProducerLimiter,
@@ -85,6 +89,7 @@ impl Clients {
             limits,
             io_threads,
             budget,
+            shares: Shares::new(),
             limiter: Limiter::default(),
             decoder,
             tls,

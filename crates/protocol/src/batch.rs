@@ -13,6 +13,7 @@ mod check;
 mod compression;
 mod fingerprint;
 mod invalid;
+mod keyless;
 mod layout;
 mod record;
 
@@ -21,6 +22,7 @@ pub use build::Builder;
 pub use compression::Compression;
 pub use fingerprint::{Fingerprint, Fingerprints};
 pub use invalid::Invalid;
+pub use keyless::Keyless;
 pub use record::{Record, RecordHeader, Records};
 
 use bytes::{Buf, BufMut, Bytes};
@@ -111,8 +113,8 @@ hawser_format::schema! {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Submitted {
     pub contents: Contents,
-    /// Every record has a key. A compacted topic accepts only such batches.
-    pub all_keyed: bool,
+    /// A compacted topic accepts the batch only if there are none.
+    pub keyless: Keyless,
     pub fingerprints: Fingerprints,
     pub body: Bytes,
 }

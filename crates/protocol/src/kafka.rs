@@ -6,6 +6,7 @@
 mod api;
 pub mod client;
 mod codec;
+mod config_rows;
 pub mod consumer;
 pub mod fetch;
 mod field_limited;
@@ -17,9 +18,11 @@ mod versions;
 pub mod wire;
 
 pub use api::{RequestBody, Response, SERVED, must_await};
-pub use codec::{Header, MAX_STRING_BYTES, Malformed, Unencodable};
+pub use codec::{Header, MAX_ITEMS, MAX_STRING_BYTES, Malformed, Unencodable};
+pub use config_rows::ConfigRows;
 pub use frame::{
-    Request, WRITE_HEADING_BYTES, request_heading, request_size, split_request, write_timeout,
+    Request, WRITE_HEADING_BYTES, request_heading, request_size, split_request, without_only_batch,
+    write_timeout,
 };
 pub use kafka_protocol::error::ResponseError as ErrorCode;
 pub use kafka_protocol::messages;
@@ -38,6 +41,12 @@ pub enum TopicRef {
     Id(uuid::Uuid),
 }
 
+impl TopicRef {
+    fn name_bytes(&self) -> usize {
+        if let Self::Name(name) = self { name.len() } else { 0 }
+    }
+}
+
 /// Tells a refused client who leads now, sparing it a Metadata request (KIP-951).
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct LeaderHint {
@@ -50,4 +59,16 @@ pub struct LeaderHint {
 /// A time limit that a client has sent. A negative one counts as zero.
 pub fn timeout(milliseconds: i32) -> Duration {
     Duration::from_millis(milliseconds.try_into().unwrap_or(0))
+}
+
+/// An error message may quote what a client sent, and must still fit one of Kafka's strings.
+pub fn shortened(message: String) -> String {
+    const MAX_MESSAGE_BYTES: usize = 1024;
+    if message.len() <= MAX_MESSAGE_BYTES {
+        return message;
+    }
+    // The advice is at one end or the other, and the long quotation between them.
+    let head = message.floor_char_boundary(MAX_MESSAGE_BYTES / 2);
+    let tail = message.ceil_char_boundary(message.len() - MAX_MESSAGE_BYTES / 2);
+    format!("{}...{}", &message[..head], &message[tail..])
 }

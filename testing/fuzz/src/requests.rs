@@ -3,10 +3,11 @@
 use std::cmp::Reverse;
 
 use bytes::{Bytes, BytesMut};
-use hawser_protocol::batch::Compression;
+use hawser_protocol::batch::{Allowance, Compression};
 use hawser_protocol::kafka::client::{self, Call};
 use hawser_protocol::kafka::consumer::{self, Assignment, Subscription};
 use hawser_protocol::kafka::messages::{ApiKey, RequestHeader};
+use hawser_protocol::kafka::produce::Checks;
 use hawser_protocol::kafka::{self, Request, SERVED};
 use kafka_protocol::protocol::Encodable;
 
@@ -31,9 +32,11 @@ fn decode(frame: &[u8]) {
     let whole = [&(frame.len() as u32).to_be_bytes(), frame].concat();
     for arrived in [&whole[..whole.len() / 2], &whole] {
         _ = (kafka::request_heading(arrived), kafka::write_timeout(arrived));
+        _ = kafka::without_only_batch(arrived).map(Request::decode);
     }
     let frame = Bytes::copy_from_slice(frame);
-    let (within, without) = (Request::decode_within(frame.clone(), 4096), Request::decode(frame));
+    let checks = &mut Checks { allowance: Allowance::of(4096), screen: &|_, _| Ok(()) };
+    let (within, without) = (Request::decode_with(frame.clone(), checks), Request::decode(frame));
     assert_eq!(within.is_ok(), without.is_ok(), "the thread that decodes decides the outcome");
 }
 
@@ -63,7 +66,7 @@ pub fn all_versions() -> Vec<Vec<u8>> {
 ///
 /// No schema is needed for that. The request grows by whichever of a few choices gives it the most
 /// lists and strings, when the rest is padded with empty fields and decoded.
-fn filled_request(key: ApiKey, version: i16) -> Vec<u8> {
+pub fn filled_request(key: ApiKey, version: i16) -> Vec<u8> {
     const FILLER_BYTES: usize = 256;
     let mut frame = Vec::new();
     let header = RequestHeader::default().with_request_api_key(key as i16);

@@ -13,7 +13,6 @@ macro_rules! expected_failures {
 
 expected_failures! { expect_failure:
     hot_move_to_slower_disk_never_ends
-    large_record_is_never_answered
     one_broken_link_stops_a_coordinator
     cut_off_leader_evicts_both_followers
     broken_link_leaves_transactions_open
@@ -25,15 +24,7 @@ expected_failures! { expect_failure:
     one_pattern_freezes_broker
     pattern_stalls_broker
     stored_patterns_stall_every_coordinator
-    stranger_stops_writes_before_login
-    tiny_compressed_writes_stop_others
-    refused_admin_requests_stop_writes
-    describing_configs_holds_up_all_writes
-    stalled_requests_stop_large_writes
-    feigned_jam_holds_up_new_producers
     many_segments_stall_the_disk
-    refused_writes_pin_memory
-    small_unread_answers_fill_memory
     group_names_blow_up_metrics
     one_client_fills_brokers_memory_with_producers
     config_changes_exhaust_controller_memory
@@ -45,7 +36,6 @@ expected_failures! { expect_failure:
     idle_coordinator_says_it_is_full
     one_user_locks_others_out_of_their_groups
     internal_topic_escapes_the_limits
-    good_records_are_called_invalid
     given_up_batch_tears_a_transaction
 }
 

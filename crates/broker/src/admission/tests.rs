@@ -261,3 +261,78 @@ fn a_pause_of_the_process_during_a_large_request_is_not_followed_by_a_longer_res
 
     assert_eq!(queue.end_step(Duration::from_secs(60), now), Some(now + LONGEST_REST));
 }
+
+#[test]
+fn an_admin_lane_rests_after_work_that_was_done_when_the_controller_answered() {
+    let (mut queue, now) = (Admission::new(MEMORY_BYTES, QUEUE_TIME), Instant::default());
+    let key = ApiKey::DeleteTopics;
+    let header = Header { key, version: 1, correlation_id: 0, client_id: None };
+    let mut request = Request { header, body: RequestBody::DeleteTopics(Default::default()) };
+    let demand = Demand::of(Some(key), 100, true).unwrap();
+    let ticket = queue.try_admit(demand, &mut Account::default(), now).unwrap();
+    let ticket = queue.deliver(ticket, &mut request).unwrap();
+    queue.end_step(Duration::ZERO, now);
+
+    queue.end_step(100 * MS, now);
+    queue.finish(ticket, now);
+
+    queue.wait(demand, &mut Account::default(), ());
+    assert!(queue.admit_next(now + 299 * MS).is_none());
+    assert!(queue.try_admit(write(MIB), &mut Account::default(), now).is_some());
+    assert!(queue.admit_next(now + 300 * MS).is_some());
+}
+
+#[test]
+fn writes_that_take_their_turns_and_send_nothing_cannot_keep_others_out() {
+    const HONEST: u32 = 10_000;
+    let mut storm = Storm::on_a_saturated_link();
+    let mut claims =
+        Vec::from_iter((0..=HONEST).filter_map(|it| Some((it, storm.claim(it, MIB)?))));
+    for _round in 0..15 {
+        storm.now = storm.now + 500 * MS;
+        claims.iter().for_each(|(_, claim)| storm.queue.found_idle(claim, storm.now));
+        claims = storm.admit_all();
+        if claims.iter().any(|(producer, _)| *producer == HONEST) {
+            // Afterwards, writes take turns again.
+            storm.now = storm.now + IDLENESS_LASTS;
+            storm.queue.end_step(Duration::ZERO, storm.now);
+            return assert!((0..10).filter_map(|it| storm.claim(it, MIB)).count() < 3);
+        }
+    }
+    panic!("the last write has not had its turn");
+}
+
+#[test]
+fn one_slow_client_or_a_few_on_a_busy_link_or_empty_claims_are_not_congestion() {
+    let is_congested = |mut storm: Storm| (0..100).any(|it| storm.claim(it, MIB).is_none());
+    let arrive_late = |storm: &mut Storm, claim| {
+        let place = storm.queue.arrived(claim, &mut Account::default(), 0, storm.now);
+        storm.queue.give_up(place);
+    };
+
+    let mut busy = Storm::calm();
+    let slow = Vec::from_iter((0..20).map(|it| busy.claim(it, 50_000).unwrap()));
+    for _ in 0..100 {
+        let ticket = busy.queue.try_admit(write(MIB), &mut Account::default(), busy.now).unwrap();
+        busy.now = busy.now + 10 * MS;
+        busy.queue.finish(ticket, busy.now);
+    }
+    slow.into_iter().for_each(|claim| arrive_late(&mut busy, claim));
+    assert!(!is_congested(busy));
+
+    let mut quiet = Storm::calm();
+    let slow = quiet.claim(0, 100_000).unwrap();
+    quiet.now = quiet.now + TIMEOUT;
+    arrive_late(&mut quiet, slow);
+    assert!(!is_congested(quiet));
+
+    let mut besieged = Storm::calm();
+    for liar in 0..1000 {
+        let claim = besieged.claim(liar, MIB).unwrap();
+        besieged.now = besieged.now + TIMEOUT;
+        besieged.queue.found_idle(&claim, besieged.now);
+        besieged.queue.finish(claim, besieged.now);
+    }
+    besieged.now = besieged.now + IDLENESS_LASTS;
+    assert!(!is_congested(besieged));
+}

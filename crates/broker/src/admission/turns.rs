@@ -105,6 +105,12 @@ impl<T> Turns<T> {
         self.by_given.first().map(|&(_, number)| (number, &self.waiting[&number].what))
     }
 
+    /// Takes out the request whose turn it is.
+    pub fn pop(&mut self) -> Option<T> {
+        let (number, _) = self.next()?;
+        Some(self.serve(number))
+    }
+
     /// Takes out a request that is being admitted.
     pub fn serve(&mut self, number: u64) -> T {
         let Waiter { bytes, given_bytes, .. } = self.waiting[&number];
@@ -134,18 +140,13 @@ impl<T> Turns<T> {
 mod tests {
     use super::*;
 
-    fn pop(turns: &mut Turns<usize>) -> Option<usize> {
-        let (number, _) = turns.next()?;
-        Some(turns.serve(number))
-    }
-
     /// Each connection asks again as soon as it is served. Returns how often each was.
     fn serve(sizes: &[u64], turns: &mut Turns<usize>, rounds: usize) -> Vec<u64> {
         let mut accounts: Vec<_> = sizes.iter().map(|_| Account::default()).collect();
         (0..sizes.len()).for_each(|it| _ = turns.push(it, sizes[it], &mut accounts[it]));
         let mut served = vec![0; sizes.len()];
         for _ in 0..rounds {
-            let connection = pop(turns).unwrap();
+            let connection = turns.pop().unwrap();
             served[connection] += 1;
             turns.push(connection, sizes[connection], &mut accounts[connection]);
         }
@@ -158,7 +159,7 @@ mod tests {
         let mut turns = Turns::default();
         serve(&[1_000_000; MODEST], &mut turns, 110);
         turns.push(MODEST, 1000, &mut Account::default());
-        let place = std::iter::from_fn(|| pop(&mut turns)).position(|it| it == MODEST);
+        let place = std::iter::from_fn(|| turns.pop()).position(|it| it == MODEST);
         assert!(place.is_some_and(|place| place < 3), "{place:?}");
     }
 

@@ -27,11 +27,11 @@ use std::fmt;
 use std::net::IpAddr;
 
 use hawser_access::{Rights, User};
-use hawser_protocol::kafka::{RequestBody, Response};
-use hawser_protocol::peer::admin::Reply;
+use hawser_protocol::kafka::{ConfigRows, RequestBody, Response};
 
 use super::connections::Connection;
 use super::context::{Context, Progress};
+use crate::waiter::Outcome;
 use controller::{Admin, Exchange};
 
 /// A request that waits for the controller.
@@ -42,6 +42,8 @@ pub struct Forwarded {
     version: i16,
     body: RequestBody,
     exchange: Exchange,
+    /// What a DescribeConfigs has built of its answer.
+    rows: Option<ConfigRows>,
 }
 
 /// Leaves out the request's body, which may hold the hash of a password.
@@ -59,7 +61,7 @@ pub fn handle(
     body: RequestBody,
 ) -> Progress<Box<Forwarded>> {
     let (author, client, exchange) = (sender.user.clone(), sender.client, Exchange::default());
-    Box::new(Forwarded { author, client, rights, version, body, exchange }).run(cx)
+    Box::new(Forwarded { author, client, rights, version, body, exchange, rows: None }).run(cx)
 }
 
 impl Forwarded {
@@ -67,9 +69,11 @@ impl Forwarded {
         mut self: Box<Self>,
         cx: &mut Context,
         place: usize,
-        reply: Option<Reply>,
+        outcome: Outcome,
     ) -> Progress<Box<Self>> {
-        self.exchange.take_reply(place, reply);
+        if !matches!(outcome, Outcome::Due) {
+            self.exchange.take_reply(place, outcome.answer());
+        }
         if cx.waits() > 0 {
             return Progress::Wait(self);
         }
@@ -95,7 +99,9 @@ impl Forwarded {
             CreateTopics(it) => create_topics::handle(admin, it)?.into(),
             DeleteTopics(it) => delete_topics::handle(admin, it)?.into(),
             CreatePartitions(it) => create_partitions::handle(admin, it)?.into(),
-            DescribeConfigs(it) => describe_configs::handle(admin, it)?.into(),
+            DescribeConfigs(it) => {
+                describe_configs::handle(admin, self.version, it, &mut self.rows)?
+            }
             AlterConfigs(it) => alter_configs::replace(admin, it)?.into(),
             IncrementalAlterConfigs(it) => alter_configs::edit(admin, it)?.into(),
             AlterReplicaLogDirs(it) => alter_replica_log_dirs::handle(admin, it)?.into(),

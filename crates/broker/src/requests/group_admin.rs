@@ -17,7 +17,7 @@ use hawser_protocol::kafka::messages::{
 use hawser_protocol::kafka::{ErrorCode, StrBytes, TopicRef};
 
 use super::context::Context;
-use super::wire::{code_of, distinct, text};
+use super::wire::{code_of, distinct, message};
 use crate::coordinators::Intent;
 
 /// Before this version, DescribeGroups shows a group that does not exist as dead.
@@ -118,7 +118,7 @@ pub fn withdraw_consumers(row: &mut consumer::DescribedGroup, code: ErrorCode) {
 }
 
 fn explain(code: ErrorCode, group: &str) -> Option<StrBytes> {
-    (code == ErrorCode::GroupIdNotFound).then(|| text(format!("Group {group} not found.")))
+    (code == ErrorCode::GroupIdNotFound).then(|| message(format!("Group {group} not found.")))
 }
 
 pub fn delete(

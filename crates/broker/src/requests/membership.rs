@@ -17,7 +17,7 @@ use hawser_protocol::kafka::messages::{
 use hawser_protocol::kafka::{ErrorCode, Header, StrBytes};
 
 use super::context::{Context, Progress, respond};
-use super::wire::{code_of, text};
+use super::wire::{self, code_of, text};
 use crate::coordinators::Intent;
 use crate::waiter::Outcome;
 
@@ -187,7 +187,9 @@ pub fn consumer_heartbeat(
         });
     match result {
         Ok(Ok(response)) => response,
-        Ok(Err(Rejection { code, message })) => refuse_heartbeat(code.code(), Some(text(message))),
+        Ok(Err(Rejection { code, message })) => {
+            refuse_heartbeat(code.code(), Some(wire::message(message)))
+        }
         Err(code) => refuse_heartbeat(code.code(), None),
     }
 }

@@ -29,6 +29,8 @@ const WAIT_FOR_CREATION: Duration = Duration::from_secs(2);
 /// would describe this many partitions, further requests are answered at once, and their clients
 /// retry.
 const MOST_AWAITED_PARTITIONS: usize = 20_000;
+/// Further topics that a request names are unknown for now, and are created when it is repeated.
+const MOST_CREATED: usize = 1000;
 const TOO_FEW_BROKERS: ErrorCode = ErrorCode::InvalidReplicationFactor;
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -220,5 +222,5 @@ fn missing_topics(view: &View, question: &Question) -> Vec<String> {
         TopicRef::Name(name) => Some(name.as_str()),
         TopicRef::Id(_) => None,
     });
-    names.filter(|name| is_missing(view, name)).map(str::to_owned).collect()
+    names.filter(|name| is_missing(view, name)).take(MOST_CREATED).map(str::to_owned).collect()
 }

@@ -107,7 +107,9 @@ impl Producers {
             let sealed = batch.as_mut().map(|it| ownership::seal(cx, it, user, &topic, index));
             let bound_id = sealed.ok().flatten();
             let stamp = stamp_of(&batch);
-            let origin = Origin { connection, topic, index, stamp, sent_id, bound_id, version };
+            let keyless = batch.as_ref().map(|it| it.keyless.clone()).unwrap_or_default();
+            let origin =
+                Origin { connection, topic, index, stamp, sent_id, bound_id, version, keyless };
             let permitted = (transactional_id.iter())
                 .try_for_each(|it| rights.check(Write, Resource::TransactionalId(it)))
                 .and_then(|()| cx.view.check_topic(rights, Write, &origin.topic));
@@ -236,7 +238,10 @@ impl Producers {
         let named = cx.view.find(&origin.topic, origin.index).ok();
         let leader = named.and_then(|named| cx.view.hint(named.partition, code));
         self.refusals.record(origin, named.map(|named| named.id), code, cx.view.now());
-        self.fail(Refusal { code, message: None, leader })
+        let records = (code == ErrorCode::InvalidRecord).then(|| origin.keyless.clone().into());
+        let message =
+            records.is_some().then_some("a compacted topic takes no record without a key");
+        self.fail(Refusal { code, message, leader, records })
     }
 
     fn fail(&mut self, refusal: Refusal) -> Stage {

@@ -5,13 +5,18 @@ use std::collections::{BTreeMap, BTreeSet};
 use hawser_model::NodeId;
 use hawser_model::metadata::Replica;
 use hawser_protocol::kafka::messages::BrokerId;
-use hawser_protocol::kafka::{ErrorCode, StrBytes};
+use hawser_protocol::kafka::{self, ErrorCode, StrBytes};
 
 /// The isolation level that hides open and aborted transactions from a consumer.
 pub const READ_COMMITTED: i8 = 1;
 
 pub fn text(value: impl Into<String>) -> StrBytes {
     StrBytes::from_string(value.into())
+}
+
+/// An error message, which may quote a name of any length.
+pub fn message(value: impl Into<String>) -> StrBytes {
+    text(kafka::shortened(value.into()))
 }
 
 /// Groups a response's rows under their topics.

@@ -5,8 +5,8 @@
 //! No client makes the metadata, or a broker's share of the replicas, outgrow these settings. What
 //! exists already is never touched, and repairs and moves are not held back.
 
-use hawser_model::metadata::Record;
-use hawser_protocol::kafka::ErrorCode;
+use hawser_model::metadata::{Quota, Record};
+use hawser_protocol::kafka::{ErrorCode, MAX_STRING_BYTES};
 
 use super::outcome::{Outcome, reject};
 use super::pending::PendingImage;
@@ -26,6 +26,18 @@ pub fn record_configs(pending: &mut PendingImage, records: Vec<Record>) -> Outco
     check_limit_on_configs(pending, records.iter().map(|it| cluster.config_growth(it)).sum())?;
     records.into_iter().for_each(|record| pending.record(record));
     Ok(())
+}
+
+/// A name that is longer than one of Kafka's strings can only have come over HTTP. No client has it,
+/// and DescribeClientQuotas could not list it. Such a quota may still be removed.
+pub fn record_quotas(pending: &mut PendingImage, quotas: Vec<Quota>) -> Outcome {
+    let set = quotas.iter().filter(|quota| quota.per_second.is_some());
+    let names = set.flat_map(|quota| quota.entity.parts()).filter_map(|(_, name)| name);
+    if names.map(str::len).max() > Some(MAX_STRING_BYTES) {
+        let why = format!("a user's name or a client id has at most {MAX_STRING_BYTES} bytes");
+        return reject(ErrorCode::InvalidRequest, why);
+    }
+    record_configs(pending, quotas.into_iter().map(Box::new).map(Record::Quota).collect())
 }
 
 pub fn check_limit_on_configs(pending: &PendingImage, new_bytes: usize) -> Outcome {

@@ -22,16 +22,18 @@ pub struct Outbox {
     clients: Arc<Clients>,
     /// The responses for each network thread, by its index.
     crossing: Vec<Answers>,
+    /// The responses for the connections of the broker's own thread.
+    staying: Answers,
 }
 
 impl Outbox {
     pub fn new(clients: Arc<Clients>) -> Self {
-        Self { clients, crossing: Vec::new() }
+        Self { clients, crossing: Vec::new(), staying: Vec::new() }
     }
 
     pub fn put(&mut self, id: RequestId, response: Response) {
         match self.clients.io_threads.thread_for(id.connection.0) {
-            IoThread::Home => self.clients.hand_out([(id, response)]),
+            IoThread::Home => self.staying.push((id, response)),
             IoThread::Network(index) => {
                 self.crossing.resize_with(self.crossing.len().max(index + 1), Vec::new);
                 self.crossing[index].push((id, response));
@@ -52,6 +54,7 @@ impl Outbox {
 
     /// Returns the time by which the admission queue needs another step, if it does.
     pub fn end_step(&mut self, took: Duration) -> Option<Instant> {
+        let due = self.clients.gate.end_step(took);
         for (index, answers) in self.crossing.iter_mut().enumerate() {
             if !answers.is_empty() {
                 let (clients, answers) = (Arc::clone(&self.clients), std::mem::take(answers));
@@ -59,7 +62,8 @@ impl Outbox {
                 thread.spawn(async move { clients.hand_out(answers) });
             }
         }
-        self.clients.gate.end_step(took)
+        self.clients.hand_out(self.staying.drain(..));
+        due
     }
 }
 
@@ -69,7 +73,9 @@ impl Clients {
         for (id, mut response) in answers {
             let pipeline = &pipelines[&id.connection];
             encode_to_be_counted(&mut response, || pipeline.version_of(id.serial));
-            let held = self.unread.hold(&mut response).unwrap_or_else(|OverBudget| {
+            let charged =
+                self.unread.hold(&mut response, pipeline.waiting_bytes(), pipeline.share());
+            let (bytes, held) = charged.unwrap_or_else(|OverBudget| {
                 self.metrics.client_connections_evicted.inc();
                 if self.complaints.allows() {
                     tracing::info!(
@@ -77,9 +83,9 @@ impl Clients {
                     );
                 }
                 response = Response::HangUp;
-                None
+                (0, None)
             });
-            pipeline.answer(id.serial, response, held);
+            pipeline.answer(id.serial, response, bytes, held);
         }
     }
 }

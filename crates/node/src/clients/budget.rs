@@ -2,28 +2,49 @@
 //!
 //! # Invariant
 //!
-//! A frame is charged for the bytes that have come, not for the length that it claims. When the
-//! budget is used up, one frame at a time may finish on an overdraft, so that partly read frames
-//! cannot deadlock.
+//! A frame is granted at most as much again as has come of it, whatever length it claims. Frames that
+//! are under way are served before most of those that have no memory yet. When the budget is used up, a
+//! few frames may finish on an overdraft, so that partly read frames cannot deadlock. They are of
+//! different clients, so one that stalls does not stop the others.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
 
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
+use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, watch};
+use tokio::time::sleep;
+
+use super::shares::Share;
+
+const OVERDRAFTS: usize = 4;
+/// The budget is crowded while frames that are incomplete hold more than this part of it.
+const CROWDED_DIVISOR: usize = 4;
+const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 pub struct Budget {
     pool_bytes: u32,
-    arriving: Arc<Semaphore>,
-    overdraft: Arc<Semaphore>,
+    pool: Arc<Semaphore>,
+    overdrafts: Arc<Semaphore>,
+    /// Frames that have no memory yet wait here, so that only one of them queues for the pool.
+    entrance: Mutex<()>,
+    incomplete_bytes: AtomicUsize,
     /// How many partly read frames are waiting for memory.
     waiting: watch::Sender<usize>,
 }
 
-/// The memory granted to a frame that is still arriving. It returns to its pool when this is
-/// dropped.
+/// The memory granted to a frame. It returns to its pool when this is dropped.
 #[derive(Default)]
 pub struct Advance {
     granted: Vec<OwnedSemaphorePermit>,
-    overdraft: Option<OwnedSemaphorePermit>,
+    overdraft: Option<[OwnedSemaphorePermit; 2]>,
+}
+
+/// A frame's memory while the rest of the frame is to come.
+pub struct Incomplete<'a> {
+    budget: &'a Budget,
+    share: &'a Share,
+    advance: Advance,
+    bytes: usize,
 }
 
 struct Waiting<'a>(&'a watch::Sender<usize>);
@@ -32,30 +53,83 @@ impl Budget {
     pub fn new(pool_bytes: u32) -> Self {
         Self {
             pool_bytes,
-            arriving: Arc::new(Semaphore::new(pool_bytes as usize)),
-            overdraft: Arc::new(Semaphore::new(1)),
+            pool: Arc::new(Semaphore::new(pool_bytes as usize)),
+            overdrafts: Arc::new(Semaphore::new(OVERDRAFTS)),
+            entrance: Mutex::new(()),
+            incomplete_bytes: AtomicUsize::new(0),
             waiting: watch::Sender::new(0),
         }
     }
 
-    pub async fn extend(&self, advance: &mut Advance, bytes: u32) {
-        let bytes = bytes.min(self.pool_bytes);
-        if advance.overdraft.is_some() {
-            return;
+    pub fn begin<'a>(&'a self, share: &'a Share) -> Incomplete<'a> {
+        Incomplete { budget: self, share, advance: Advance::default(), bytes: 0 }
+    }
+
+    #[cfg(test)]
+    pub fn incomplete_bytes(&self) -> usize {
+        self.incomplete_bytes.load(Ordering::Relaxed)
+    }
+
+    fn is_crowded(&self) -> bool {
+        self.incomplete_bytes.load(Ordering::Relaxed) > self.pool_bytes as usize / CROWDED_DIVISOR
+    }
+}
+
+impl Incomplete<'_> {
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub async fn extend(&mut self, bytes: usize) {
+        if self.advance.overdraft.is_none() {
+            self.obtain((bytes as u32).min(self.budget.pool_bytes)).await;
         }
-        if let Ok(permit) = Arc::clone(&self.arriving).try_acquire_many_owned(bytes) {
-            return advance.granted.push(permit);
+        self.bytes += bytes;
+        self.budget.incomplete_bytes.fetch_add(bytes, Ordering::Relaxed);
+    }
+
+    async fn obtain(&mut self, bytes: u32) {
+        let (budget, share, is_new) = (self.budget, self.share, self.bytes == 0);
+        if let Ok(permit) = Arc::clone(&budget.pool).try_acquire_many_owned(bytes) {
+            return self.advance.granted.push(permit);
         }
-        let _waiting = Waiting::new(&self.waiting);
+        let _waiting = Waiting::new(&budget.waiting);
+        let from_pool = async {
+            let _entered = if is_new { Some(budget.entrance.lock().await) } else { None };
+            acquire(&budget.pool, bytes).await
+        };
+        let overdraft =
+            async { [acquire(&share.overdraft, 1).await, acquire(&budget.overdrafts, 1).await] };
         tokio::select! {
-            permit = acquire(&self.arriving, bytes) => advance.granted.push(permit),
-            permit = acquire(&self.overdraft, 1) => advance.overdraft = Some(permit),
+            permit = from_pool => self.advance.granted.push(permit),
+            permits = overdraft => self.advance.overdraft = Some(permits),
         }
     }
 
-    /// Returns once some frame is waiting for the memory that others hold.
-    pub async fn contended(&self) {
-        self.waiting.subscribe().wait_for(|count| *count > 0).await.expect("we hold the sender");
+    /// Returns once other frames wait for memory, and incomplete ones like this are the reason. Under
+    /// overload it is the complete ones that hold the memory, and to drop this one would not help.
+    pub async fn in_the_way(&self) {
+        if self.bytes == 0 {
+            return std::future::pending().await;
+        }
+        let mut waiting = self.budget.waiting.subscribe();
+        loop {
+            waiting.wait_for(|count| *count > 0).await.expect("the budget holds the sender");
+            if self.budget.is_crowded() {
+                return;
+            }
+            sleep(CHECK_INTERVAL).await;
+        }
+    }
+
+    pub fn complete(mut self) -> Advance {
+        std::mem::take(&mut self.advance)
+    }
+}
+
+impl Drop for Incomplete<'_> {
+    fn drop(&mut self) {
+        self.budget.incomplete_bytes.fetch_sub(self.bytes, Ordering::Relaxed);
     }
 }
 

@@ -7,17 +7,20 @@ use std::net::IpAddr;
 
 use bytes::BytesMut;
 use hawser_access::User;
+use hawser_broker::admission::Account;
 use hawser_broker::{ConnectionId, Event, RequestId};
-use hawser_protocol::kafka::{Header, Response};
+use hawser_protocol::kafka::messages::ApiKey;
+use hawser_protocol::kafka::{Header, RequestBody, Response};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::time::{sleep, timeout};
 
 use super::Clients;
-use super::frames::{End, Frames, LINGER};
+use super::frames::{End, Frame, Frames, LINGER};
 use super::login::{self, Failure};
 use super::pipeline::Pipeline;
 use super::quotas::Meter;
+use super::screen::{Screen, UserScreen};
 use crate::eviction_pool::PoolEntry;
 use crate::socket::Socket;
 use crate::tls::{self, Tls};
@@ -99,6 +102,12 @@ impl Connection<'_> {
             self.pool_entry.lock().take();
         }
         let meter = self.clients.limiter.meter(user.name.clone());
+        let share = self.pipeline.belongs_to(match self.clients.authenticator {
+            Some(_) => self.clients.shares.of(&user.name),
+            None => self.clients.shares.of(self.client),
+        });
+        let (frames, screen) =
+            (Frames::new(input, self.clients, share), UserScreen::new(user.clone(), self.client));
         self.clients.events.send(Event::Connected {
             connection: self.id,
             client: self.client,
@@ -112,7 +121,7 @@ impl Connection<'_> {
         tokio::select! {
             biased;
             _ = self.write(output, &meter) => {}
-            () = self.read_to_end(input, &meter) => {}
+            () = self.read_to_end(frames, screen, &meter) => {}
             () = self.idle() => {}
             () = self.clients.unread.hoarded_by(self.pipeline) => {
                 self.evict("it was too slow to read a response, and others needed the memory");
@@ -120,8 +129,13 @@ impl Connection<'_> {
         }
     }
 
-    async fn read_to_end(&self, input: impl AsyncRead + Unpin, meter: &Meter<'_>) {
-        let Err(end) = self.read(Frames::new(input, self.clients), meter).await;
+    async fn read_to_end(
+        &self,
+        frames: Frames<'_, impl AsyncRead + Unpin>,
+        screen: UserScreen,
+        meter: &Meter<'_>,
+    ) {
+        let Err(end) = self.read(frames, screen, meter).await;
         if !matches!(end, End::Closed(_)) {
             self.evict(end);
         }
@@ -131,26 +145,32 @@ impl Connection<'_> {
     async fn read(
         &self,
         mut frames: Frames<'_, impl AsyncRead + Unpin>,
+        mut user_screen: UserScreen,
         meter: &Meter<'_>,
     ) -> Result<Infallible, End> {
-        let Clients { limits, decoder, metrics, new_producers, unread, .. } = self.clients;
-        let mut usual_producer = None;
+        let Clients { authenticator, decoder, metrics, new_producers, unread, .. } = self.clients;
+        let (mut usual_producer, mut account) = (None, Account::default());
         loop {
-            frames.begun().await?;
-            if meter.is_on() {
-                Box::pin(self.keep_to_quota(&mut frames, meter)).await?;
-            }
-            // The client decides how long this wait is, so the frame must hold no memory yet.
-            let (key, _) = frames.heading().await?;
-            let room = self.pipeline.room_for(key, limits.max_requests_in_flight as usize);
-            frames.unless_closed(room).await?;
-            let frame = frames.next().await?;
+            let (frame, screen) = self.next_frame(&mut frames, meter).await?;
             self.pool_entry.lock().take();
+            let frame_bytes = frame.bytes.len();
             metrics.client_requests.inc();
-            metrics.client_received_bytes.inc_by(frame.bytes.len() as u64);
-            let (bytes, pass) = frames.admit(frame, self.pipeline.is_empty()).await?;
-            let frame_bytes = bytes.len();
-            let mut request = decoder.decode(bytes, metrics).await?;
+            metrics.client_received_bytes.inc_by(frame_bytes as u64);
+            // A write is decoded first, since its cost depends on its batches, and it must not take
+            // room from other writes while it waits to be decompressed. Any other request can take
+            // a hundred times its size once it is decoded, so it is admitted first.
+            let (mut request, pass) = if frame.key() == Some(ApiKey::Produce) {
+                let screen =
+                    screen.unwrap_or_else(|| user_screen.current(authenticator.as_deref()));
+                let request =
+                    decoder.decode(frame.bytes.clone(), screen, &mut account, metrics).await?;
+                let RequestBody::Produce(write) = &request.body else { unreachable!("by its key") };
+                let pass = frames.admit_write(frame, write.partitions.len()).await;
+                (request, Some(pass))
+            } else {
+                let pass = frames.admit(&frame, self.pipeline.is_empty()).await?;
+                (decoder.decode(frame.bytes, Screen::OPEN, &mut account, metrics).await?, pass)
+            };
             if !new_producers.admit(self.client, &request, &mut usual_producer) {
                 return Err(End::TooManyProducers);
             }
@@ -164,6 +184,28 @@ impl Connection<'_> {
             self.clients.events.send(Event::Request { id, request });
             tokio::task::consume_budget().await;
         }
+    }
+
+    /// Also returns the screen for the frame's batches, unless that is the user's.
+    async fn next_frame(
+        &self,
+        frames: &mut Frames<'_, impl AsyncRead + Unpin>,
+        meter: &Meter<'_>,
+    ) -> Result<(Frame, Option<Screen>), End> {
+        let max_in_flight = self.clients.limits.max_requests_in_flight as usize;
+        frames.begun().await?;
+        if frames.is_too_large() {
+            let frame = Box::pin(frames.shed()).await?;
+            frames.unless_closed(self.pipeline.room_for(frame.key(), max_in_flight)).await?;
+            return Ok((frame, Some(Screen::TooLarge)));
+        }
+        if meter.is_on() {
+            Box::pin(self.keep_to_quota(frames, meter)).await?;
+        }
+        // The client decides how long this wait is, so the frame must hold no memory yet.
+        let (key, _) = frames.heading().await?;
+        frames.unless_closed(self.pipeline.room_for(key, max_in_flight)).await?;
+        Ok((frames.next().await?, None))
     }
 
     /// Waits until the client's quotas allow its next request to be read.

@@ -2,13 +2,25 @@
 //!
 //! # Invariant
 //!
-//! A thread that serves connections spends only a small, bounded time on any one request. Costlier
-//! requests go to a small thread pool, where each connection has at most one waiting.
+//! A thread that serves connections spends only a bounded time on decoding in each of its rounds,
+//! however many connections it has. The rest goes to a small thread pool, where connections take turns.
+//! What a request decompresses to is not known beforehand, so it is tried with ever larger
+//! allowances, and waits for a turn of that size each time. So an ordinary request does not wait behind
+//! those that expand enormously.
+
+use std::cell::Cell;
+use std::sync::Arc;
 
 use bytes::Bytes;
+use hawser_broker::admission::{Account, Turns};
+use hawser_protocol::batch::Allowance;
+use hawser_protocol::kafka::produce::Checks;
 use hawser_protocol::kafka::{Malformed, Request, RequestBody};
+use parking_lot::Mutex;
 use tokio::runtime::Handle;
+use tokio::sync::oneshot;
 
+use super::screen::Screen;
 use crate::metrics::Metrics;
 use crate::threads;
 
@@ -16,25 +28,130 @@ use crate::threads;
 const CHEAP_FRAME_BYTES: usize = 256 << 10;
 /// So are frames that decompress to more than this.
 const CHEAP_PLAIN_BYTES: usize = 128 << 10;
+/// Once a thread has decoded this much in one round, both of those limits are [`TINY_BYTES`].
+const BYTES_PER_ROUND: usize = 4 << 20;
+const TINY_BYTES: usize = 2 << 10;
+/// Stock clients' batches decompress to less, or else to less than [`Allowance::RATIO`] times their size.
+const ORDINARY_PLAIN_BYTES: usize = 2 << 20;
 const MAX_THREADS: usize = 4;
 
-pub struct Decoder(Handle);
+thread_local! {
+    /// The bytes that this thread has decoded, of frames and of what they decompress to.
+    static DECODED_BYTES: Cell<usize> = const { Cell::new(0) };
+}
+
+type Queue = Mutex<Turns<Box<dyn FnOnce() + Send>>>;
+
+pub struct Decoder {
+    pool: Handle,
+    queue: Arc<Queue>,
+}
+
+/// Gives up a place in the queue when it is dropped.
+struct Waiting<'a>(&'a Queue, u64);
 
 impl Decoder {
     pub fn new() -> anyhow::Result<Self> {
-        threads::spawn_pool("decode", threads::pool_size(MAX_THREADS)).map(Self)
+        let pool = threads::spawn_pool("decode", threads::pool_size(MAX_THREADS))?;
+        Ok(Self { pool, queue: Arc::default() })
     }
 
-    pub async fn decode(&self, frame: Bytes, metrics: &Metrics) -> Result<Request, Malformed> {
-        let size = frame.len();
-        if size <= CHEAP_FRAME_BYTES
-            && let Some(request) = Request::decode_within(frame.clone(), CHEAP_PLAIN_BYTES)?
-        {
-            return Ok(unshare(request, size));
+    /// `account` is the connection's, and counts only its turns in the pool.
+    pub async fn decode(
+        &self,
+        frame: Bytes,
+        screen: Screen,
+        account: &mut Account,
+        metrics: &Metrics,
+    ) -> Result<Request, Malformed> {
+        let (most_frame_bytes, plain_bytes) = match DECODED_BYTES.get() {
+            ..BYTES_PER_ROUND => (CHEAP_FRAME_BYTES, CHEAP_PLAIN_BYTES),
+            _ => (TINY_BYTES, TINY_BYTES),
+        };
+        let mut tried_bytes = 0;
+        if frame.len() <= most_frame_bytes {
+            let (request, bytes_left) = decode_within(frame.clone(), &screen, plain_bytes);
+            count_in_round(frame.len() + plain_bytes - bytes_left);
+            if bytes_left > 0 {
+                return request;
+            }
+            tried_bytes = plain_bytes;
         }
         metrics.client_requests_offloaded.inc();
-        let decode = move || Request::decode(frame).map(|request| unshare(request, size));
-        self.0.spawn_blocking(decode).await.expect("a panic aborts the process")
+        Box::pin(self.decode_in_pool(frame, screen, tried_bytes, account)).await
+    }
+
+    /// The frame is known to decompress to at least `tried_bytes`.
+    async fn decode_in_pool(
+        &self,
+        frame: Bytes,
+        screen: Screen,
+        mut tried_bytes: usize,
+        account: &mut Account,
+    ) -> Result<Request, Malformed> {
+        let size = frame.len();
+        let attempt = |plain_bytes| {
+            let (frame, screen) = (frame.clone(), screen.clone());
+            move || decode_within(frame, &screen, plain_bytes)
+        };
+        let ordinary_bytes = ORDINARY_PLAIN_BYTES + Allowance::RATIO * size;
+        for plain_bytes in [CHEAP_PLAIN_BYTES, ordinary_bytes] {
+            if plain_bytes > tried_bytes.max(size) {
+                let turn = self.in_turn(size + tried_bytes, account, attempt(plain_bytes));
+                if let (request, 1..) = turn.await {
+                    return request;
+                }
+                tried_bytes = plain_bytes;
+            }
+        }
+        let most_bytes = Allowance::for_request(size).bytes_left();
+        self.in_turn(most_bytes, account, attempt(most_bytes)).await.0
+    }
+
+    async fn in_turn<T: Send + 'static>(
+        &self,
+        bytes: usize,
+        account: &mut Account,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        let (sender, outcome) = oneshot::channel();
+        let job = Box::new(move || drop(sender.send(work())));
+        let _waiting = Waiting(&self.queue, self.queue.lock().push(job, bytes as u64, account));
+        let queue = Arc::clone(&self.queue);
+        self.pool.spawn_blocking(move || {
+            let job = queue.lock().pop();
+            job.map(|job| job())
+        });
+        outcome.await.expect("every job gets its turn")
+    }
+}
+
+impl Drop for Waiting<'_> {
+    fn drop(&mut self) {
+        self.0.lock().remove(self.1);
+    }
+}
+
+/// Also returns what is left of `plain_bytes`. If nothing is, batches were refused for that reason.
+fn decode_within(
+    frame: Bytes,
+    screen: &Screen,
+    plain_bytes: usize,
+) -> (Result<Request, Malformed>, usize) {
+    let (size, allowance) = (frame.len(), Allowance::of(plain_bytes));
+    let mut checks = Checks { allowance, screen: &|id, topic| screen.check(id, topic) };
+    let request = Request::decode_with(frame, &mut checks);
+    (request.map(|request| unshare(request, size)), checks.allowance.bytes_left())
+}
+
+/// The count begins anew once all the tasks that are ready now have run, which is a round.
+fn count_in_round(bytes: usize) {
+    let before = DECODED_BYTES.replace(DECODED_BYTES.get() + bytes);
+    if before < BYTES_PER_ROUND && before + bytes >= BYTES_PER_ROUND {
+        tokio::spawn(async {
+            tokio::task::yield_now().await;
+            DECODED_BYTES.set(0);
+        });
     }
 }
 
@@ -47,4 +164,85 @@ fn unshare(mut request: Request, frame_bytes: usize) -> Request {
         }
     }
     request
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Barrier;
+
+    use bytes::BytesMut;
+    use hawser_model::Timestamp;
+    use hawser_protocol::batch::{Builder, Compression};
+    use hawser_protocol::kafka::client;
+    use tokio::task::{JoinHandle, yield_now};
+
+    use super::*;
+
+    fn write(compression: Compression, value_bytes: usize) -> Bytes {
+        let (builder, value) = (Builder::new().compression(compression), vec![7; value_bytes]);
+        let batch = builder.record(Timestamp::new(1), None, Some(&value)).finish();
+        let (request, mut bytes) =
+            (client::produce_request("scans", [(0, &batch)]), BytesMut::new());
+        client::encode_request(&request, 9, 0, &mut bytes).unwrap();
+        bytes.split_off(4).freeze()
+    }
+
+    /// Each frame is another connection's.
+    fn begin(decoder: &Arc<Decoder>, metrics: &Arc<Metrics>, frame: &Bytes) -> JoinHandle<Request> {
+        let (decoder, metrics, frame) = (Arc::clone(decoder), Arc::clone(metrics), frame.clone());
+        tokio::spawn(async move {
+            decoder.decode(frame, Screen::OPEN, &mut Account::default(), &metrics).await.unwrap()
+        })
+    }
+
+    #[tokio::test]
+    async fn an_ordinary_request_does_not_wait_behind_those_that_expand_enormously() {
+        // The pool's only thread is kept busy, and the test runs the jobs instead.
+        let pool = threads::spawn_pool("decode", 1).unwrap();
+        let end = Arc::new(Barrier::new(2));
+        pool.spawn_blocking({
+            let end = Arc::clone(&end);
+            move || end.wait()
+        });
+        let (decoder, metrics) =
+            (Arc::new(Decoder { pool, queue: Arc::default() }), Arc::default());
+        let bomb = write(Compression::Zstd, 8 << 20);
+        let bombs = [(); 20].map(|()| begin(&decoder, &metrics, &bomb));
+        let ordinary = begin(&decoder, &metrics, &write(Compression::None, 300_000));
+        while !ordinary.is_finished() {
+            let job = decoder.queue.lock().pop();
+            job.into_iter().for_each(|job| job());
+            yield_now().await;
+        }
+        assert!(bombs.iter().filter(|bomb| bomb.is_finished()).count() <= 2);
+        end.wait();
+    }
+
+    #[tokio::test]
+    async fn a_thread_decompresses_only_so_much_in_a_round_however_many_connections_it_has() {
+        let (decoder, metrics) = (Arc::new(Decoder::new().unwrap()), Arc::new(Metrics::default()));
+        let frame = write(Compression::Zstd, 100_000);
+        for request in [(); 60].map(|()| begin(&decoder, &metrics, &frame)) {
+            request.await.unwrap();
+        }
+        assert_eq!(metrics.client_requests_offloaded.get(), 18);
+
+        while DECODED_BYTES.get() > 0 {
+            yield_now().await;
+        }
+        begin(&decoder, &metrics, &frame).await.unwrap();
+        assert_eq!(metrics.client_requests_offloaded.get(), 18);
+    }
+
+    #[test]
+    fn the_name_that_an_answer_keeps_does_not_keep_the_frame() {
+        let frame = Bytes::copy_from_slice(&write(Compression::None, 100_000));
+        let (request, _) = decode_within(frame.clone(), &Screen::OPEN, 1);
+        let Request { header, body: RequestBody::Produce(write) } = request.unwrap() else {
+            panic!()
+        };
+        let _name = write.partitions[0].topic.clone();
+        drop((header, write));
+        assert!(frame.is_unique());
+    }
 }

@@ -6,7 +6,10 @@
 //! with nothing unread holds none. Each frame gets an allocation of its own, so a batch that is
 //! kept for long does not keep a read buffer alive.
 
+mod progress;
+
 use std::io;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
@@ -14,21 +17,20 @@ use hawser_broker::admission::{Account, Demand};
 use hawser_protocol::kafka::messages::ApiKey;
 use hawser_protocol::kafka::{self, Malformed, WRITE_HEADING_BYTES};
 use tokio::io::{AsyncRead, AsyncReadExt};
-use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
+use self::progress::{LEAST_STRIDE_BYTES, Progress};
 use super::Clients;
 use super::budget::Advance;
 use super::gate::Pass;
+use super::shares::Share;
 use crate::socket;
 
 const LENGTH_BYTES: usize = 4;
 /// Frames up to this size arrive without being charged: the kernel buffers more than this anyway.
 const CHUNK_BYTES: usize = socket::LITTLE_BYTES;
-const GROWTH_FACTOR: usize = 4;
-/// While other frames wait for memory, a large frame must arrive at one byte per `SLOWEST_BYTE` (1
-/// MB/s), and may fall behind that rate by at most `PACE_SLACK`.
-const SLOWEST_BYTE: Duration = Duration::from_micros(1);
-const PACE_SLACK: Duration = Duration::from_secs(2);
+/// A write's claim is idle if it does not make the least stride in this time.
+const IDLE_CLAIM_AFTER: Duration = Duration::from_millis(500);
 /// A shorter timeout in a write is not believed. Some clients put a tiny one there, and in fact wait
 /// much longer.
 const LEAST_BELIEVED_TIMEOUT: Duration = Duration::from_millis(100);
@@ -44,8 +46,8 @@ pub enum End {
     Malformed(#[from] Malformed),
     #[error("a request of {0} bytes is over clients.max_request_bytes")]
     TooLarge(usize),
-    #[error("its request was arriving too slowly, and others needed the memory")]
-    TooSlow,
+    #[error("its request had stalled halfway, and others needed the memory")]
+    Stalled,
     #[error(
         "its Produce request timed out before it could be read, because the broker is overloaded"
     )]
@@ -60,36 +62,69 @@ pub struct Frames<'a, R> {
     account: Account,
     has_sent_large_write: bool,
     clients: &'a Clients,
+    share: &'a Share,
 }
 
 /// A request's bytes, without the length prefix.
 pub struct Frame {
     pub bytes: Bytes,
     _advance: Advance,
-    /// A large write may have been admitted before it arrived.
-    pass: Option<Pass>,
+    /// A large write may have had to claim its turn to arrive.
+    claim: Option<Pass>,
 }
 
 impl Frame {
+    pub fn uncharged(bytes: Bytes) -> Self {
+        Self { bytes, _advance: Advance::default(), claim: None }
+    }
+
     pub fn key(&self) -> Option<ApiKey> {
         i16::from_be_bytes(*self.bytes.first_chunk()?).try_into().ok()
     }
 }
 
 impl<'a, R: AsyncRead + Unpin> Frames<'a, R> {
-    pub fn new(socket: R, clients: &'a Clients) -> Self {
+    pub fn new(socket: R, clients: &'a Clients, share: &'a Share) -> Self {
         Self {
             socket,
             unread: BytesMut::new(),
             account: Account::default(),
             has_sent_large_write: false,
             clients,
+            share,
         }
     }
 
-    /// Returns once some of the next frame has come.
+    /// Returns once the next frame's length has come.
     pub async fn begun(&mut self) -> io::Result<()> {
-        if self.unread.is_empty() {
+        self.fill(LENGTH_BYTES).await
+    }
+
+    /// Whether the next frame is known to be larger than a request may be.
+    pub fn is_too_large(&self) -> bool {
+        self.next_size().is_err()
+    }
+
+    /// Discards a frame that is too large. If it is a Produce of a single batch, returns it without
+    /// that batch, so that its client can be told. Otherwise the client would send it again for ever.
+    pub async fn shed(&mut self) -> Result<Frame, End> {
+        let too_large = self.next_size().expect_err("only such a frame is shed");
+        let heading = timeout(LINGER, self.fill(WRITE_HEADING_BYTES)).await;
+        let rest = heading.ok().and_then(|_| kafka::without_only_batch(&self.unread));
+        let mut left = self.unread.get_u32() as usize;
+        let rest = rest.filter(|_| left <= i32::MAX as usize).ok_or(too_large)?;
+        while left > self.unread.len() {
+            left -= self.unread.len();
+            self.unread.clear();
+            self.fill(1).await?;
+        }
+        self.unread = BytesMut::from(&self.unread[left..]);
+        Ok(Frame::uncharged(rest))
+    }
+
+    /// Reads until this many bytes are unread.
+    async fn fill(&mut self, bytes: usize) -> io::Result<()> {
+        while self.unread.len() < bytes {
             socket::read_little(&mut self.socket, &mut self.unread).await?;
         }
         Ok(())
@@ -119,11 +154,7 @@ impl<'a, R: AsyncRead + Unpin> Frames<'a, R> {
         loop {
             match self.next_size()? {
                 Some(size) if LENGTH_BYTES + size <= self.unread.len() => {
-                    return Ok(Frame {
-                        bytes: self.cut(size),
-                        _advance: Advance::default(),
-                        pass: None,
-                    });
+                    return Ok(Frame::uncharged(self.cut(size)));
                 }
                 // Boxed, like every rare wait, so that idle connections stay small.
                 Some(size) if size > CHUNK_BYTES && self.unread.len() >= WRITE_HEADING_BYTES => {
@@ -144,30 +175,39 @@ impl<'a, R: AsyncRead + Unpin> Frames<'a, R> {
         frame
     }
 
-    /// Waits until the frame is admitted. `is_alone` says that the connection has no request in
-    /// flight.
-    pub async fn admit(
-        &mut self,
-        frame: Frame,
-        is_alone: bool,
-    ) -> io::Result<(Bytes, Option<Pass>)> {
-        let (gate, key) = (&self.clients.gate, frame.key());
-        let Some(demand) = Demand::of(key, frame.bytes.len(), is_alone) else {
-            return Ok((frame.bytes, None));
+    /// Waits until a Produce is admitted. Its frame is charged until then.
+    pub async fn admit_write(&mut self, frame: Frame, batches: usize) -> Pass {
+        let Frame { bytes, _advance, claim } = frame;
+        let demand = Demand::write(bytes.len()).of_batches(batches);
+        drop(bytes);
+        if let Some(claim) = claim {
+            return Box::pin(claim.arrived(batches, &mut self.account)).await;
+        }
+        if let Some(pass) = self.clients.gate.try_enter(demand, &mut self.account) {
+            return pass;
+        }
+        socket::shrink(&mut self.unread);
+        // It keeps its place if the connection closes, which a producer with `acks=0` may do as soon as
+        // it has sent.
+        Box::pin(self.clients.gate.enter(demand, &mut self.account)).await
+    }
+
+    /// Waits until any other request is admitted. `is_alone` says that the connection has no request
+    /// in flight.
+    pub async fn admit(&mut self, frame: &Frame, is_alone: bool) -> io::Result<Option<Pass>> {
+        let gate = &self.clients.gate;
+        let Some(demand) = Demand::of(frame.key(), frame.bytes.len(), is_alone) else {
+            return Ok(None);
         };
-        if let Some(pass) = frame.pass.or_else(|| gate.try_enter(demand, &mut self.account)) {
-            return Ok((frame.bytes, Some(pass)));
+        if let Some(pass) = gate.try_enter(demand, &mut self.account) {
+            return Ok(Some(pass));
         }
         socket::shrink(&mut self.unread);
         let mut account = self.account;
         let entering = Box::pin(gate.enter(demand, &mut account));
-        // A producer with `acks=0` may close its connection as soon as it has sent.
-        let pass = match key {
-            Some(ApiKey::Produce) => entering.await,
-            _ => Box::pin(self.unless_closed(entering)).await?,
-        };
+        let pass = Box::pin(self.unless_closed(entering)).await?;
         self.account = account;
-        Ok((frame.bytes, Some(pass)))
+        Ok(Some(pass))
     }
 
     /// Awaits `wait`, but fails if the client closes the connection first.
@@ -195,15 +235,22 @@ impl<'a, R: AsyncRead + Unpin> Frames<'a, R> {
     /// Reads the rest of a large frame. A connection's first large write waits for its turn to arrive.
     async fn finish_in_turn(&mut self, size: usize) -> Result<Frame, End> {
         let timeout = kafka::write_timeout(&self.unread).filter(|it| *it >= LEAST_BELIEVED_TIMEOUT);
+        let received_bytes = AtomicUsize::new(0);
         let Some(timeout) = timeout.filter(|_| !self.has_sent_large_write) else {
-            return self.finish_large(size).await;
+            return self.finish_large(size, &received_bytes).await;
         };
         self.has_sent_large_write = true;
         let (gate, demand) = (&self.clients.gate, Demand::arriving_write(size, timeout));
         let deadline = Instant::now() + timeout;
         let claim = match gate.try_enter(demand, &mut self.account) {
             Some(claim) => Ok(claim),
-            None => timeout_at(deadline - timeout / 2, gate.enter(demand, &mut self.account)).await,
+            None => {
+                let entering = async {
+                    let _announced = self.share.announce(size).await;
+                    gate.enter(demand, &mut self.account).await
+                };
+                timeout_at(deadline - timeout / 2, entering).await
+            }
         };
         let Ok(claim) = claim else {
             // To read it now would waste the link, since its client will give up before it is
@@ -217,46 +264,75 @@ impl<'a, R: AsyncRead + Unpin> Frames<'a, R> {
                 sleep(timeout / 4).await;
             }
         };
+        let idle = async {
+            sleep(IDLE_CLAIM_AFTER).await;
+            while received_bytes.swap(0, Ordering::Relaxed) >= LEAST_STRIDE_BYTES {
+                sleep(IDLE_CLAIM_AFTER).await;
+            }
+            claim.found_idle();
+            std::future::pending().await
+        };
         let frame = tokio::select! {
             biased;
-            frame = self.finish_large(size) => frame?,
+            frame = self.finish_large(size, &received_bytes) => frame?,
             () = overdue => return Err(End::Overdue),
+            never = idle => never,
         };
-        Ok(Frame { pass: Some(claim.arrived(&mut self.account).await), ..frame })
+        Ok(Frame { claim: Some(claim), ..frame })
     }
 
-    async fn finish_large(&mut self, size: usize) -> Result<Frame, End> {
+    /// Adds what it reads to `received_bytes` as it goes.
+    async fn finish_large(
+        &mut self,
+        size: usize,
+        received_bytes: &AtomicUsize,
+    ) -> Result<Frame, End> {
         while self.unread.len() < CHUNK_BYTES {
-            socket::read_little(&mut self.socket, &mut self.unread).await?;
+            let before = self.unread.len();
+            self.fill(before + 1).await?;
+            received_bytes.fetch_add(self.unread.len() - before, Ordering::Relaxed);
         }
         if LENGTH_BYTES + size <= self.unread.len() {
-            return Ok(Frame { bytes: self.cut(size), _advance: Advance::default(), pass: None });
+            return Ok(Frame::uncharged(self.cut(size)));
         }
-        let budget = &self.clients.budget;
         let mut bytes = std::mem::take(&mut self.unread)[LENGTH_BYTES..].to_vec();
-        let mut advance = Advance::default();
-        let mut deadline = Instant::now() + PACE_SLACK;
+        let mut memory = self.clients.budget.begin(self.share);
+        let mut progress = Progress::new(Instant::now());
         while bytes.len() < size {
-            if bytes.len() == bytes.capacity() {
-                let more = size.min(bytes.len() * GROWTH_FACTOR) - bytes.len();
-                let asked_at = Instant::now();
-                budget.extend(&mut advance, more as u32).await;
-                deadline += asked_at.elapsed();
+            // A buffer that is full grows only once another chunk has come, which waits in `unread`.
+            let (missing, waiting) = (size - bytes.len(), self.unread.len());
+            if waiting >= missing.min(CHUNK_BYTES) {
+                let (more, asked_at) = (missing.min(bytes.len().max(waiting)), Instant::now());
+                memory.extend(more).await;
+                progress.waited_for_memory(asked_at.elapsed());
                 bytes.reserve_exact(more);
+                bytes.extend_from_slice(&self.unread.split_to(waiting.min(missing)));
+                socket::shrink(&mut self.unread);
+                continue;
             }
-            let mut rest = (&mut self.socket).take((size - bytes.len()) as u64);
-            let read = tokio::select! {
+            let before = bytes.len() + waiting;
+            tokio::select! {
                 biased;
-                read = rest.read_buf(&mut bytes) => read?,
-                () = async { sleep_until(deadline).await; budget.contended().await } => {
-                    return Err(End::TooSlow);
+                read = self.read_into(&mut bytes, missing) => read?,
+                () = async { sleep_until(progress.stalls_at()).await; memory.in_the_way().await } => {
+                    return Err(End::Stalled);
                 }
             };
-            if read == 0 {
-                return Err(End::Closed(io::ErrorKind::UnexpectedEof.into()));
-            }
-            deadline = (deadline + SLOWEST_BYTE * read as u32).min(Instant::now() + PACE_SLACK);
+            let read = bytes.len() + self.unread.len() - before;
+            received_bytes.fetch_add(read, Ordering::Relaxed);
+            progress.received(read, memory.bytes(), Instant::now());
         }
-        Ok(Frame { bytes: bytes.into(), _advance: advance, pass: None })
+        Ok(Frame { bytes: bytes.into(), _advance: memory.complete(), claim: None })
+    }
+
+    /// Reads up to `most` bytes into the spare capacity of `bytes` or, if it has none, into `unread`.
+    async fn read_into(&mut self, bytes: &mut Vec<u8>, most: usize) -> io::Result<()> {
+        if bytes.len() == bytes.capacity() {
+            return self.fill(self.unread.len() + 1).await;
+        }
+        match (&mut self.socket).take(most as u64).read_buf(bytes).await? {
+            0 => Err(io::ErrorKind::UnexpectedEof.into()),
+            _ => Ok(()),
+        }
     }
 }

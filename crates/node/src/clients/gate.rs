@@ -90,9 +90,16 @@ impl Gate {
 
 impl Pass {
     /// See [`Admission::arrived`].
-    pub async fn arrived(mut self, account: &mut Account) -> Self {
-        let claim = self.ticket.take().expect("a pass has a ticket");
+    pub async fn arrived(mut self, batches: usize, account: &mut Account) -> Self {
+        let mut claim = self.ticket.take().expect("a pass has a ticket");
+        claim.count_batches(batches);
         self.gate.wait(|queue, sender, now| queue.arrived(claim, account, sender, now)).await
+    }
+
+    /// See [`Admission::found_idle`].
+    pub fn found_idle(&self) {
+        let claim = self.ticket.as_ref().expect("a pass has a ticket");
+        self.gate.change(|queue, now| queue.found_idle(claim, now));
     }
 
     /// See [`Admission::deliver`].

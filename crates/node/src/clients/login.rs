@@ -2,7 +2,7 @@
 //!
 //! # Invariant
 //!
-//! Until it has logged in, a client can send only ApiVersions and SASL requests, and can make the
+//! Until it has logged in, a client can send only a few ApiVersions and SASL requests, and can make the
 //! node keep only a few kilobytes, for a few seconds. Nothing is read beyond the end of its login.
 
 use std::io;
@@ -22,6 +22,8 @@ use crate::authenticator::Authenticator;
 
 const TIMEOUT: Duration = Duration::from_secs(20);
 const MAX_FRAME_BYTES: u32 = 8 << 10;
+/// A client asks once, and again in an older version if need be. This leaves it two to spare.
+const MAX_API_VERSIONS: usize = 4;
 const EXPECTED: [ApiKey; 3] =
     [ApiKey::ApiVersions, ApiKey::SaslHandshake, ApiKey::SaslAuthenticate];
 const REFUSAL: &str = "Authentication failed: wrong user name or password";
@@ -97,12 +99,15 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Login<'_, S> {
     }
 
     async fn agree_on_mechanism(&mut self) -> Result<Mechanism, Failure> {
+        let mut api_versions_left = MAX_API_VERSIONS;
         loop {
             let Request { header, body } = self.read_request().await?;
             let asked = match body {
                 RequestBody::SaslHandshake(asked) => asked,
                 RequestBody::ApiVersions(asked) => {
                     *self.software = Some(asked.client_software_name.to_string());
+                    api_versions_left =
+                        api_versions_left.checked_sub(1).ok_or(Failure::OutOfTurn)?;
                     self.respond(&header, api_versions(header.version)).await?;
                     continue;
                 }

@@ -8,6 +8,7 @@
 
 use std::collections::VecDeque;
 use std::future::poll_fn;
+use std::sync::{Arc, OnceLock};
 use std::task::{Poll, Waker};
 
 use hawser_protocol::kafka::messages::ApiKey;
@@ -15,17 +16,23 @@ use hawser_protocol::kafka::{Header, Response, must_await};
 use parking_lot::Mutex;
 
 use super::gate::Pass;
-use super::unread::Held;
+use super::shares::Share;
+use super::unread::{Held, LARGE_BYTES};
 use crate::listings::is_listing;
 
 #[derive(Default)]
-pub struct Pipeline(Mutex<State>);
+pub struct Pipeline {
+    state: Mutex<State>,
+    share: OnceLock<Arc<Share>>,
+}
 
 #[derive(Default)]
 struct State {
     /// The serial number of the request in the first slot.
     first: u64,
     slots: VecDeque<Slot>,
+    /// The size of the responses in `slots`.
+    waiting_bytes: usize,
     /// The memory held by large responses, by serial number, until they have been written.
     large: Vec<(u64, Held)>,
     pieces_written: u64,
@@ -39,6 +46,7 @@ struct State {
 
 struct Slot {
     header: Header,
+    answer_bytes: usize,
     stage: Stage,
 }
 
@@ -48,13 +56,29 @@ enum Stage {
 }
 
 impl Pipeline {
+    /// Says whose connection this is, before its first request.
+    pub fn belongs_to(&self, share: Arc<Share>) -> &Share {
+        self.share.get_or_init(|| share)
+    }
+
+    pub fn share(&self) -> &Arc<Share> {
+        self.share.get().expect("a connection that has asked something has a client")
+    }
+
+    /// The size of the responses that have not been taken for writing yet.
+    pub fn waiting_bytes(&self) -> usize {
+        self.state.lock().waiting_bytes
+    }
+
     /// Waits until fewer than `max_in_flight` requests are in flight, and those that this one
     /// [must await](must_await) are answered. A Fetch also waits for any earlier Fetch, so that a
-    /// client that does not read its responses keeps few records in memory.
+    /// client that does not read its responses keeps few records in memory. For the same reason,
+    /// nothing is read while over [`LARGE_BYTES`] of responses wait.
     pub async fn room_for(&self, key: Option<ApiKey>, max_in_flight: usize) {
         let is_fetch = key == Some(ApiKey::Fetch);
         self.when(|state| {
             state.wants_room = state.slots.len() >= max_in_flight
+                || state.waiting_bytes > LARGE_BYTES
                 || state.slots.iter().any(|slot| slot.holds_up(key))
                 || (is_fetch && state.slots.iter().any(|slot| slot.header.key == ApiKey::Fetch));
             (!state.wants_room).then_some(())
@@ -65,22 +89,28 @@ impl Pipeline {
     /// Records a request that is being sent to the broker, and returns its serial number.
     pub fn ask(&self, header: &Header, pass: Option<Pass>) -> u64 {
         let header = Header { client_id: None, ..*header };
-        let mut state = self.0.lock();
-        state.slots.push_back(Slot { header, stage: Stage::Asked { _pass: pass } });
+        let mut state = self.state.lock();
+        state.slots.push_back(Slot {
+            header,
+            answer_bytes: 0,
+            stage: Stage::Asked { _pass: pass },
+        });
         state.first + state.slots.len() as u64 - 1
     }
 
     /// The API version of a request that has not been answered yet.
     pub fn version_of(&self, serial: u64) -> i16 {
-        let state = self.0.lock();
+        let state = self.state.lock();
         state.slots[(serial - state.first) as usize].header.version
     }
 
-    pub fn answer(&self, serial: u64, response: Response, held: Option<Held>) {
-        let mut state = self.0.lock();
+    pub fn answer(&self, serial: u64, response: Response, bytes: usize, held: Option<Held>) {
+        let mut state = self.state.lock();
         let (response, held) =
             if state.is_abandoned { (Response::Silence, None) } else { (response, held) };
         let index = (serial - state.first) as usize;
+        state.waiting_bytes += bytes;
+        state.slots[index].answer_bytes = bytes;
         let stage = &mut state.slots[index].stage;
         assert!(matches!(stage, Stage::Asked { .. }), "a request is answered once");
         *stage = Stage::Answered(response);
@@ -92,7 +122,7 @@ impl Pipeline {
 
     /// Discards all responses, present and future, because the connection has closed.
     pub fn abandon(&self) {
-        let mut state = self.0.lock();
+        let mut state = self.state.lock();
         state.is_abandoned = true;
         state.large.clear();
         for slot in &mut state.slots {
@@ -103,7 +133,7 @@ impl Pipeline {
     }
 
     pub fn hang_up_when_empty(&self) {
-        let mut state = self.0.lock();
+        let mut state = self.state.lock();
         state.hangs_up_when_empty = true;
         state.wake();
     }
@@ -130,19 +160,19 @@ impl Pipeline {
 
     /// Records that the socket has taken part of a response, but not all of it.
     pub fn note_piece_written(&self) {
-        self.0.lock().pieces_written += 1;
+        self.state.lock().pieces_written += 1;
     }
 
     pub fn pieces_written(&self) -> u64 {
-        self.0.lock().pieces_written
+        self.state.lock().pieces_written
     }
 
     pub fn holds(&self, large_answer: u64) -> bool {
-        self.0.lock().large.iter().any(|(serial, _)| *serial == large_answer)
+        self.state.lock().large.iter().any(|(serial, _)| *serial == large_answer)
     }
 
     pub fn next_answer_now(&self) -> Option<(Header, Response)> {
-        self.0.lock().pop()
+        self.state.lock().pop()
     }
 
     /// Returns once every response has been taken for writing.
@@ -155,23 +185,27 @@ impl Pipeline {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.lock().slots.is_empty()
+        self.state.lock().slots.is_empty()
     }
 
     pub fn awaits_broker(&self) -> bool {
-        self.0.lock().slots.front().is_some_and(|slot| matches!(slot.stage, Stage::Asked { .. }))
+        self.state
+            .lock()
+            .slots
+            .front()
+            .is_some_and(|slot| matches!(slot.stage, Stage::Asked { .. }))
     }
 
     /// A counter that rises with every request read, every response taken and every partial write.
     /// If it stands still, the connection is idle.
     pub fn progress(&self) -> u64 {
-        let state = self.0.lock();
+        let state = self.state.lock();
         2 * state.first + state.slots.len() as u64 + state.pieces_written
     }
 
     fn when<T>(&self, mut ready: impl FnMut(&mut State) -> Option<T>) -> impl Future<Output = T> {
         poll_fn(move |context| {
-            let mut state = self.0.lock();
+            let mut state = self.state.lock();
             let found = ready(&mut state);
             if found.is_none() {
                 state
@@ -198,6 +232,7 @@ impl State {
         let slot = self.slots.pop_front_if(|slot| matches!(slot.stage, Stage::Answered(_)))?;
         let Stage::Answered(response) = slot.stage else { unreachable!("it was just checked") };
         self.first += 1;
+        self.waiting_bytes -= slot.answer_bytes;
         if self.wants_room {
             self.wake();
         }

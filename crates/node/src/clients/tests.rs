@@ -1,5 +1,6 @@
 //! Real sockets on one side, and the test in the broker's place on the other.
 
+mod front_door;
 mod limits;
 
 use std::collections::VecDeque;
@@ -34,13 +35,26 @@ struct Rig {
 
 impl Rig {
     async fn new(adjust: impl FnOnce(&mut ClientLimits)) -> Self {
+        Self::with(None, adjust).await
+    }
+
+    async fn with(
+        authenticator: Option<Arc<Authenticator>>,
+        adjust: impl FnOnce(&mut ClientLimits),
+    ) -> Self {
         let mut limits = ClientLimits::default();
         adjust(&mut limits);
         let (events, metrics) = (Mailbox::new(), Arc::new(Metrics::default()));
         let io_threads = IoThreads::new(Handle::current(), 2, Default::default());
-        let clients =
-            Clients::new(limits, io_threads, events.clone(), None, None, Arc::clone(&metrics))
-                .unwrap();
+        let clients = Clients::new(
+            limits,
+            io_threads,
+            events.clone(),
+            None,
+            authenticator,
+            Arc::clone(&metrics),
+        )
+        .unwrap();
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap();
         tokio::spawn(Arc::clone(&clients).accept(listener, || u64::MAX));
@@ -136,6 +150,12 @@ async fn next_answer(client: &mut TcpStream) -> Option<i32> {
     let mut answer = vec![0; length as usize];
     client.read_exact(&mut answer).await.unwrap();
     Some(i32::from_be_bytes(answer[..4].try_into().unwrap()))
+}
+
+async fn read_answer<C: client::Call>(client: &mut TcpStream, version: i16) -> C::Response {
+    let mut answer = vec![0; client.read_u32().await.unwrap() as usize];
+    client.read_exact(&mut answer).await.unwrap();
+    client::decode_response::<C>(answer.into(), version).unwrap().1
 }
 
 #[tokio::test]

@@ -1,14 +1,16 @@
-//! The memory budget for large responses that clients have not read yet.
+//! The memory budget for responses that clients have not read yet.
 //!
 //! # Invariant
 //!
-//! A Fetch response gets at most a small share of the free budget, so the more that some clients
-//! leave unread, the less each further one can take, and nobody ever waits. It always gets at least
-//! one batch. While over half of the budget is taken, a client that stops reading a large response
-//! loses its connection. A client that is merely slow loses it only when nothing is left to share.
+//! Every byte that waits on a connection is charged, beyond its first [`FREE_BYTES`]. A Fetch response
+//! gets at most a small share of the free budget, so the more that some clients leave unread, the less
+//! each further one can take, and nobody ever waits. While over half of the budget is taken, a client
+//! that stops reading loses its connection. A client that is merely slow loses it only when nothing is
+//! left to share.
 //!
-//! Other responses cannot be shortened. They may overdraw the budget, but a large one that finds
-//! [`OVERDRAFT_FACTOR`] times the budget taken is dropped, and its connection closed.
+//! Other responses cannot be shortened, and nor can a Fetch's first batch. They may overdraw the
+//! budget, until it is taken twice over, or one and a half times by their own client. From then on a
+//! connection that would hold over [`LARGE_BYTES`] gets no records, or is closed.
 
 mod held;
 
@@ -21,12 +23,13 @@ use tokio::time::sleep;
 
 pub use self::held::Held;
 use super::pipeline::Pipeline;
+use super::shares::Share;
 
-/// Responses up to this size are neither counted nor shortened, since the kernel buffers more than
-/// this anyway.
-const LARGE_BYTES: usize = 64 << 10;
+/// No Fetch response is shortened to less, and a connection can always have this much waiting.
+pub const LARGE_BYTES: usize = 64 << 10;
+/// A connection is never closed for holding less, so a heartbeat's answer may wait behind a long poll.
+const FREE_BYTES: usize = 4 << 10;
 const SHARES: usize = 16;
-const OVERDRAFT_FACTOR: usize = 2;
 /// How long a client may make no progress on a large response. The kernel takes a slow reader's
 /// bytes in lumps, which may be seconds apart.
 const READ_STALL_TIMEOUT: Duration = Duration::from_secs(5);
@@ -54,26 +57,42 @@ impl Unread {
         }
     }
 
-    /// Charges a response to the budget. A Fetch response is first shortened to its share, which
-    /// may have shrunk since the request came. `None` if the response is too small to count.
-    pub fn hold(&self, response: &mut Response) -> Result<Option<Held>, OverBudget> {
+    /// Charges a response to the budget, and returns its size too. A Fetch response is first shortened
+    /// to its share, which may have shrunk since the request came. `waiting_bytes` are those of the
+    /// connection's other responses.
+    pub fn hold(
+        &self,
+        response: &mut Response,
+        waiting_bytes: usize,
+        client: &Arc<Share>,
+    ) -> Result<(usize, Option<Held>), OverBudget> {
+        let is_overdrawn = self.held_bytes() >= 2 * self.limit_bytes
+            || client.unread_bytes.load(Ordering::Relaxed) >= self.limit_bytes * 3 / 2;
+        let is_refused = |bytes| is_overdrawn && waiting_bytes + bytes > LARGE_BYTES;
         let bytes = match response {
-            Response::Fetch(fetch) => fetch.cut_to(self.share()),
+            Response::Fetch(fetch) => {
+                let (rows, records) = (fetch.row_bytes(), fetch.cut_to(self.share()));
+                if is_refused(rows + records) {
+                    let partitions = fetch.partitions.iter_mut().flat_map(|it| &mut it.result);
+                    partitions.for_each(|fetched| fetched.batches = Vec::new());
+                }
+                rows + fetch.record_bytes()
+            }
             Response::Encoded(body) => body.len(),
-            Response::Produce(produce) => size_of_val(&produce.partitions[..]),
+            Response::Produce(produce) => produce.memory_bytes(),
             _ => 0,
         };
-        if bytes <= LARGE_BYTES {
-            return Ok(None);
-        }
-        let before = self.held_bytes.fetch_add(bytes, Ordering::Relaxed);
-        let held = Held { bytes, total: Arc::clone(&self.held_bytes) };
-        let is_cut = matches!(response, Response::Fetch(_));
-        if is_cut || before < OVERDRAFT_FACTOR * self.limit_bytes {
-            Ok(Some(held))
-        } else {
+        if bytes == 0 || waiting_bytes + bytes <= FREE_BYTES {
+            Ok((bytes, None))
+        } else if is_refused(bytes) {
             Err(OverBudget)
+        } else {
+            Ok((bytes, Some(Held::new(bytes, &self.held_bytes, client))))
         }
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        self.held_bytes.load(Ordering::Relaxed)
     }
 
     /// Returns once this connection has been too slow to read a large response while others need
@@ -101,6 +120,6 @@ impl Unread {
     }
 
     fn free_bytes(&self) -> usize {
-        self.limit_bytes.saturating_sub(self.held_bytes.load(Ordering::Relaxed))
+        self.limit_bytes.saturating_sub(self.held_bytes())
     }
 }

@@ -10,10 +10,14 @@ impl Allowance {
     /// No batch may decompress to more.
     pub const BATCH_BYTES: usize = 64 << 20;
     /// Beyond one full batch, a request earns this much for each byte that it sent.
-    const RATIO: usize = 16;
+    pub const RATIO: usize = 16;
 
     pub fn of(bytes: usize) -> Self {
         Self { bytes }
+    }
+
+    pub fn bytes_left(&self) -> usize {
+        self.bytes
     }
 
     pub fn is_spent(&self) -> bool {

@@ -104,12 +104,7 @@ impl Builder {
         let body = fields.encode_body(&self.compression.compress(&self.records));
         let summary = summarize(&self.records[..], &fields, Origin::Log)
             .expect("its records are well formed");
-        Submitted {
-            contents,
-            all_keyed: summary.all_keyed,
-            fingerprints: summary.fingerprints,
-            body,
-        }
+        Submitted { contents, keyless: summary.keyless, fingerprints: summary.fingerprints, body }
     }
 }
 

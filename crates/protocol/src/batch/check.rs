@@ -14,7 +14,7 @@ use super::fingerprint::{Digest, Fingerprints};
 use super::invalid::Origin;
 use super::layout::{self, Fields};
 use super::record::{self, Skim, Source};
-use super::{Allowance, Compression, Invalid, PREFIX_BYTES, Submitted};
+use super::{Allowance, Compression, Invalid, Keyless, PREFIX_BYTES, Submitted};
 
 impl Submitted {
     /// Checks what a Produce request carries for one partition. The body shares `bytes`.
@@ -25,7 +25,7 @@ impl Submitted {
             return Err(Invalid::NotOneBatch);
         }
         check_fields(&fields)?;
-        let Summary { max_timestamp, all_keyed, fingerprints } = match fields.compression()? {
+        let Summary { max_timestamp, keyless, fingerprints } = match fields.compression()? {
             Compression::None => summarize(records, &fields, Origin::Producer)?,
             codec => summarize_compressed(codec, records, &fields, allowance)?,
         };
@@ -38,7 +38,7 @@ impl Submitted {
         } else {
             corrected.encode_body(records)
         };
-        Ok(Self { contents, all_keyed, fingerprints, body })
+        Ok(Self { contents, keyless, fingerprints, body })
     }
 
     pub fn compression(&self) -> Compression {
@@ -60,13 +60,13 @@ fn check_fields(fields: &Fields) -> Result<(), Invalid> {
 
 pub struct Summary {
     max_timestamp: Timestamp,
-    pub all_keyed: bool,
+    pub keyless: Keyless,
     pub fingerprints: Fingerprints,
 }
 
 pub fn summarize(plain: impl BufRead, fields: &Fields, origin: Origin) -> Result<Summary, Invalid> {
     let mut source = Skim { stream: plain, origin, digest: Digest::of(fields) };
-    let (mut max_timestamp, mut all_keyed) = (Timestamp::new(i64::MIN), true);
+    let (mut max_timestamp, mut keyless) = (Timestamp::new(i64::MIN), Keyless::default());
     for expected in 0..fields.count.unsigned_abs() {
         let record = record::read(&mut source)?;
         if record.offset_delta != expected {
@@ -74,7 +74,9 @@ pub fn summarize(plain: impl BufRead, fields: &Fields, origin: Origin) -> Result
         }
         let timestamp = record.timestamp(fields);
         max_timestamp = max_timestamp.max(timestamp);
-        all_keyed &= record.key.is_some();
+        if record.key.is_none() {
+            keyless.push(expected);
+        }
         if let Some(digest) = &mut source.digest {
             digest.end_record(timestamp);
         }
@@ -83,7 +85,7 @@ pub fn summarize(plain: impl BufRead, fields: &Fields, origin: Origin) -> Result
         return Err(Invalid::Count);
     }
     let fingerprints = source.digest.map(Digest::finish).unwrap_or_default();
-    Ok(Summary { max_timestamp, all_keyed, fingerprints })
+    Ok(Summary { max_timestamp, keyless, fingerprints })
 }
 
 fn summarize_compressed(

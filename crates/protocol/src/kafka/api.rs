@@ -12,7 +12,6 @@ use kafka_protocol::messages::{self as m, ApiKey};
 
 use super::codec::{Decode, Encode, framed};
 use super::{Header, Malformed, Unencodable, fetch, produce};
-use crate::batch::Allowance;
 
 /// Response headers of this version and later end in tagged fields.
 const FLEXIBLE_RESPONSE_HEADER: i16 = 1;
@@ -41,11 +40,11 @@ macro_rules! served {
             pub(super) fn decode(
                 header: &Header,
                 body: Bytes,
-                allowance: &mut Allowance,
+                checks: &mut produce::Checks,
             ) -> Result<Self, Malformed> {
                 let &Header { key, version, .. } = header;
                 match key {
-                    $(ApiKey::$key => Decode::decode_body(body, header, allowance).map(Self::$key),)*
+                    $(ApiKey::$key => Decode::decode_body(body, header, checks).map(Self::$key),)*
                     _ => Err(Malformed::Unsupported { key: key as i16, version }),
                 }
             }

@@ -5,11 +5,14 @@ use kafka_protocol::messages::ApiKey;
 use kafka_protocol::protocol::{Decodable, Encodable, StrBytes};
 
 use super::field_limited::FieldLimited;
-use crate::batch::Allowance;
+use super::produce::Checks;
 
 pub const LENGTH_BYTES: usize = 4;
 /// Kafka's own limit, also in the flexible versions, whose lengths could say more.
 pub const MAX_STRING_BYTES: usize = i16::MAX as usize;
+/// The most strings in one request, and the most partitions. The broker serves a request in one step,
+/// which must stay far shorter than a session timeout.
+pub const MAX_ITEMS: usize = 1 << 17;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Header {
@@ -56,11 +59,7 @@ pub(super) fn framed(
 
 /// A request's body, whether the library's or our own.
 pub(super) trait Decode: Sized {
-    fn decode_body(
-        bytes: Bytes,
-        header: &Header,
-        allowance: &mut Allowance,
-    ) -> Result<Self, Malformed>;
+    fn decode_body(bytes: Bytes, header: &Header, checks: &mut Checks) -> Result<Self, Malformed>;
 }
 
 /// A response's body, whether the library's or our own.
@@ -69,10 +68,11 @@ pub(super) trait Encode {
 }
 
 impl<T: Decodable> Decode for T {
-    fn decode_body(bytes: Bytes, header: &Header, _: &mut Allowance) -> Result<Self, Malformed> {
+    fn decode_body(bytes: Bytes, header: &Header, _: &mut Checks) -> Result<Self, Malformed> {
         let mut field_limited = FieldLimited::new(bytes);
         let body = T::decode(&mut field_limited, header.version);
         check_longest_field(header.key, field_limited.longest_field)?;
+        at_most(field_limited.strings, MAX_ITEMS, "ids, names and values")?;
         body.map_err(|error| Malformed::Body(error.to_string()))
     }
 }

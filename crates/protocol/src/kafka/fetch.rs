@@ -78,6 +78,15 @@ impl Response {
         self.partitions.iter().map(PartitionResult::size).sum()
     }
 
+    /// About how much memory it takes beside its batches.
+    pub fn row_bytes(&self) -> usize {
+        let runs = self.partitions.chunk_by(|a, b| a.topic == b.topic);
+        let aborted = self.partitions.iter().flat_map(|it| &it.result).flat_map(|it| &it.aborted);
+        size_of_val(&self.partitions[..])
+            + runs.map(|run| run[0].topic.name_bytes()).sum::<usize>()
+            + aborted.map(|it| size_of_val(&it[..])).sum::<usize>()
+    }
+
     /// Drops the batches that do not fit, other than the very first. Returns the size of the rest.
     pub fn cut_to(&mut self, max_bytes: usize) -> usize {
         let mut total = 0;

@@ -18,11 +18,13 @@ pub struct FieldLimited {
     fields_left: usize,
     /// The length in bytes of the longest string or byte array read so far.
     pub longest_field: usize,
+    /// How many strings and byte arrays have been read, empty ones included.
+    pub strings: usize,
 }
 
 impl FieldLimited {
     pub fn new(bytes: Bytes) -> Self {
-        Self { bytes, fields_left: MAX_FIELDS, longest_field: 0 }
+        Self { bytes, fields_left: MAX_FIELDS, longest_field: 0, strings: 0 }
     }
 
     fn spend(&mut self) {
@@ -56,6 +58,7 @@ impl ByteBuf for FieldLimited {
         let copy = Bytes::copy_from_slice(&self.bytes[..size]);
         self.bytes.advance(size);
         self.longest_field = self.longest_field.max(size);
+        self.strings += 1;
         copy
     }
 

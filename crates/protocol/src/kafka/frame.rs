@@ -10,7 +10,8 @@ use kafka_protocol::messages::{ApiKey, ApiVersionsRequest};
 
 use super::api::is_served;
 use super::codec::LENGTH_BYTES;
-use super::wire::Reader;
+use super::produce::{self, Checks};
+use super::wire::{Reader, Writer};
 use super::{Header, Malformed, RequestBody, limits, old_commit};
 use crate::batch::Allowance;
 
@@ -64,6 +65,31 @@ pub fn request_heading(buffer: &[u8]) -> Result<Option<Heading<'_>>, Malformed> 
 
 /// The timeout of the Produce that begins `buffer`, if that field has arrived and `acks` is not 0.
 pub fn write_timeout(buffer: &[u8]) -> Option<Duration> {
+    let (_, mut reader) = write_heading(buffer)?;
+    let (acks, timeout) = (reader.i16()?, super::timeout(reader.i32()?));
+    (acks != 0).then_some(timeout)
+}
+
+/// If `buffer` begins with a Produce of a single batch, returns that request's frame with the batch
+/// left out. So a request that is too large to keep can still be answered.
+pub fn without_only_batch(buffer: &[u8]) -> Option<Bytes> {
+    let (version, mut reader) = write_heading(buffer)?;
+    let (_acks, _timeout) = (reader.i16()?, reader.i32()?);
+    reader.count().filter(|&topics| topics == 1)?;
+    produce::read_topic(&mut reader, version)?;
+    reader.count().filter(|&partitions| partitions == 1)?;
+    let _index = reader.i32()?;
+    let end = buffer.len().min(WRITE_HEADING_BYTES) - reader.bytes.len();
+    let out = &mut BytesMut::from(&buffer[LENGTH_BYTES..end]);
+    let mut writer = Writer { out, flexible: reader.flexible };
+    writer.length(None);
+    // The ends of the partition, of the topic and of the request.
+    (0..3).for_each(|_| writer.no_tags());
+    Some(out.split().freeze())
+}
+
+/// The version of the Produce that begins `buffer`, and a reader that stands at its `acks`.
+fn write_heading(buffer: &[u8]) -> Option<(i16, Reader)> {
     let beginning = buffer.get(LENGTH_BYTES..buffer.len().min(WRITE_HEADING_BYTES))?;
     let mut reader = Reader { bytes: Bytes::copy_from_slice(beginning), flexible: false };
     let (key, version, _correlation_id) = (reader.i16()?, reader.i16()?, reader.i32()?);
@@ -73,9 +99,8 @@ pub fn write_timeout(buffer: &[u8]) -> Option<Duration> {
     let _client_id = reader.nullable_string()?;
     reader.flexible = ApiKey::Produce.request_header_version(version) >= FLEXIBLE_REQUEST_HEADER;
     reader.skip_tags()?;
-    let (_transactional_id, acks) = (reader.nullable_string()?, reader.i16()?);
-    let timeout = Duration::from_millis(reader.i32()?.try_into().unwrap_or(0));
-    (acks != 0).then_some(timeout)
+    let _transactional_id = reader.nullable_string()?;
+    Some((version, reader))
 }
 
 /// Takes the next frame, without its length, if all of it has arrived.
@@ -91,21 +116,15 @@ pub(super) fn split(buffer: &mut BytesMut, size: usize) -> Option<Bytes> {
 }
 
 impl Request {
-    /// Reads a frame without its length. A Produce shares the frame's memory.
+    /// Reads a frame without its length. A Produce's batches share the frame's memory.
     pub fn decode(frame: Bytes) -> Result<Self, Malformed> {
-        let mut allowance = Allowance::for_request(frame.len());
-        Self::read(frame, &mut allowance)
+        let allowance = Allowance::for_request(frame.len());
+        Self::decode_with(frame, &mut Checks { allowance, screen: &|_, _| Ok(()) })
     }
 
-    /// [`Self::decode`] for a thread that must not be held up: `None` as soon as that would mean
-    /// decompressing `plain_bytes` or more.
-    pub fn decode_within(frame: Bytes, plain_bytes: usize) -> Result<Option<Self>, Malformed> {
-        let mut allowance = Allowance::of(plain_bytes);
-        let request = Self::read(frame, &mut allowance)?;
-        Ok((!allowance.is_spent()).then_some(request))
-    }
-
-    fn read(frame: Bytes, allowance: &mut Allowance) -> Result<Self, Malformed> {
+    /// [`Self::decode`] for a caller that refuses some batches unread, or that must not be held up.
+    /// If the allowance is spent afterwards, batches have been refused for that reason alone.
+    pub fn decode_with(frame: Bytes, checks: &mut Checks) -> Result<Self, Malformed> {
         let mut reader = Reader { bytes: frame, flexible: false };
         let (key, version) = reader.i16().zip(reader.i16()).ok_or(Malformed::Header)?;
         let correlation_id = reader.i32().ok_or(Malformed::Header)?;
@@ -132,7 +151,7 @@ impl Request {
         } else {
             reader.bytes
         };
-        let body = RequestBody::decode(&header, body, allowance)?;
+        let body = RequestBody::decode(&header, body, checks)?;
         limits::check(&body)?;
         Ok(Self { header, body })
     }

@@ -2,13 +2,14 @@
 //!
 //! # Invariant
 //!
-//! No string in a request is longer than [`super::MAX_STRING_BYTES`], and every list that a broker
-//! walks in a nested loop is short. No stock client comes near these limits. One that breaks them has its
+//! No string in a request is longer than [`super::MAX_STRING_BYTES`], a request has at most
+//! [`MAX_ITEMS`] strings and as many partitions, and every list that a broker walks in a nested loop
+//! is short. No stock client comes near these limits. One that breaks them has its
 //! connection closed, as Kafka closes it for an overlong string.
 
-use super::codec::{at_most, check_string};
+use super::codec::{MAX_ITEMS, at_most, check_string};
 use super::field_limited::MAX_FIELDS;
-use super::{Malformed, RequestBody, StrBytes, TopicRef};
+use super::{Malformed, RequestBody, StrBytes};
 
 /// Each of a member's protocols is looked up in every other member's.
 const MAX_PROTOCOLS: usize = 32;
@@ -20,14 +21,10 @@ const MAX_QUOTA_CHANGES: usize = 8;
 /// Legal names have at most 249 bytes, so they never come to this much.
 const MAX_REPEATED_NAME_BYTES: usize = 256 * MAX_FIELDS;
 
-/// The bytes of topic names in a request, counting each name once for each of its partitions.
-macro_rules! repeated_names {
+/// Checks how many topics and partitions a request has, and the bytes of their names.
+macro_rules! partitions {
     ($topics:expr, $name:ident, $partitions:ident) => {
-        at_most(
-            $topics.map(|topic| topic.$name.len() * topic.$partitions.len()).sum(),
-            MAX_REPEATED_NAME_BYTES,
-            "bytes of topic names, counting each once for each of its partitions",
-        )
+        check_partitions($topics.map(|topic| (topic.$name.len(), topic.$partitions.len())))
     };
 }
 
@@ -49,54 +46,69 @@ pub(super) fn check(request: &RequestBody) -> Result<(), Malformed> {
         ListTransactions(it) => check_filters(it.state_filters.len()),
         DescribeClientQuotas(it) => check_filters(it.components.len()),
         Produce(it) => {
-            let names = it.partitions.iter().map(|partition| match &partition.topic {
-                TopicRef::Name(name) => name.len(),
-                TopicRef::Id(_) => 0,
-            });
+            let names = it.partitions.iter().map(|partition| partition.topic.name_bytes());
             at_most(names.sum(), MAX_REPEATED_NAME_BYTES, "bytes of topic names in its partitions")
         }
-        Fetch(it) => repeated_names!(it.topics.iter(), topic, partitions).and(repeated_names!(
+        Fetch(it) => partitions!(it.topics.iter(), topic, partitions).and(partitions!(
             it.forgotten_topics_data.iter(),
             topic,
             partitions
         )),
-        ListOffsets(it) => repeated_names!(it.topics.iter(), name, partitions),
-        OffsetForLeaderEpoch(it) => repeated_names!(it.topics.iter(), topic, partitions),
-        DeleteRecords(it) => repeated_names!(it.topics.iter(), name, partitions),
-        OffsetCommit(it) => repeated_names!(it.topics.iter(), name, partitions),
-        TxnOffsetCommit(it) => repeated_names!(it.topics.iter(), name, partitions),
-        OffsetDelete(it) => repeated_names!(it.topics.iter(), name, partitions),
+        ListOffsets(it) => partitions!(it.topics.iter(), name, partitions),
+        OffsetForLeaderEpoch(it) => partitions!(it.topics.iter(), topic, partitions),
+        DeleteRecords(it) => partitions!(it.topics.iter(), name, partitions),
+        OffsetCommit(it) => partitions!(it.topics.iter(), name, partitions),
+        TxnOffsetCommit(it) => partitions!(it.topics.iter(), name, partitions),
+        OffsetDelete(it) => partitions!(it.topics.iter(), name, partitions),
         OffsetFetch(it) => {
-            // A group's id is looked up for each partition too.
-            let groups = it.groups.iter().map(|group| {
+            // A group's id is looked up for each partition too, so it counts as a part of each name.
+            let groups = it.groups.iter().flat_map(|group| {
                 let topics = group.topics.iter().flatten();
-                topics.map(|it| (group.group_id.len() + it.name.len()) * it.partition_indexes.len())
+                topics.map(|it| (group.group_id.len() + it.name.len(), it.partition_indexes.len()))
             });
-            let topics = it.topics.iter().flatten().map(|topic| {
-                (it.group_id.len() + topic.name.len()) * topic.partition_indexes.len()
-            });
-            let what = "bytes of group ids and topic names, counting them once for each partition";
-            at_most(groups.flatten().chain(topics).sum(), MAX_REPEATED_NAME_BYTES, what)
+            let topics =
+                it.topics.iter().flatten().map(|topic| {
+                    (it.group_id.len() + topic.name.len(), topic.partition_indexes.len())
+                });
+            check_partitions(groups.chain(topics))
         }
-        AddPartitionsToTxn(it) => repeated_names!(it.v3_and_below_topics.iter(), name, partitions),
-        DescribeProducers(it) => repeated_names!(it.topics.iter(), name, partition_indexes),
+        AddPartitionsToTxn(it) => partitions!(it.v3_and_below_topics.iter(), name, partitions),
+        DescribeProducers(it) => partitions!(it.topics.iter(), name, partition_indexes),
         WriteTxnMarkers(it) => {
-            repeated_names!(it.markers.iter().flat_map(|it| &it.topics), name, partition_indexes)
+            partitions!(it.markers.iter().flat_map(|it| &it.topics), name, partition_indexes)
         }
         ElectLeaders(it) => {
-            repeated_names!(it.topic_partitions.iter().flatten(), topic, partitions)
+            partitions!(it.topic_partitions.iter().flatten(), topic, partitions)
         }
-        AlterPartitionReassignments(it) => repeated_names!(it.topics.iter(), name, partitions),
+        AlterPartitionReassignments(it) => partitions!(it.topics.iter(), name, partitions),
         AlterReplicaLogDirs(it) => {
-            repeated_names!(it.dirs.iter().flat_map(|dir| &dir.topics), name, partitions)
+            partitions!(it.dirs.iter().flat_map(|dir| &dir.topics), name, partitions)
         }
-        DescribeLogDirs(it) => repeated_names!(it.topics.iter().flatten(), topic, partitions),
+        DescribeLogDirs(it) => partitions!(it.topics.iter().flatten(), topic, partitions),
+        ListPartitionReassignments(it) => {
+            partitions!(it.topics.iter().flatten(), name, partition_indexes)
+        }
+        // These may name their topics by id, which is not a string.
+        Metadata(it) => at_most(it.topics.as_ref().map_or(0, Vec::len), MAX_ITEMS, "topics"),
+        DeleteTopics(it) => at_most(it.topics.len(), MAX_ITEMS, "topics"),
         AlterClientQuotas(it) => it.entries.iter().try_for_each(|entry| {
             // Each change carries a copy of the entity's names to the controller.
             at_most(entry.ops.len(), MAX_QUOTA_CHANGES, "changes to one entity's quotas")
         }),
         _ => Ok(()),
     }
+}
+
+/// Takes the length of each topic's name, and the number of its partitions.
+fn check_partitions(topics: impl Iterator<Item = (usize, usize)>) -> Result<(), Malformed> {
+    let (mut count, mut name_bytes) = (0, 0);
+    for (name, partitions) in topics {
+        count += partitions.max(1);
+        name_bytes += name * partitions;
+    }
+    at_most(count, MAX_ITEMS, "partitions")?;
+    let what = "bytes of topic names, counting each once for each of its partitions";
+    at_most(name_bytes, MAX_REPEATED_NAME_BYTES, what)
 }
 
 fn check_filters(count: usize) -> Result<(), Malformed> {

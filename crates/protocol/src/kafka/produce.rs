@@ -8,7 +8,7 @@ use hawser_model::{Offset, Timestamp};
 use super::codec::{Decode, Encode};
 use super::wire::{Reader, Writer};
 use super::{ErrorCode, Header, LeaderHint, Malformed, StrBytes, TopicRef, Unencodable};
-use crate::batch::{Allowance, Compression, Invalid, Submitted};
+use crate::batch::{Allowance, Compression, Invalid, Keyless, Submitted};
 
 #[derive(Clone, Debug)]
 pub struct Request {
@@ -26,6 +26,16 @@ pub struct PartitionData {
     /// One partition's bad batch leaves the others' intact.
     pub batch: Result<Submitted, Refusal>,
 }
+
+/// How the batches of a Produce are checked while it is decoded.
+pub struct Checks<'a> {
+    pub allowance: Allowance,
+    pub screen: &'a Screen<'a>,
+}
+
+/// Is given the request's transactional id and one of its topics. If it refuses, that topic's batches
+/// are not even decompressed.
+pub type Screen<'a> = dyn Fn(Option<&str>, &TopicRef) -> Result<(), Refusal> + 'a;
 
 /// In the order of the request.
 #[derive(Clone, Debug, Default)]
@@ -56,17 +66,19 @@ pub struct Refusal {
     pub code: ErrorCode,
     pub message: Option<&'static str>,
     pub leader: Option<Box<LeaderHint>>,
+    /// The records that are at fault, if the others are not.
+    pub records: Option<Box<Keyless>>,
 }
 
 impl From<ErrorCode> for Refusal {
     fn from(code: ErrorCode) -> Self {
-        Self { code, message: None, leader: None }
+        Self { code, message: None, leader: None, records: None }
     }
 }
 
 impl From<Invalid> for Refusal {
     fn from(invalid: Invalid) -> Self {
-        Self { code: invalid.code(), message: Some(invalid.message()), leader: None }
+        Self { message: Some(invalid.message()), ..invalid.code().into() }
     }
 }
 
@@ -85,43 +97,56 @@ mod since {
     pub const TOPIC_ID: i16 = 13;
 }
 
-/// An empty entry takes 6 bytes on the wire and 20 times that in memory.
 const MAX_PARTITIONS: usize = 1 << 16;
+/// No batch is smaller. An entry without one takes 6 bytes on the wire and 30 times that in memory,
+/// so a request may have only [`MAX_EMPTY_ENTRIES`] more entries than its size could hold batches.
+const LEAST_BATCH_BYTES: usize = 64;
+const MAX_EMPTY_ENTRIES: usize = 64;
+/// An index and a null message.
+const RECORD_ERROR_BYTES: usize = 6;
 const LEADER_TAG: u8 = 0;
 
 impl Decode for Request {
     fn decode_body(
         bytes: Bytes,
         &Header { version, .. }: &Header,
-        allowance: &mut Allowance,
+        checks: &mut Checks,
     ) -> Result<Self, Malformed> {
         let mut reader = Reader { bytes, flexible: version >= since::FLEXIBLE };
-        read_request(&mut reader, version, allowance)
+        read_request(&mut reader, version, checks)
             .ok_or_else(|| Malformed::Body("a length or a count is false".to_owned()))
     }
 }
 
-fn read_request(reader: &mut Reader, version: i16, allowance: &mut Allowance) -> Option<Request> {
+fn read_request(reader: &mut Reader, version: i16, checks: &mut Checks) -> Option<Request> {
     let transactional_id = reader.nullable_string()?;
     let acks = reader.i16()?;
     let timeout = super::timeout(reader.i32()?);
     let mut partitions = Vec::new();
-    for _ in 0..reader.count()? {
-        let topic = match version {
-            since::TOPIC_ID.. => TopicRef::Id(reader.uuid()?),
-            _ => TopicRef::Name(reader.nullable_string()??),
-        };
-        for _ in 0..reader.count().filter(|count| partitions.len() + count <= MAX_PARTITIONS)? {
+    let most = MAX_PARTITIONS.min(MAX_EMPTY_ENTRIES + reader.bytes.len() / LEAST_BATCH_BYTES);
+    for _ in 0..reader.count().filter(|&topics| topics <= most)? {
+        let topic = read_topic(reader, version)?;
+        let screened = (checks.screen)(transactional_id.as_deref(), &topic);
+        for _ in 0..reader.count().filter(|count| partitions.len() + count <= most)? {
             let index = reader.i32()?;
             let records = reader.nullable_bytes()?.unwrap_or_default();
             reader.skip_tags()?;
-            let batch = check_batch(records, version, allowance).map_err(Refusal::from);
+            let batch = (screened.clone())
+                .and_then(|()| Ok(check_batch(records, version, &mut checks.allowance)?));
             partitions.push(PartitionData { topic: topic.clone(), index, batch });
         }
         reader.skip_tags()?;
     }
     reader.skip_tags()?;
     Some(Request { transactional_id, acks, timeout, partitions })
+}
+
+/// A name is copied, since the answer keeps it and must not keep the whole frame.
+pub(super) fn read_topic(reader: &mut Reader, version: i16) -> Option<TopicRef> {
+    Some(match version {
+        since::TOPIC_ID.. => TopicRef::Id(reader.uuid()?),
+        _ => TopicRef::Name(reader.nullable_string()??.as_str().to_owned().into()),
+    })
 }
 
 fn check_batch(
@@ -135,6 +160,17 @@ fn check_batch(
     }
     let too_new = version < since::ZSTD && batch.compression() == Compression::Zstd;
     if too_new { Err(Invalid::Codec) } else { Ok(batch) }
+}
+
+impl Response {
+    /// About how much memory it takes, before it is encoded or after.
+    pub fn memory_bytes(&self) -> usize {
+        let runs = self.partitions.chunk_by(|a, b| a.topic == b.topic);
+        let names = runs.map(|run| run[0].topic.name_bytes());
+        let faults = self.partitions.iter().filter_map(PartitionResult::faulty_records);
+        size_of_val(&self.partitions[..])
+            + names.chain(faults.map(|it| it.count() * RECORD_ERROR_BYTES)).sum::<usize>()
+    }
 }
 
 impl Encode for Response {
@@ -158,10 +194,19 @@ impl PartitionResult {
             writer.i64(written.and_then(|written| written.log_start).map_or(-1, Offset::to_wire));
         }
         if version >= since::ERROR_MESSAGE {
-            writer.length(Some(0)); // Errors of single records.
+            writer.length(Some(self.faulty_records().map_or(0, Keyless::count)));
+            for index in self.faulty_records().into_iter().flat_map(Keyless::indexes) {
+                writer.i32(index as i32);
+                writer.string(None);
+                writer.no_tags();
+            }
             writer.string(refusal.and_then(|refusal| refusal.message));
         }
         writer.leader_tag(LEADER_TAG, self.hint(version));
+    }
+
+    fn faulty_records(&self) -> Option<&Keyless> {
+        self.result.as_ref().err()?.records.as_deref()
     }
 
     fn hint(&self, version: i16) -> Option<&LeaderHint> {

@@ -84,18 +84,8 @@ pub struct Rejection {
 }
 
 impl Rejection {
-    /// A message may quote what a client sent, and must still fit one of Kafka's strings.
-    const MAX_MESSAGE_BYTES: usize = 1024;
-
     pub fn new(code: ErrorCode, message: impl Into<String>) -> Self {
-        let mut message = message.into();
-        if message.len() > Self::MAX_MESSAGE_BYTES {
-            // The advice is at one end or the other, and the long quotation between them.
-            let head = message.floor_char_boundary(Self::MAX_MESSAGE_BYTES / 2);
-            let tail = message.ceil_char_boundary(message.len() - Self::MAX_MESSAGE_BYTES / 2);
-            message = format!("{}...{}", &message[..head], &message[tail..]);
-        }
-        Self { code: code.code(), message }
+        Self { code: code.code(), message: crate::kafka::shortened(message.into()) }
     }
 }
 

@@ -112,7 +112,8 @@ fn a_produce_is_answered_in_every_version() {
         let (base, log_start) = (Offset::new(9), Some(Offset::new(3)));
         let written = produce::Written { base, log_start, log_append_time: None };
         let code = ErrorCode::NotLeaderOrFollower;
-        let refusal = produce::Refusal { code, message: Some("ask 2"), leader: hint() };
+        let refusal =
+            produce::Refusal { code, message: Some("ask 2"), leader: hint(), records: None };
         let partitions = [(1, Ok(written)), (1, Err(refusal.clone())), (2, Err(refusal))].map(
             |(number, result)| produce::PartitionResult {
                 topic: topic(number, version),
@@ -205,7 +206,9 @@ fn the_batches_of_a_request_share_one_allowance() {
     let large = builder.record(Timestamp::default(), None, Some(&zeros)).finish();
     let frame = frame(&client::produce_request("scans", (0..1000).map(|index| (index, &large))), 9);
 
-    assert!(Request::decode_within(frame.clone(), 1 << 20).unwrap().is_none());
+    let mut checks = produce::Checks { allowance: Allowance::of(1 << 20), screen: &|_, _| Ok(()) };
+    Request::decode_with(frame.clone(), &mut checks).unwrap();
+    assert!(checks.allowance.is_spent());
     let partitions = decode_produce(frame).partitions;
     assert_eq!(partitions.iter().filter(|partition| partition.batch.is_ok()).count(), 3);
 }

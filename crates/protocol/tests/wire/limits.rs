@@ -68,3 +68,18 @@ fn a_refusal_that_quotes_a_long_value_keeps_its_advice_and_fits_a_string() {
     let Rejection { message, .. } = Rejection::new(ErrorCode::InvalidRequest, why);
     assert!(message.len() < 2000 && message.ends_with("is no broker id"));
 }
+
+#[test]
+fn a_request_has_only_as_many_items_as_one_step_can_serve() {
+    const MOST: usize = 131_072;
+    takes_at_most(MOST, 1, |n| {
+        DeleteTopicsRequest::default().with_topic_names(vec![text(1).into(); n])
+    });
+    takes_at_most(MOST, 2, |n| {
+        DeleteGroupsRequest::default().with_groups_names(vec![text(0).into(); n])
+    });
+    takes_at_most(MOST, 2, |n| {
+        let topics = vec![TopicPartitions::default().with_partitions(vec![0; n])];
+        ElectLeadersRequest::default().with_topic_partitions(Some(topics))
+    });
+}

@@ -23,6 +23,7 @@ const MIN_TIMEOUT: Duration = Duration::from_secs(5);
 /// For requests that have no timeout field, and so get `MIN_TIMEOUT`.
 pub const NO_TIMEOUT: i32 = 0;
 const WAIT_FOR_METADATA: Duration = Duration::from_secs(1);
+const PAUSE: Duration = Duration::from_millis(1);
 
 pub type Checked<T> = Result<T, Rejection>;
 
@@ -85,6 +86,11 @@ impl<'a, 'b> Admin<'a, 'b> {
 
     pub fn disks(&self) -> &Disks {
         self.cx.disks()
+    }
+
+    /// Has the handler run again in a later step, so that other work is done meanwhile.
+    pub fn pause(&mut self) {
+        self.cx.sleep(0, PAUSE);
     }
 
     /// Tries to catch up with the controller, so that a topic that was just created through another

@@ -1,14 +1,16 @@
 //! DescribeConfigs, for topics and brokers.
+//!
+//! A few bytes of the request make kilobytes of the answer, so that is built over many steps.
 
 use hawser_access::Operation::DescribeConfigs;
 use hawser_access::{Resource, Rights};
 use hawser_model::{NodeId, SettingValue, TOPIC_SETTINGS, TopicSettings};
+use hawser_protocol::kafka::messages::DescribeConfigsRequest;
 use hawser_protocol::kafka::messages::describe_configs_request::DescribeConfigsResource;
 use hawser_protocol::kafka::messages::describe_configs_response::{
     DescribeConfigsResourceResult as Setting, DescribeConfigsResult, DescribeConfigsSynonym,
 };
-use hawser_protocol::kafka::messages::{DescribeConfigsRequest, DescribeConfigsResponse};
-use hawser_protocol::kafka::{ErrorCode, TopicRef};
+use hawser_protocol::kafka::{ConfigRows, ErrorCode, Response, TopicRef};
 use hawser_protocol::peer::admin::Rejection;
 
 use super::broker_settings::{self, HTTP_PORT, IDENTITY, THROTTLES};
@@ -22,6 +24,11 @@ pub const BROKER: i8 = 4;
 /// copies a topic's configs could set it.
 const EVER_COMPACTED: &str = "hawser.ever.compacted";
 
+const ROWS_PER_STEP: usize = 256;
+const BYTES_PER_STEP: usize = 1 << 20;
+/// Resources that come after this much of the answer are refused. librdkafka reads no larger one.
+const MOST_BYTES: usize = 80 << 20;
+
 /// Kafka's `ConfigSource`: where a config's value comes from.
 #[derive(Clone, Copy)]
 enum Source {
@@ -34,26 +41,46 @@ enum Source {
 
 pub fn handle(
     admin: &mut Admin,
-    request: &DescribeConfigsRequest,
-) -> Option<DescribeConfigsResponse> {
+    version: i16,
+    request: &mut DescribeConfigsRequest,
+    built: &mut Option<ConfigRows>,
+) -> Option<Response> {
     let freshness = match &request.resources[..] {
         [only] if asks_only_for(IDENTITY, only) => Freshness::UNCONFIRMED,
         _ => admin.refresh_metadata()?,
     };
-    let resources =
-        distinct(request.resources.iter().collect(), |it| (it.resource_type, &it.resource_name));
-    let results = resources.into_iter().map(|resource| row(admin, freshness, request, resource));
-    Some(DescribeConfigsResponse::default().with_results(results.collect()))
+    let rows = built.get_or_insert_with(|| {
+        let asked = std::mem::take(&mut request.resources);
+        request.resources = distinct(asked, |it| (it.resource_type, it.resource_name.clone()));
+        ConfigRows::new(request.resources.len(), version)
+    });
+    let (first, bytes_before) = (rows.count(), rows.bytes());
+    for resource in &request.resources[first..] {
+        if rows.count() - first >= ROWS_PER_STEP || rows.bytes() - bytes_before >= BYTES_PER_STEP {
+            admin.pause();
+            return None;
+        }
+        let found = authorize(admin.rights, resource).and_then(|()| match rows.bytes() {
+            ..MOST_BYTES => freshness.qualify(settings_of(admin, resource)),
+            _ => Err(too_large("the answer is full; describe fewer resources at once")),
+        });
+        if rows.push(&row(request, resource, found)).is_err() {
+            let found = Err(too_large("a value is too long for this version of DescribeConfigs"));
+            rows.push(&row(request, resource, found)).expect("a refusal fits every version");
+        }
+    }
+    built.take().map(ConfigRows::finish)
+}
+
+fn too_large(advice: &str) -> Rejection {
+    Rejection::new(ErrorCode::PolicyViolation, advice)
 }
 
 fn row(
-    admin: &Admin,
-    freshness: Freshness,
     request: &DescribeConfigsRequest,
     resource: &DescribeConfigsResource,
+    found: Checked<Vec<Setting>>,
 ) -> DescribeConfigsResult {
-    let found = authorize(admin.rights, resource).and_then(|()| settings_of(admin, resource));
-    let found = freshness.qualify(found);
     let (code, message) = controller::on_the_wire(&found);
     let mut settings = found.unwrap_or_default();
     if let Some(keys) = resource.configuration_keys.as_ref().filter(|keys| !keys.is_empty()) {

@@ -254,7 +254,7 @@ pub fn refuse_internal(Named { topic, .. }: Named) -> Result<(), ErrorCode> {
 fn check_against_topic(batch: &Submitted, Named { topic, .. }: Named) -> Result<(), ErrorCode> {
     if batch.size() > topic.settings.max_batch_bytes as usize {
         Err(ErrorCode::MessageTooLarge)
-    } else if topic.settings.cleanup.compact && !batch.all_keyed {
+    } else if topic.settings.cleanup.compact && !batch.keyless.is_empty() {
         Err(ErrorCode::InvalidRecord)
     } else {
         Ok(())

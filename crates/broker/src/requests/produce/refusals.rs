@@ -2,7 +2,7 @@
 //! pipelined behind the refused ones, and of the retries.
 
 use hawser_model::{Instant, PartitionId, ProducerId, Sequence};
-use hawser_protocol::batch::{Fingerprints, Stamp};
+use hawser_protocol::batch::{Fingerprints, Keyless, Stamp};
 use hawser_protocol::kafka::{ErrorCode, TopicRef};
 
 use super::failed_sends::FailedSends;
@@ -24,6 +24,7 @@ pub struct Origin {
     /// The id under which the batch is appended, if that is not the one in `stamp`.
     pub bound_id: Option<ProducerId>,
     pub version: i16,
+    pub keyless: Keyless,
 }
 
 #[derive(Default)]

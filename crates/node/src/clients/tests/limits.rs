@@ -50,12 +50,6 @@ fn renamed(frame: &[u8], letter: u8) -> Vec<u8> {
     [&frame[..CLIENT_ID_AT], &[letter], &frame[CLIENT_ID_AT + 1..]].concat()
 }
 
-async fn read_answer<C: client::Call>(client: &mut TcpStream, version: i16) -> C::Response {
-    let mut answer = vec![0; client.read_u32().await.unwrap() as usize];
-    client.read_exact(&mut answer).await.unwrap();
-    client::decode_response::<C>(answer.into(), version).unwrap().1
-}
-
 #[tokio::test]
 async fn a_producer_over_its_quota_is_told_to_wait_and_not_heard_until_the_quota_is_lifted() {
     let mut rig = Rig::cramped().await;
@@ -292,7 +286,8 @@ async fn a_slow_reader_that_keeps_reading_outlasts_one_that_has_stopped() {
         rig.respond(id, records(MIB));
         readers.push(reader);
     }
-    let _of_others = rig.clients.unread.hold(&mut Response::Encoded(vec![0; 40 * MIB].into()));
+    let large = &mut Response::Encoded(vec![0; 40 * MIB].into());
+    let _of_others = rig.clients.unread.hold(large, 0, &Arc::default());
 
     let slow = &mut readers[0];
     let mut left = slow.read_u32().await.unwrap() as usize;

@@ -1,0 +1,75 @@
+//! Refuses a Produce's batches before they are decompressed, if their user may not write them.
+//!
+//! # Invariant
+//!
+//! It refuses only what the broker would refuse by the same ACLs. The broker still authorizes every
+//! batch itself.
+
+use std::net::IpAddr;
+
+use hawser_access::Operation::Write;
+use hawser_access::{Resource, Rights, User};
+use hawser_model::metadata::AccessVersion;
+use hawser_protocol::kafka::produce::Refusal;
+use hawser_protocol::kafka::{ErrorCode, TopicRef};
+
+use crate::authenticator::Authenticator;
+
+#[derive(Clone)]
+pub enum Screen {
+    /// The user may write to some topic. One that is named by its id passes, since only the broker
+    /// knows its name, and the user could cause the same work with a topic of its own.
+    By(Rights),
+    Nothing,
+    /// The request was too large to keep, and its batch has been left out.
+    TooLarge,
+}
+
+/// A connection's screen, which is kept until any user or ACL changes.
+pub struct UserScreen {
+    user: User,
+    client: IpAddr,
+    latest: Option<(AccessVersion, Screen)>,
+}
+
+impl Screen {
+    pub const OPEN: Self = Self::By(Rights::UNLIMITED);
+
+    pub fn check(&self, transactional_id: Option<&str>, topic: &TopicRef) -> Result<(), Refusal> {
+        let rights = match self {
+            Self::By(rights) => rights,
+            Self::Nothing => return Err(ErrorCode::TopicAuthorizationFailed.into()),
+            Self::TooLarge => {
+                let message = Some("the batch is over the broker's clients.max_request_bytes");
+                return Err(Refusal { message, ..ErrorCode::MessageTooLarge.into() });
+            }
+        };
+        if let Some(id) = transactional_id {
+            rights.check(Write, Resource::TransactionalId(id))?;
+        }
+        if let TopicRef::Name(name) = topic {
+            rights.check(Write, Resource::Topic(name))?;
+        }
+        Ok(())
+    }
+}
+
+impl UserScreen {
+    pub fn new(user: User, client: IpAddr) -> Self {
+        Self { user, client, latest: None }
+    }
+
+    pub fn current(&mut self, authenticator: Option<&Authenticator>) -> Screen {
+        let Some(authenticator) = authenticator else { return Screen::OPEN };
+        let version = authenticator.access_version();
+        self.latest.take_if(|(made_at, _)| *made_at != version);
+        let (_, screen) = self.latest.get_or_insert_with(|| {
+            let rights = authenticator.rights(&self.user, self.client);
+            (
+                version,
+                rights.filter(Rights::may_write_somewhere).map_or(Screen::Nothing, Screen::By),
+            )
+        });
+        screen.clone()
+    }
+}

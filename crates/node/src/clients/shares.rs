@@ -1,0 +1,77 @@
+//! What each client has of the budgets that all share. A client is a user or, without
+//! authentication, an IP address.
+//!
+//! # Invariant
+//!
+//! However many connections one client opens, it cannot keep another from sending a large request or
+//! from getting a large answer.
+
+use std::hash::{BuildHasher, Hash, RandomState};
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+
+use tokio::sync::{Semaphore, SemaphorePermit};
+
+/// Clients are hashed into this many shares, so that there is nothing to clean up when one leaves.
+/// Two that collide count as one.
+const SHARES: usize = 4096;
+/// How many bytes one client's first large writes may have announced to the admission queue, while
+/// they wait there for their turns to arrive.
+const MOST_ANNOUNCED_BYTES: usize = 4 << 20;
+
+pub struct Shares {
+    hasher: RandomState,
+    shares: Vec<Arc<Share>>,
+}
+
+pub struct Share {
+    /// One of a client's frames at a time may [overdraw the budget](super::budget).
+    pub overdraft: Arc<Semaphore>,
+    pub unread_bytes: AtomicUsize,
+    announced: Semaphore,
+}
+
+impl Shares {
+    pub fn new() -> Self {
+        Self { hasher: RandomState::new(), shares: (0..SHARES).map(|_| Arc::default()).collect() }
+    }
+
+    pub fn of(&self, client: impl Hash) -> Arc<Share> {
+        Arc::clone(&self.shares[self.hasher.hash_one(client) as usize % SHARES])
+    }
+}
+
+impl Default for Share {
+    fn default() -> Self {
+        Self {
+            overdraft: Arc::new(Semaphore::new(1)),
+            unread_bytes: AtomicUsize::new(0),
+            announced: Semaphore::new(MOST_ANNOUNCED_BYTES),
+        }
+    }
+}
+
+impl Share {
+    /// Waits until the client may queue a write that has not arrived yet.
+    pub async fn announce(&self, bytes: usize) -> SemaphorePermit<'_> {
+        let bytes = bytes.min(MOST_ANNOUNCED_BYTES / 4) as u32;
+        self.announced.acquire_many(bytes).await.expect("it is never closed")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::pin::pin;
+    use std::task::{Context, Waker};
+
+    use super::*;
+
+    #[test]
+    fn only_a_few_of_one_clients_announced_writes_stand_in_front_of_anothers() {
+        let share = Share::default();
+        let announce =
+            || pin!(share.announce(800_000)).poll(&mut Context::from_waker(Waker::noop()));
+        let announced = [(); 100].map(|()| announce());
+        assert_eq!(announced.iter().filter(|it| it.is_ready()).count(), 5);
+    }
+}

@@ -1,0 +1,189 @@
+//! Rights come before work, what is held is counted, and one client cannot take a whole budget.
+
+use hawser_access::{Secret, User};
+use hawser_protocol::kafka::ErrorCode;
+use hawser_protocol::kafka::messages::ListGroupsRequest;
+use hawser_protocol::kafka::produce::{self, Refusal};
+use tokio::io::DuplexStream;
+
+use super::*;
+
+impl Rig {
+    async fn secure(adjust: impl FnOnce(&mut ClientLimits)) -> Self {
+        Self::with(Some(Authenticator::with_admin(&Secret::new("secret"))), adjust).await
+    }
+
+    /// A connection of a user without rights, who has logged in. Unlike a socket, it holds no more
+    /// than a kilobyte that has not been read.
+    fn logged_in(&self, name: &str) -> DuplexStream {
+        let (theirs, ours) = tokio::io::duplex(1 << 10);
+        let (clients, pipeline) = (Arc::clone(&self.clients), Arc::new(Pipeline::default()));
+        let id = ConnectionId(clients.pipelines.read().len() as u64);
+        clients.pipelines.write().insert(id, Arc::clone(&pipeline));
+        let mut user = User::anonymous();
+        (user.name, user.is_super) = (name.into(), false);
+        tokio::spawn(async move {
+            let (client, (input, output)) = ([127, 0, 0, 1].into(), tokio::io::split(ours));
+            let (pipeline, clients, pool_entry) = (&*pipeline, &*clients, None.into());
+            Connection { id, client, pipeline, clients, pool_entry }
+                .converse((user, None), input, output)
+                .await;
+        });
+        theirs
+    }
+
+    async fn write(&mut self) -> (RequestId, produce::Request) {
+        let (id, request) = self.request().await;
+        let RequestBody::Produce(write) = request.body else { panic!("{request:?}") };
+        (id, write)
+    }
+}
+
+/// A large write whose client waits for this long.
+fn write_within(timeout_ms: i32, value_bytes: usize) -> Vec<u8> {
+    let batch =
+        Builder::new().record(Timestamp::new(1), None, Some(&vec![7; value_bytes])).finish();
+    frame(&client::produce_request("scans", [(0, &batch)]).with_timeout_ms(timeout_ms), 9, 0)
+}
+
+#[tokio::test]
+async fn a_stranger_gets_only_a_few_answers() {
+    let rig = Rig::secure(|_| {}).await;
+    let mut stranger = rig.client_sending(&[]).await;
+    for expected in [Some(0), Some(0), Some(0), Some(0), None] {
+        stranger.write_all(&pings(1)).await.unwrap();
+        assert_eq!(next_answer(&mut stranger).await, expected);
+    }
+}
+
+#[tokio::test]
+async fn a_batch_that_its_user_may_not_write_is_not_decompressed() {
+    let mut rig = Rig::secure(|_| {}).await;
+    let mut nobody = rig.logged_in("nobody");
+    nobody.write_all(&produce(Compression::Zstd, &[8 * MIB])).await.unwrap();
+    let refusal = rig.write().await.1.partitions.remove(0).batch.map(drop).unwrap_err();
+    assert_eq!(refusal.code, ErrorCode::TopicAuthorizationFailed);
+    assert_eq!(rig.metrics.client_requests_offloaded.get(), 0);
+}
+
+#[tokio::test]
+async fn empty_batches_take_room_in_the_window_for_the_work_that_they_cause() {
+    let mut rig = Rig::cramped().await;
+    rig.send_meanwhile(produce(Compression::None, &[0; 12_000]).repeat(2));
+    let (first, _) = rig.request().await;
+    while rig.metrics.client_requests_delayed.get() == 0 {
+        rig.expect_no_request().await;
+    }
+    rig.answer(first);
+    rig.request().await;
+}
+
+#[tokio::test]
+async fn small_answers_that_wait_are_counted_and_stop_their_connection_from_being_read() {
+    let mut rig = Rig::new(|_| {}).await;
+    let listings = frame(&ListGroupsRequest::default(), 0, 1).repeat(10);
+    let _hoarder = rig.client_sending(&[pings(1), listings].concat()).await;
+    let _unanswered = rig.request().await;
+    for _ in 0..2 {
+        let (id, _) = rig.request().await;
+        rig.respond(id, Response::Encoded(vec![0; 60_000].into()));
+    }
+    rig.expect_no_request().await;
+    assert_eq!(rig.clients.unread.held_bytes(), 120_000);
+}
+
+#[tokio::test]
+async fn a_user_who_reads_nothing_leaves_room_for_the_large_answers_of_others() {
+    let mut rig = Rig::secure(|limits| limits.response_memory_bytes = 4 * MIB as u32).await;
+    let mut connections = Vec::new();
+    for name in ["mallory"; 20].into_iter().chain(["billing"]) {
+        let mut connection = rig.logged_in(name);
+        connection.write_all(&pings(1)).await.unwrap();
+        let (id, _) = rig.request().await;
+        rig.respond(id, Response::Encoded(vec![0; MIB].into()));
+        connections.push(connection);
+    }
+    assert!(connections.pop().unwrap().read_u32().await.unwrap() as usize > MIB);
+}
+
+#[tokio::test]
+async fn a_frame_is_granted_memory_for_what_has_come_and_not_for_what_it_announces() {
+    let rig = Rig::new(|_| {}).await;
+    let (big, mut connections) = (write_within(0, MIB), Vec::new());
+    for (sent, most) in [(33_000, 0), (70_000, 70_000), (400_000, 600_000)] {
+        let before = rig.clients.budget.incomplete_bytes();
+        let mut stalled = rig.logged_in("mallory");
+        stalled.write_all(&big[..sent]).await.unwrap();
+        tokio::task::yield_now().await;
+        let granted = rig.clients.budget.incomplete_bytes() - before;
+        assert!(granted <= most, "{granted} for {sent}");
+        connections.push(stalled);
+    }
+}
+
+#[tokio::test]
+async fn one_users_stalled_requests_do_not_hold_up_those_of_another() {
+    let mut rig = Rig::secure(|limits| limits.request_memory_bytes = MIB as u32).await;
+    let big = write_within(0, 600_000);
+    for _ in 0..200 {
+        let (mut stalled, most) = (rig.logged_in("mallory"), big[..big.len() - 1].to_vec());
+        tokio::spawn(async move {
+            let _ = stalled.write_all(&most).await;
+            std::future::pending::<()>().await;
+        });
+    }
+    rig.expect_no_request().await;
+    let mut truck = rig.logged_in("truck");
+    truck.write_all(&big).await.unwrap();
+    rig.write().await;
+    let evicted = rig.metrics.client_connections_evicted.get();
+    assert!(evicted < 100, "it waited until {evicted} of them had been dropped");
+}
+
+#[tokio::test]
+async fn a_slow_request_is_not_dropped_for_memory_that_complete_ones_hold() {
+    let rig = Rig::cramped().await;
+    let (budget, share) = (&rig.clients.budget, &Default::default());
+    let mut slow = budget.begin(share);
+    slow.extend(MIB / 4).await;
+    let mut complete = Vec::new();
+    for bytes in [7 * MIB / 2, MIB] {
+        let mut frame = budget.begin(share);
+        frame.extend(bytes).await;
+        complete.push(frame.complete());
+    }
+    let mut next = budget.begin(share);
+    tokio::select! {
+        () = next.extend(MIB) => panic!("there is no memory for it"),
+        () = slow.in_the_way() => panic!("it would be dropped"),
+        () = tokio::time::sleep(A_WHILE) => {}
+    }
+}
+
+#[tokio::test]
+async fn a_connection_that_has_got_through_once_waits_no_more() {
+    let mut rig = Rig::cramped().await;
+    let hasty = write_within(100, 100_000);
+    let mut regular = rig.client_sending(&write_within(60_000, 100_000)).await;
+    rig.request().await;
+    rig.send_meanwhile(produce(Compression::None, &[3 * MIB / 2]).repeat(8));
+    regular.write_all(&hasty[..50_000]).await.unwrap();
+
+    let mut newcomer = rig.client_sending(&hasty[..50_000]).await;
+    assert_eq!(next_answer(&mut newcomer).await, None);
+    assert!(timeout(A_WHILE, regular.read_u8()).await.is_err(), "it was given up");
+}
+
+#[tokio::test]
+async fn a_batch_that_is_larger_than_a_request_may_be_is_refused_and_the_next_is_served() {
+    let mut rig = Rig::cramped().await;
+    let batch = Builder::new().record(Timestamp::new(1), None, Some(&vec![7; 3 * MIB])).finish();
+    for version in [3, 9, 13] {
+        let large = frame(&client::produce_request("scans", [(4, &batch)]), version, 0);
+        rig.send_meanwhile([large, produce(Compression::None, &[10])].concat());
+        let refused = rig.write().await.1.partitions.remove(0);
+        assert_eq!(refused.index, 4);
+        assert!(matches!(refused.batch, Err(Refusal { code: ErrorCode::MessageTooLarge, .. })));
+        assert!(rig.write().await.1.partitions[0].batch.is_ok());
+    }
+}
