@@ -122,6 +122,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Requests that stalled halfway stopped all large writes](stalled-requests-stop-large-writes.md)
 - [The status offered a loss where removing a broker would have lost nothing](status-offers-a-needless-loss.md)
 - [A stranger without a password stopped a broker's writes](stranger-stops-writes.md)
+- [Torture stopped a cluster in the middle of a move, and called the unfinished replicas broken](torture-stops-a-cluster-that-is-moving.md)
 - [After an outage, a transaction outlived its timeout for as long as its coordinator kept moving](transaction-outlives-timeout.md)
 - [A transaction stayed open for good after its coordinator's log had skipped offsets](transaction-stays-open-after-a-skip.md)
 - [A transaction stayed open for good after its coordinator's log was lost](transaction-stays-open-after-coordinator-loss.md)

@@ -274,7 +274,7 @@ impl Recorder {
         Ok(())
     }
 
-    fn wait_for_rest(&self) -> Result<()> {
+    pub fn wait_for_rest(&self) -> Result<()> {
         let (mut rest, since) = (layout::Rest::default(), Moment::now());
         self.wait("every replica to be in sync and to stay where it is", || {
             let unrest = self.runtime.block_on(rest.look(self.survey())).err();

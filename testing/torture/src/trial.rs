@@ -289,6 +289,10 @@ impl Trial {
         self.recorder.finish()?;
         self.expect_no_casualty()?;
         self.verify()?;
+        // The readers may have taken minutes. If the machine stalled a disk meanwhile, the cluster
+        // is rebuilding replicas, and those would be found unfinished.
+        self.every_disk_online()?;
+        self.recorder.wait_for_rest()?;
         self.pen.note("the cluster stops");
         self.nemesis.stop_all()?;
         let name = self.recorder.survey().cluster_name();
