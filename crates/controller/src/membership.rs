@@ -49,6 +49,11 @@ impl Membership {
         self.voters.union(&self.new_voters).chain(&self.learners).copied()
     }
 
+    /// Whether some voter may need more than one other for a quorum.
+    pub fn may_need_several_others(&self) -> bool {
+        self.is_joint() || self.voters.len() > 3
+    }
+
     /// Whether the controllers that pass `test` form a quorum.
     pub fn is_quorum(&self, test: impl Fn(NodeId) -> bool) -> bool {
         is_majority(&self.voters, &test)

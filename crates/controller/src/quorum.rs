@@ -17,6 +17,7 @@ mod message;
 mod progress;
 mod raft;
 mod recovery;
+mod second_round;
 mod timer;
 mod voters;
 
@@ -37,6 +38,7 @@ use self::leadership::Leadership;
 use self::link::Link;
 use self::message::Body;
 use self::raft::Raft;
+use self::second_round::Ballot;
 use self::timer::ElectionTimer;
 use self::voters::ReportedMembers;
 use crate::heard::{HeardController, HeardControllers};
@@ -56,6 +58,7 @@ pub struct Quorum {
     leadership: Option<Leadership>,
     following: Option<Following>,
     pre_votes: Option<PreVotes>,
+    ballot: Ballot,
     image: MetadataImage,
     guard: Guard,
     inquest: Option<Inquest>,
@@ -103,6 +106,7 @@ impl Quorum {
             leadership: None,
             following: None,
             pre_votes: None,
+            ballot: Ballot::default(),
             guard: Guard::new(id, settings.accept_loss),
             inquest: None,
             refusal: None,

@@ -16,6 +16,7 @@ use rand::Rng;
 use super::Quorum;
 use super::guard::TERMS_SKIPPED;
 use super::message::Body;
+use super::second_round::Ballot;
 use crate::Effect;
 
 /// The voters that would vote for us in `term`.
@@ -80,9 +81,44 @@ impl Quorum {
         self.raft.campaign();
         let term = self.raft.term();
         self.timer.await_election(now, term, &mut self.rng);
+        self.ballot = Ballot { term, granted: [self.raft.id()].into(), is_asked_again: false };
         for peer in self.other_voters() {
             let request = self.seal(peer, Body::RequestVote { term, last, is_transfer });
             self.raft.send_when_durable(request, out);
+        }
+    }
+
+    pub(super) fn count_vote(
+        &mut self,
+        from: NodeId,
+        term: u64,
+        is_granted: bool,
+        out: &mut Vec<Effect>,
+    ) {
+        let (ballot, members) = (&mut self.ballot, self.raft.members());
+        let is_confirmed = ballot.is_asked_again && ballot.granted.contains(&from);
+        if !is_granted || !members.may_need_several_others() || is_confirmed {
+            return self.raft.count_vote(from, term, is_granted);
+        }
+        if [ballot.term, self.raft.term()] != [term; 2] || ballot.is_asked_again {
+            return;
+        }
+        ballot.granted.insert(from);
+        ballot.is_asked_again = members.is_quorum(|voter| ballot.granted.contains(&voter));
+        if ballot.is_asked_again {
+            self.ask_for_votes_again(out);
+        }
+    }
+
+    /// The new tokens keep a repeat of the first answer from passing for the second.
+    fn ask_for_votes_again(&mut self, out: &mut Vec<Effect>) {
+        let (term, last) = (self.raft.term(), self.last());
+        for voter in self.other_voters() {
+            let is_granted = self.ballot.granted.contains(&voter);
+            if let Some(link) = self.links.get_mut(&voter).filter(|_| is_granted) {
+                link.renew_token(&mut self.rng);
+                out.push(self.seal(voter, Body::RequestVote { term, last, is_transfer: false }));
+            }
         }
     }
 

@@ -203,7 +203,8 @@ impl Guard {
         let floor = voters().map(|report| report.last).max()?;
         let is_new = floor == Position::default();
         // One that is missing may lead, and still count on what we acknowledged in our last run.
-        // By the end of this wait it has stepped down, or the others have what it counts.
+        // By the end of this wait it has stepped down, or the others have what it counts. Where we
+        // meet every majority, only a leader of a release that asks no second time needs this.
         let must_wait = !has_heard_all;
         // A log that went further than theirs may have added voters that none of them knows of.
         let is_outdated =

@@ -39,6 +39,7 @@ impl Quorum {
             (admission, _) => {
                 if admission == Admission::Restarted {
                     self.has_seen_a_start = true;
+                    self.ballot.granted.remove(&from);
                     self.forget_progress(from);
                 }
                 out.push(self.seal(from, Body::Query));
@@ -89,7 +90,7 @@ impl Quorum {
                     self.vote(now, (from, term), last, out);
                 }
             }
-            Body::Vote { term, is_granted } => self.raft.count_vote(from, term, is_granted),
+            Body::Vote { term, is_granted } => self.count_vote(from, term, is_granted, out),
             Body::Append(append) => self.hear_leader(now, from, append, out),
             Body::Appended(reply) => self.hear_follower(now, from, reply),
             Body::TimeoutNow { term } if term == self.raft.term() => self.campaign(now, true, out),

@@ -105,8 +105,8 @@ impl Quorum {
     pub(super) fn forget_progress(&mut self, peer: NodeId) {
         if self.raft.counts_on(peer) {
             self.step_down();
-        } else if let Some(progress) = self.progress(peer) {
-            progress.matched = 0;
+        } else if let Some(leadership) = &mut self.leadership {
+            leadership.forget_acks(peer);
         }
     }
 
@@ -118,10 +118,8 @@ impl Quorum {
     /// with the longest log, in which it has no right to campaign, and a vote that the others need.
     pub(super) fn commit(&mut self) {
         let stays = self.raft.members().stays_voter(self.raft.id());
-        for (&follower, progress) in
-            self.leadership.iter().filter(|_| stays).flat_map(|it| &it.followers)
-        {
-            self.raft.count_ack(follower, progress.matched);
+        if let Some(leadership) = self.leadership.as_mut().filter(|_| stays) {
+            leadership.count_acks(&mut self.raft, self.serial + 1);
         }
     }
 

@@ -8,6 +8,7 @@ use hawser_model::{Instant, NodeId};
 
 use super::progress::Progress;
 use super::raft::Raft;
+use super::second_round::Rechecks;
 
 /// A leader applies nothing that it has not synced itself, so it hands over if a write takes this
 /// long that a follower made promptly.
@@ -22,6 +23,7 @@ const ANSWERED_WITHIN: Duration = Duration::from_secs(1);
 pub struct Leadership {
     pub followers: BTreeMap<NodeId, Progress>,
     pub is_heartbeat_due: bool,
+    rechecks: Rechecks,
     pub transfer: Option<Transfer>,
     /// The commit index at the tick before last, and at the last.
     pub recent_commits: [u64; 2],
@@ -41,6 +43,7 @@ impl Leadership {
         Self {
             followers: BTreeMap::new(),
             is_heartbeat_due: false,
+            rechecks: Rechecks::default(),
             transfer: None,
             recent_commits: [last_index; 2],
             outrun_since: None,
@@ -58,6 +61,27 @@ impl Leadership {
     /// Whether a majority of the voters consists of the leader and followers that pass `test`.
     pub fn has_majority(&self, raft: &Raft, test: impl Fn(&Progress) -> bool) -> bool {
         raft.members().is_quorum(|id| id == raft.id() || self.followers.get(&id).is_some_and(&test))
+    }
+
+    /// Tells the library of the acknowledgements that may be counted. `serial` is that of the
+    /// leader's next message.
+    pub fn count_acks(&mut self, raft: &mut Raft, serial: u64) {
+        let followers = &self.followers;
+        if !raft.members().may_need_several_others() {
+            return followers.iter().for_each(|(&id, it)| raft.count_ack(id, it.matched));
+        }
+        let answered = |id| followers.get(&id).map_or(0, |it| it.answered);
+        if let Some((index, holders)) = self.rechecks.finish(raft, answered) {
+            holders.into_iter().for_each(|id| raft.count_ack(id, index));
+        }
+        let matched = |id| followers.get(&id).map_or(0, |it| it.matched);
+        self.is_heartbeat_due |= self.rechecks.begin(raft, matched, serial);
+    }
+
+    /// A follower has restarted, perhaps with less than it acknowledged.
+    pub fn forget_acks(&mut self, follower: NodeId) {
+        self.rechecks.forget(follower);
+        self.followers.entry(follower).and_modify(|progress| progress.matched = 0);
     }
 
     pub fn hand_over(&mut self, now: Instant, successor: NodeId) {

@@ -76,8 +76,13 @@ impl Link {
 
     /// The other has died. What it sent before that must not make it look alive.
     pub fn sever(&mut self, rng: &mut impl Rng) {
-        self.our_token = Nonce::new(rng.random());
+        self.renew_token(rng);
         self.last_heard = None;
+    }
+
+    /// From now on only what the other sends after our next message is accepted.
+    pub fn renew_token(&mut self, rng: &mut impl Rng) {
+        self.our_token = Nonce::new(rng.random());
     }
 
     pub fn admit(&mut self, now: Instant, envelope: &Envelope, rng: &mut impl Rng) -> Admission {

@@ -123,6 +123,63 @@ fn no_sequence_of_messages_makes_a_controller_panic() {
     assert!(steps_as_leader > 1000 && most_applied > 10, "{steps_as_leader}, {most_applied}");
 }
 
+/// The first of five controllers, and the others' ends of its links.
+struct Candidate {
+    quorum: Quorum,
+    links: BTreeMap<NodeId, Link>,
+    now: Instant,
+}
+
+impl Candidate {
+    fn hear(&mut self, from: u32, body: Body) {
+        let (from, mut out) = (NodeId::new(from), Vec::new());
+        let sealed = self.links[&from].seal(None, body, &Default::default(), FeatureLevel::NEWEST);
+        self.quorum.receive(self.now, from, &sealed, &mut out);
+        self.deliver(out);
+    }
+
+    fn deliver(&mut self, out: Vec<Effect>) {
+        for effect in out {
+            if let Effect::Send { to, message: Message::Quorum(bytes) } = effect
+                && let Some(link) = self.links.get_mut(&to)
+            {
+                link.admit(self.now, &hawser_format::decode(&bytes).unwrap(), &mut self.quorum.rng);
+            }
+        }
+    }
+}
+
+#[test]
+fn of_five_a_vote_counts_only_if_its_voter_repeats_it_once_there_is_a_majority() {
+    let (voters, now) = ([1, 2, 3, 4, 5].map(NodeId::new), Instant::default());
+    let quorum = Quorum::new(voters[0], &voters, &Settings::default(), Stored::default(), 0, now);
+    let links = BTreeMap::from(voters.map(|id| (id, Link::new(Nonce::new(1)))));
+    let mut it = Candidate { quorum, links, now };
+    it.quorum.guard.take_testimony(now, NodeId::new(9), &[], true);
+    it.now = now + Duration::from_secs(1);
+    for voter in (2..=5).chain(2..=5) {
+        it.hear(
+            voter,
+            Body::Report(Report { members: Membership::of(voters), ..Report::default() }),
+        );
+    }
+    it.quorum.survey(it.now);
+    it.quorum.campaign(it.now, false, &mut Vec::new());
+    let vote = || Body::Vote { term: 1, is_granted: true };
+
+    // Voter 2 is heard no more, and may have forgotten its vote by the time that 3 gives its own.
+    it.hear(2, vote());
+    let cut_off = it.links.remove(&voters[1]).unwrap();
+    it.hear(3, vote());
+    it.hear(3, vote());
+    it.links.insert(voters[1], cut_off);
+    it.hear(2, vote());
+    assert!(!it.quorum.is_leader());
+
+    it.hear(2, vote());
+    assert!(it.quorum.is_leader());
+}
+
 #[test]
 fn the_format_of_messages_between_controllers_has_not_changed() {
     hawser_golden::check::<Envelope>("quorum-message");
