@@ -99,7 +99,8 @@ impl Store {
         // A killed process may have left bytes that can be read but were never synced.
         let (files, everything) = (Files { fs, snapshot_bytes }, stored.clone().into());
         let (file, end) =
-            until_it_fits(pause, || replace_file(&files, &label, &everything)).map_err(failed)?;
+            until_it_fits(&files, pause, || replace_file(&files, &label, &everything))
+                .map_err(failed)?;
         Ok((Self { files, label, file, end, pause, _claim: claim }, stored))
     }
 
@@ -110,12 +111,13 @@ impl Store {
 
     pub fn persist(&mut self, write: Write) -> io::Result<()> {
         if write.snapshot.is_some() {
-            (self.file, self.end) =
-                until_it_fits(self.pause, || replace_file(&self.files, &self.label, &write))?;
+            (self.file, self.end) = until_it_fits(&self.files, self.pause, || {
+                replace_file(&self.files, &self.label, &write)
+            })?;
             return Ok(());
         }
         let frame = frame(&write);
-        until_it_fits(self.pause, || {
+        until_it_fits(&self.files, self.pause, || {
             self.file.write_at(self.end, &frame).and_then(|()| self.file.sync())
         })?;
         self.end += frame.len() as u64;
@@ -123,7 +125,7 @@ impl Store {
             tracing::warn!("restoring the metadata log, which has been deleted");
             let mut bytes = vec![0; self.end as usize];
             self.file.read_at(0, &mut bytes)?;
-            self.file = until_it_fits(self.pause, || self.files.replace(&bytes))?;
+            self.file = until_it_fits(&self.files, self.pause, || self.files.replace(&bytes))?;
         }
         Ok(())
     }
@@ -246,15 +248,17 @@ fn check_label(found: &Label, expected: &Label) -> Result<(), OpenError> {
     )))
 }
 
-/// Tries `write` until it fits, if there is a way to `pause`. Each try must write all of its bytes
-/// afresh, since a failed fsync may have dropped those of the last.
+/// Tries `write` until it fits, while there is ballast or a way to `pause`. Each try must write all of
+/// its bytes afresh, since a failed fsync may have dropped those of the last.
 fn until_it_fits<T>(
+    files: &Files,
     pause: Option<fn()>,
     mut write: impl FnMut() -> io::Result<T>,
 ) -> io::Result<T> {
     let mut has_warned = false;
     loop {
         match (write(), pause) {
+            (Err(error), _) if is_full(&error) && files.give_up_ballast()? => {}
             (Err(error), Some(pause)) if is_full(&error) => {
                 if !std::mem::replace(&mut has_warned, true) {
                     tracing::error!("the controller's disk is full; it waits for free space");
@@ -458,15 +462,14 @@ mod tests {
 
         (1..=100).for_each(|index| store.persist(append(1, index)).unwrap());
         assert!(fs.used_bytes() <= capacity);
-        (101..=200).for_each(|index| store.persist(append(1, index)).unwrap());
+        (101..=400).for_each(|index| store.persist(append(1, index)).unwrap());
 
         drop(store);
-        assert_eq!(terms(&fs).len(), 200);
+        assert_eq!(terms(&fs).len(), 400);
+        assert!(fs.used_bytes() > capacity);
     }
 
-    // A known bug: journal/bugs/full-copy-on-write-controller.md
     #[test]
-    #[should_panic(expected = "the store has no space left to give up")]
     fn a_full_disk_takes_metadata_that_grows() {
         let (fs, mut image) = (MemoryFileSystem::new(), MetadataImage::default());
         let (mut store, _) = open(&fs, 1).unwrap();

@@ -3,6 +3,9 @@
 //! Brokers may share the file system. When they fill it the controller is needed most: to move
 //! their leaders, and to commit the log start offsets and topic deletions that will free space.
 //!
+//! A third file is ballast. It is given up when a write finds no space all the same: because the
+//! metadata has grown, or because the file system is copy-on-write and overwrites nothing in place.
+//!
 //! # Invariant
 //!
 //! Each file is filled with zeros to the size that the log can reach before its next snapshot, and
@@ -13,12 +16,15 @@ use std::io;
 use std::sync::Arc;
 
 use hawser_storage::fs::{Access, File, FileSystem, if_found, is_full};
+use rand::rngs::StdRng;
+use rand::{RngCore, SeedableRng};
 
 pub const LOG: &str = "metadata.log";
 /// The next log is written here.
 const SPARE: &str = "metadata.spare";
 /// The name of the old log for the moment in which the two files change places.
 const OUTGOING: &str = "metadata.outgoing";
+const BALLAST: &str = "metadata.ballast";
 /// For the writes that are under way when a snapshot becomes due.
 const SLACK_BYTES: u64 = 256 << 10;
 
@@ -53,7 +59,32 @@ impl Files {
         self.fs.rename(SPARE, LOG)?;
         self.recycle_outgoing()?;
         reserve(&*self.spare()?, size)?;
+        unless_full(self.take_on_ballast(size))?;
         Ok(next)
+    }
+
+    /// Frees half of the ballast, since the brokers may take whatever is not used at once. Returns
+    /// false if none is left.
+    pub fn give_up_ballast(&self) -> io::Result<bool> {
+        let Some(ballast) = if_found(self.fs.open(BALLAST, Access::Buffered))? else {
+            return Ok(false);
+        };
+        let size = ballast.size()?;
+        let kept = if size > SLACK_BYTES { size / 2 } else { 0 };
+        unless_full(ballast.resize(kept).and_then(|()| ballast.sync()))?;
+        Ok(ballast.size()? < size)
+    }
+
+    /// The bytes are random, since a file system that compresses sets no space aside for zeros.
+    fn take_on_ballast(&self, size: u64) -> io::Result<()> {
+        let ballast = self.open_or_create(BALLAST)?;
+        let end = ballast.size()?;
+        if end > 2 * size {
+            return ballast.resize(size);
+        }
+        let mut bytes = vec![0; size.saturating_sub(end) as usize];
+        StdRng::seed_from_u64(end).fill_bytes(&mut bytes);
+        if bytes.is_empty() { Ok(()) } else { ballast.write_at(end, &bytes) }
     }
 
     /// The old log may be overwritten only once the new one's name is durable.
@@ -63,15 +94,23 @@ impl Files {
     }
 
     fn spare(&self) -> io::Result<Arc<dyn File>> {
-        let found = if_found(self.fs.open(SPARE, Access::Buffered))?;
-        found.map_or_else(|| self.fs.create(SPARE, Access::Buffered), Ok)
+        self.open_or_create(SPARE)
+    }
+
+    fn open_or_create(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        let found = if_found(self.fs.open(name, Access::Buffered))?;
+        found.map_or_else(|| self.fs.create(name, Access::Buffered), Ok)
     }
 }
 
 /// Appends zeros up to `size`, or as many as the file system has space for.
 fn reserve(file: &dyn File, size: u64) -> io::Result<()> {
     let end = file.size()?;
-    match file.write_at(end, &vec![0; size.saturating_sub(end) as usize]) {
+    unless_full(file.write_at(end, &vec![0; size.saturating_sub(end) as usize]))
+}
+
+fn unless_full(outcome: io::Result<()>) -> io::Result<()> {
+    match outcome {
         Err(error) if is_full(&error) => Ok(()),
         outcome => outcome,
     }
