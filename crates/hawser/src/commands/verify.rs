@@ -3,6 +3,7 @@
 //! It compares what was committed when it came to each partition, so it can run under load.
 
 mod compare;
+mod latest;
 
 use std::collections::BTreeMap;
 use std::process::ExitCode;

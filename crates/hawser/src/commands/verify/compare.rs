@@ -1,7 +1,7 @@
 //! Reads one partition's in-sync replicas side by side, batch by batch.
 //!
 //! Replicas of a topic that is or was compacted may have dropped different records, but never differ
-//! in one.
+//! in one, nor in [which is a key's latest](super::latest).
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -14,6 +14,7 @@ use hawser_protocol::kafka::messages::fetch_response::PartitionData;
 use hawser_protocol::kafka::messages::metadata_response::MetadataResponsePartition;
 use hawser_protocol::kafka::messages::{BrokerId, FetchRequest, TopicName};
 
+use super::latest::LatestRecords;
 use crate::remote::{self, Brokers, Connection, Resource};
 use crate::show;
 
@@ -40,11 +41,43 @@ pub fn compare(
     topic: &str,
     partition: &MetadataResponsePartition,
 ) -> Result<Finding> {
-    let (name, index) = (TopicName(topic.to_owned().into()), partition.partition_index);
+    let (index, replicas) = (partition.partition_index, &partition.isr_nodes);
     let leader = brokers.connection(partition.leader_id)?;
     let ever_compacted = leader.setting(Resource::Topic, topic, "hawser.ever.compacted")?;
     let is_compacted = ever_compacted.as_deref() == Some("true");
-    let Range { start, end } = brokers.bounds(topic, index)?;
+    let mut latest = is_compacted.then(|| LatestRecords::new(replicas.len()));
+    let range = brokers.bounds(topic, index)?;
+    let finding = compare_range(brokers, topic, partition, range.clone(), latest.as_mut())?;
+    let (Finding::Agree { .. }, Some(mut latest)) = (&finding, latest) else { return Ok(finding) };
+    latest.keep_suspects();
+    if latest.first_missing().is_none() {
+        return Ok(finding);
+    }
+    let since = range.end..brokers.bounds(topic, index)?.end;
+    let later = compare_range(brokers, topic, partition, since, Some(&mut latest))?;
+    Ok(latest.first_missing().map_or(later.unless_agreed(finding), |(offset, lacking)| {
+        let brokers = show::list(lacking.into_iter().map(|replica| replicas[replica].0));
+        Finding::Differ(format!(
+            "at offset {offset}, these brokers lack a key's latest record: {brokers}"
+        ))
+    }))
+}
+
+impl Finding {
+    fn unless_agreed(self, otherwise: Self) -> Self {
+        if matches!(self, Self::Agree { .. }) { otherwise } else { self }
+    }
+}
+
+/// `latest` is given for a compacted topic.
+fn compare_range(
+    brokers: &mut Brokers,
+    topic: &str,
+    partition: &MetadataResponsePartition,
+    Range { start, end }: Range<Offset>,
+    mut latest: Option<&mut LatestRecords>,
+) -> Result<Finding> {
+    let (name, index) = (TopicName(topic.to_owned().into()), partition.partition_index);
     let cursor = |&broker| Cursor { broker, next: start, batches: VecDeque::new() };
     let mut cursors: Vec<_> = partition.isr_nodes.iter().map(cursor).collect();
     let mut bytes = 0;
@@ -65,8 +98,14 @@ pub fn compare(
             Some((cursor.broker, cursor.batches.pop_front_if(|it| it.header.base == base)?))
         });
         let found: Vec<_> = found.collect();
-        if let Some(how) = difference(&found, cursors.len(), is_compacted)? {
+        if let Some(how) = difference(&found, cursors.len(), latest.is_some())? {
             return Ok(Finding::Differ(format!("at offset {base}, {how}")));
+        }
+        for (replica, cursor) in cursors.iter().enumerate() {
+            let batch = found.iter().find(|(broker, _)| *broker == cursor.broker);
+            if let Some((latest, (_, batch))) = latest.as_mut().zip(batch) {
+                latest.read(replica, batch)?;
+            }
         }
     }
 }
