@@ -13,6 +13,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A device that could read nothing had all its batches taken for corrupt](device-out-of-reach-passed-for-bad-sectors.md)
 - [New records were acknowledged and dropped after a client restarted its sequence](equal-records-dropped-after-purge.md)
 - [A change of active controller changed every topic's retention](failover-changes-retention.md)
+- [Of five controllers, a wait of 0.8 s stood in for a proof](five-controllers-wait-for-a-proof.md)
 - [A group's deletion whose last batch was given up erased the offsets that were committed later](given-up-deletion-erased-later-offsets.md)
 - [A bad sector lost the rest of the journal, if the disk's new key was in no checkpoint yet](journal-not-mended-just-after-an-upgrade.md)
 - [A disk that was mounted after its broker had started was erased](late-mount-erased-the-disk.md)
@@ -44,6 +45,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A broker that was cut off went on serving a user who had been shut out](cut-off-broker-serves-a-revoked-user.md)
 - [A deleted user could finish a half-done login over HTTP, at any later time](deleted-user-finishes-a-login.md)
 - [A Deny in Kafka's spelling did not shut out a certificate](deny-misses-a-certificate.md)
+- [A revocation was acknowledged although most brokers were cut off, and went on serving the user](most-brokers-miss-a-revocation.md)
 - [A producer from before logins, or before feature level 3, could be fenced by another user](producer-from-before-logins-is-fenced.md)
 - [SCRAM told a stranger which users exist](scram-tells-which-users-exist.md)
 - [A request that waited was answered under the rights that it came with](waiting-request-keeps-old-rights.md)
@@ -65,6 +67,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A member's late OffsetCommit set its offset back](late-offset-commit-sets-offset-back.md)
 - [An aborted transaction's write joined the next one if it arrived late twice on one connection](late-write-sent-twice-is-taken.md)
 - [An error message or a quota that quoted a very long name could not be encoded](long-name-cannot-be-encoded.md)
+- [At feature level 2, a controller that loaded a snapshot could serve a late repeat again](level-2-snapshot-forgets-requests.md)
 - [A twin that a full disk had given up was logged as corruption](missing-twin-called-corruption.md)
 - [A replica that had lost its last records gave their offsets to others](offsets-refilled-after-a-crash.md)
 - [A retry from before the last five batches was refused, although the batch was stored](old-retry-not-recognised.md)
@@ -76,6 +79,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A crash just after an unclean election left transactions open for good](second-skip-leaves-transactions-open.md)
 - [An unclean election counted skipped offsets as records](skipped-offsets-counted-as-records.md)
 - [`hawser group list` showed a lag of 0 that it did not know](unknown-lag-shown-as-zero.md)
+- [`hawser verify` said that all agree although a replica of a compacted topic lacked a key's latest record](verify-misses-a-lost-latest-record.md)
 
 ## Fixed: stalls, crashes and other broken promises
 
@@ -87,6 +91,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Two batches with one fingerprint crashed every broker](colliding-retry-kills-brokers.md)
 - [A replica that had every record was not elected](complete-replica-not-elected.md)
 - [A librdkafka consumer read nothing if its coordinator moved just after an assignment](consumer-stalls-when-coordinator-moves.md)
+- [Repeated changes of large configs grew a controller by gigabytes](config-changes-fill-controller.md)
 - [`hawser controller add` with a broker's id cut that broker off, even after it was called off](controller-with-a-brokers-id.md)
 - [A copy of a disk displaced the original, and a mistyped path became a disk](copy-of-a-disk-displaced-it.md)
 - [A controller that the brokers could not reach took over, and stayed](cut-off-standby-stays.md)
@@ -96,8 +101,10 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A client that feigned a saturated link kept new producers out](feigned-jam.md)
 - [After a move of a compacted partition, consumers read nothing from it](fetch-stuck-in-removed-offsets.md)
 - [After a salvage a leader ignored one broker for good](follower-with-a-lower-epoch-is-ignored.md)
+- [A full file system stopped a controller whose metadata grew, or that could not overwrite in place](full-copy-on-write-controller.md)
 - [A test of the benchmark failed now and then in a figure's last digit](generators-disagree-in-the-last-digit.md)
 - [One controller with a hung disk kept the other two from electing a leader](hung-controller-blocks-elections.md)
+- [A client could create an internal topic beyond the limits, which nobody could delete](internal-topic-escapes-the-limits.md)
 - [KafkaJS's commit failed if its coordinator left a broker and returned to it](kafkajs-commit-fails-when-coordinator-returns.md)
 - [KafkaJS was refused for good after one failed send](kafkajs-refused-for-good.md)
 - [A large batch was never delivered in a busy fetch session](large-batch-starves-in-session.md)
@@ -140,7 +147,6 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A corrupt batch that the last replica did not know to be committed ends its log](corrupt-uncommitted-batch-ends-the-log.md)
 - [A journal that is cut off inside a group commit does not serve that commit's intact batches](cut-journal-loses-part-of-a-group-commit.md)
 - [Equal records are acknowledged and dropped if a client of Produce version 7 restarts its sequence after one batch](equal-first-batch-dropped-in-old-versions.md)
-- [Of five controllers, a wait of 0.8 s stands in for a proof](five-controllers-wait-for-a-proof.md)
 - [Batches stay missing although their sector can be read again](readable-again-sector-stays-a-gap.md)
 - [Under restored controllers, replicas that had been released lead, and use offsets again](records-committed-on-two-branches.md)
 - [Damage to the last writes before a power loss lets an only replica use their offsets again](damage-after-a-power-loss-reuses-an-offset.md)
@@ -154,14 +160,12 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A saturated disk fills with expired records](busy-disk-fills-with-expired-records.md)
 - [On a saturated disk, checkpoints starve repairs and moves](checkpoints-starve-a-repair.md)
 - [Client ids escape a coordinator's memory budget](client-ids-escape-the-budget.md)
-- [Repeated changes of large configs grow a controller by gigabytes](config-changes-fill-controller.md)
 - [Consumers that replay history almost stop a repair](consumers-starve-a-repair.md)
 - [One heartbeat converts a classic group into gigabytes](converting-a-group-takes-gigabytes.md)
 - [A leader that loses its links evicts both followers, and refuses writes](cut-off-leader-evicts-its-followers.md)
 - [A dead group member stays while coordinators keep changing](dead-member-outlives-coordinator-changes.md)
 - [Two histories of the metadata that both changed topics cannot be joined](diverged-metadata.md)
 - [Emptied controllers found a second cluster if an emptied broker reaches them first](empty-broker-founds-a-second-cluster.md)
-- [A full copy-on-write file system stops a controller](full-copy-on-write-controller.md)
 - [A full disk puts retention off by an hour](full-disk-delays-retention.md)
 - [Deleting a topic does not free a disk that has no space left at all](full-disk-has-no-room-to-sort.md)
 - [A full disk keeps deleted records that are under an eighth of its journal](full-disk-keeps-small-deletions.md)
@@ -169,7 +173,6 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A large static group that restarts exhausts its coordinator](group-records-without-back-pressure.md)
 - [A hung disk fills its broker's memory](hung-disk-fills-memory.md)
 - [A nearly empty coordinator refuses everybody as full](idle-coordinator-says-it-is-full.md)
-- [A client can create an internal topic beyond the limits, which nobody can delete](internal-topic-escapes-the-limits.md)
 - [Millions of segments stall a healthy disk at every checkpoint](many-segments-stall-a-disk.md)
 - [Many wide transactions that time out together exhaust the brokers](markers-without-a-window.md)
 - [A move to a disk that is slower than the partition's writes never ends](move-to-slower-disk-never-ends.md)

@@ -1,11 +1,13 @@
-# Repeated changes of large configs grow a controller by gigabytes
+# Repeated changes of large configs grew a controller by gigabytes
 
-Open. A crash. The review's controller 6.
+Fixed. A crash. The review's controller 6.
 
-**How it showed.** On real processes, as the top of its script describes.
+**How it showed.** With 13 MB of topic configs, 47 requests of 7 KB took the active controller from 128 MB to 1.5 GB.
 
-**Cause.** The recent changes are bounded in number, and not in bytes.
+**Cause.** The recent changes that are kept for brokers, and the entries in flight to a standby, were bounded in number and not in bytes.
 
-**Fix.** None has been tried yet.
+**Fix.** Each is also bounded at 32 MiB and one entry.
 
-**Tests.** [`config_changes_exhaust_controller_memory`](../../testing/known-bugs/scripts/config_changes_exhaust_controller_memory.py) is expected to fail.
+**Cost.** A broker that has missed more than that is sent the whole metadata.
+
+**Tests.** `few_large_changes_are_not_all_kept_in_memory` is new. The review's script, which was an expected failure, holds.

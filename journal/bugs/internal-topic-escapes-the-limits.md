@@ -1,11 +1,13 @@
-# A client can create an internal topic beyond the limits, which nobody can delete
+# A client could create an internal topic beyond the limits, which nobody could delete
 
-Open. A stall. The review's coordinators 10.
+Fixed. A stall. The review's coordinators 10.
 
-**How it showed.** On real processes, as the top of its script describes.
+**How it showed.** Before any transaction had run, a client created `__transaction_state` with three times the replicas that the cluster allowed. No other topic could be created after that.
 
 **Cause.** The limits are waived by the topic's name, whoever asks.
 
-**Fix.** None has been tried yet.
+**Fix.** A client may give an internal topic no more partitions than `broker.coordinator.partitions` or Kafka's default of 50, whichever is more.
 
-**Tests.** [`internal_topic_escapes_the_limits`](../../testing/known-bugs/scripts/internal_topic_escapes_the_limits.py) is expected to fail.
+**Cost.** None.
+
+**Tests.** `a_client_cannot_create_an_internal_topic_that_fills_the_cluster` is new. The review's script, which was an expected failure, holds.

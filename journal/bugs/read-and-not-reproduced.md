@@ -15,13 +15,11 @@ Listed. None has a test yet. Each gets a file of its own once it has been reprod
 | R25 | A second process takes a broker's id after a pause of 2 s, and the rightful one exits |
 | R26 | Heartbeats share a saturated link, so overload can cause a failover |
 | storage 5, the rest | A disk's reads wait in a queue with no bound, and are not withdrawn when their client goes. The review's script passes now that [each read is quick](record-passes-for-frames.md) |
-| shell, smaller things | `hawser verify` says that all agree on a compacted topic although one replica lacks a key's latest record |
 | shell, smaller things | A Produce without idempotence whose connection has closed can be appended after later writes |
 
 Those who wrote or attacked the fixes since have named these, which have no test either:
 
-- A cut-off broker keeps a revoked user's rights for about 10 s, and for good if most brokers are cut off together.
-- At feature level 2, a controller that loads a snapshot forgets which admin requests it has served, so a very late repeat could be served again.
+- A cut-off broker keeps a revoked user's rights for about 10 s.
 - A journal that was damaged before its disk was first opened by a build with outlines is not mended. With that on all three disks, a partition stayed offline.
 - A writable, empty mount point is still used as a new disk, and only the command line refuses to drain the disk that has a controller's store.
 - A returning replica with further records is cut if its disk never noted that they were committed. A complete replica is still passed over if its leader died before the followers heard of the last commit.

@@ -298,6 +298,9 @@ impl Broker {
 
     fn act_on(&mut self, affected: Affected) {
         let Shared { view, out, controller } = &mut self.shared;
+        if affected.access {
+            controller.request_heartbeat();
+        }
         if affected.metadata_answers {
             self.requests.forget_metadata_responses(view);
         }

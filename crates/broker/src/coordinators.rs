@@ -41,7 +41,9 @@ use outputs::Outputs;
 use pings::Pings;
 pub use shard::Intent;
 use shard::{Host, Shards};
-pub use topics::{Kind, coordinating_partition, coordinator_of, partitions_led};
+pub use topics::{
+    Kind, check_size_if_internal, coordinating_partition, coordinator_of, partitions_led,
+};
 
 pub struct Coordinators {
     shards: AllShards,

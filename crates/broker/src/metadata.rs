@@ -18,6 +18,8 @@ pub struct Affected {
     pub brokers: Vec<NodeId>,
     pub controllers: bool,
     pub quotas: bool,
+    /// The controller acknowledges a change of users or ACLs only once brokers report that they have it.
+    pub access: bool,
     /// Whether cached Metadata responses are out of date. Log start offsets change often, but do
     /// not appear in those responses.
     pub metadata_answers: bool,
@@ -42,9 +44,9 @@ impl Affected {
             | Record::FeatureLevel(_)
             | Record::Secret(_)
             | Record::TopicDefaults(_)
-            | Record::Access(_)
             | Record::Throttle(_) => {}
             Record::Controllers(_) => self.controllers = true,
+            Record::Access(_) => self.access = true,
             Record::Quota(_) => self.quotas = true,
             Record::Broker(broker) => self.brokers.push(broker.id),
             Record::RemoveBroker(id) => self.brokers.push(*id),

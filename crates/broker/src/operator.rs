@@ -10,17 +10,26 @@ use hawser_model::metadata::Cluster;
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::admin::{Rejection, Reply, Request};
 
+use crate::coordinators::check_size_if_internal;
 use crate::env::Env;
 use crate::event::Effect;
+use crate::view::View;
 use crate::waiter::Waiter;
 
 const TIMEOUT: Duration = Duration::from_secs(10);
 
 pub fn ask(env: &mut Env, id: u64, rights: &Rights, request: Request) {
-    match authorize(&env.view.cluster, rights, &request) {
+    match authorize(&env.view.cluster, rights, &request)
+        .and_then(|()| check_sizes(env.view, &request))
+    {
         Ok(()) => env.ask(request, TIMEOUT, Waiter::Operator(id)),
         Err(why) => env.out.push(Effect::Answer { id, reply: Some(Reply::Forbidden(why)) }),
     }
+}
+
+fn check_sizes(view: &View, request: &Request) -> Result<(), Rejection> {
+    let Request::CreateTopics { topics, .. } = request else { return Ok(()) };
+    topics.iter().try_for_each(|topic| check_size_if_internal(view, topic))
 }
 
 fn authorize(cluster: &Cluster, rights: &Rights, request: &Request) -> Result<(), Rejection> {

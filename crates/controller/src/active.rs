@@ -19,6 +19,7 @@ use hawser_protocol::peer::control::{Registration, TimeReply};
 use hawser_protocol::peer::status_query::{Overview, PartitionView};
 
 use crate::Effect;
+use crate::access_answers::AccessAnswers;
 use crate::creation_queue::{Ask, CreationQueue};
 use crate::first_disks::FirstDisks;
 use crate::image::MetadataImage;
@@ -46,6 +47,7 @@ pub struct Active {
     /// The answers of this step, whose decisions have not been proposed yet.
     decided: Vec<Answer>,
     held: VecDeque<Held>,
+    access_answers: AccessAnswers,
     first_disks: FirstDisks,
 }
 
@@ -53,6 +55,7 @@ struct Answer {
     to: NodeId,
     id: AskId,
     reply: Reply,
+    changes_access: bool,
 }
 
 /// Answers that wait for their decisions to commit, and for a majority to confirm that this
@@ -90,6 +93,7 @@ impl Active {
             uncommitted_registrations: BTreeMap::new(),
             decided: Vec::new(),
             held: VecDeque::new(),
+            access_answers: AccessAnswers::default(),
             first_disks: FirstDisks::new(since, image.has_skipped_terms()),
         }
     }
@@ -119,6 +123,7 @@ impl Active {
         quorum: &Quorum,
         out: &mut Vec<Effect>,
     ) {
+        self.access_answers.hear_from(from);
         match message {
             // A new cluster serves no client until it can spare a controller.
             FromBroker::Register(_)
@@ -130,7 +135,13 @@ impl Active {
                 if self.first_disks.holds_back(now, from, &request, &quorum.image().cluster) => {}
             FromBroker::Ask { id, request, .. } if self.is_repeat(id, &request) => {
                 let reply = self.state_machine.pending().notes().reply(id);
-                self.decided.extend(reply.map(|reply| Answer { to: from, id, reply }));
+                let changes_access = matches!(request, Request::ChangeAccess(_));
+                self.decided.extend(reply.map(|reply| Answer {
+                    to: from,
+                    id,
+                    reply,
+                    changes_access,
+                }));
             }
             FromBroker::Ask { id, request, .. } if CreationQueue::concerns(&request) => {
                 self.creation_queue.push(Ask { from, id, request });
@@ -165,11 +176,12 @@ impl Active {
     }
 
     fn answer(&mut self, now: Instant, Ask { from, id, request }: Ask, quorum: &Quorum) {
+        let changes_access = matches!(request, Request::ChangeAccess(_));
         let mut reply = self.state_machine.ask(now, id, request, &quorum.heard(now));
         if let Reply::Status(status) = &mut reply {
             self.add_controllers(now, status, quorum);
         }
-        self.decided.push(Answer { to: from, id, reply });
+        self.decided.push(Answer { to: from, id, reply, changes_access });
     }
 
     fn add_controllers(&self, now: Instant, status: &mut Status, quorum: &Quorum) {
@@ -240,6 +252,7 @@ impl Active {
 
     pub fn peer_down(&mut self, now: Instant, node: NodeId) {
         self.publisher.forget(node);
+        self.access_answers.peer_down(node);
         self.state_machine.peer_down(now, node);
     }
 
@@ -286,10 +299,18 @@ impl Active {
         while let Some(held) = self.held.pop_front_if(is_due) {
             let (position, metadata_log_id) =
                 (image.cluster.position, image.cluster.metadata_log_id());
-            out.extend(held.answers.into_iter().map(|Answer { to, id, reply }| {
-                Effect::tell(to, FromController::Answer { id, position, reply, metadata_log_id })
-            }));
+            for Answer { to, id, reply, changes_access } in held.answers {
+                let answer = FromController::Answer { id, position, reply, metadata_log_id };
+                match changes_access {
+                    true => {
+                        self.access_answers.hold(now, id, position.index, Effect::tell(to, answer))
+                    }
+                    false => out.push(Effect::tell(to, answer)),
+                }
+            }
         }
+        let has_applied = |broker, index| self.publisher.has_applied(broker, index);
+        self.access_answers.release(now, &image.cluster, has_applied, out);
     }
 }
 

@@ -25,6 +25,8 @@ use crate::notes::{Note, Notes};
 pub const LEAST_TERMS_SKIPPED: u64 = 8;
 /// A broker that has missed more records than this is sent a snapshot instead.
 const RECENT_RECORDS: usize = 50_000;
+/// So is one that has missed more bytes of the log. A topic's record alone may have 68 KiB.
+const RECENT_BYTES: usize = 32 << 20;
 
 /// One batch of decisions, which take effect together.
 #[derive(Clone, Debug, Default)]
@@ -63,8 +65,10 @@ pub struct ImageSnapshot {
 #[derive(Default)]
 struct Recent {
     after: u64,
-    changes: VecDeque<Arc<Change>>,
+    /// Each with the size of its entry in the log.
+    changes: VecDeque<(Arc<Change>, usize)>,
     records: usize,
+    bytes: usize,
 }
 
 impl Decisions {
@@ -92,6 +96,7 @@ impl MetadataImage {
     pub fn decode(snapshot: &Item) -> Result<Self, Unreadable> {
         let ImageSnapshot { cluster, notes, event_log, applied, terms, salvage } =
             hawser_format::decode(&snapshot.data)?;
+        let notes = notes.unpacked()?;
         let recent = Recent { after: cluster.position.index, ..Recent::default() };
         let image = Self { cluster, notes, event_log, applied, terms, salvage, recent };
         (applied == snapshot.position).then_some(image).ok_or(Unreadable::Malformed)
@@ -100,7 +105,7 @@ impl MetadataImage {
     pub fn snapshot(&self) -> Item {
         let snapshot = ImageSnapshot {
             cluster: self.cluster.clone(),
-            notes: self.notes.clone(),
+            notes: self.notes.packed_for(self.cluster.feature_level()),
             event_log: self.event_log.clone(),
             applied: self.applied,
             terms: self.terms.clone(),
@@ -130,15 +135,16 @@ impl MetadataImage {
                 self.notes.follow(record);
             }
             cluster.reach(position);
-            self.recent.push(Change { position, records });
+            self.recent.push(Change { position, records }, data.len());
         }
     }
 
     /// The changes that follow `index`. `None` if some of them are no longer in memory.
     pub fn changes_after(&self, index: u64) -> Option<Vec<Arc<Change>>> {
         let changes = &self.recent.changes;
-        let first = changes.partition_point(|change| change.position.index <= index);
-        (index >= self.recent.after).then(|| changes.range(first..).cloned().collect())
+        let first = changes.partition_point(|(change, _)| change.position.index <= index);
+        (index >= self.recent.after)
+            .then(|| changes.range(first..).map(|it| Arc::clone(&it.0)).collect())
     }
 
     /// Whether an entry was committed here at exactly this position.
@@ -160,15 +166,17 @@ impl MetadataImage {
 }
 
 impl Recent {
-    fn push(&mut self, change: Change) {
-        while self.records > RECENT_RECORDS
-            && let Some(oldest) = self.changes.pop_front()
+    fn push(&mut self, change: Change, bytes: usize) {
+        while (self.records > RECENT_RECORDS || self.bytes > RECENT_BYTES)
+            && let Some((oldest, oldest_bytes)) = self.changes.pop_front()
         {
             self.after = oldest.position.index;
             self.records -= oldest.records.len() + 1;
+            self.bytes -= oldest_bytes;
         }
         self.records += change.records.len() + 1;
-        self.changes.push_back(Arc::new(change));
+        self.bytes += bytes;
+        self.changes.push_back((Arc::new(change), bytes));
     }
 }
 
@@ -178,4 +186,44 @@ hawser_format::schema! {
         4 terms: Vec<Position>, 5 salvage: Option<Salvage>,
     }
     struct Decisions { 0 records: Vec<Record>, 1 notes: Vec<Note>, 2 event_log: Vec<ClusterEvent> }
+}
+
+#[cfg(test)]
+mod tests {
+    use hawser_model::{Nonce, TopicId};
+    use hawser_protocol::peer::control::AskId;
+
+    use super::*;
+
+    fn apply(image: &mut MetadataImage, decisions: &Decisions) {
+        let position = Position { term: 1, index: image.applied.index + 1 };
+        image.apply(position, &decisions.encode(FeatureLevel::OLDEST));
+    }
+
+    #[test]
+    fn few_large_changes_are_not_all_kept_in_memory() {
+        let (id, name) = (TopicId::new(1), "x".repeat(RECENT_BYTES / 8));
+        let records = vec![Record::Topic { id, name, settings: Box::default() }];
+        let (mut image, decisions) =
+            (MetadataImage::default(), Decisions { records, ..Default::default() });
+        (0..12).for_each(|_| apply(&mut image, &decisions));
+
+        assert!(image.changes_after(2).is_none());
+        assert_eq!(image.changes_after(4).map(|it| it.len()), Some(8));
+    }
+
+    #[test]
+    fn a_snapshot_of_level_2_remembers_every_request_that_was_served() {
+        let id = |boot| AskId { boot: Nonce::new(boot), serial: 7 };
+        let mut image = MetadataImage::default();
+        for boots in [1..=300, 301..=400] {
+            let notes = boots.map(|boot| Note::Answered(id(boot), Bytes::new())).collect();
+            apply(&mut image, &Decisions { notes, ..Decisions::default() });
+            assert_eq!(image.cluster.feature_level(), FeatureLevel::OLDEST);
+            image = MetadataImage::restore(&image.snapshot());
+        }
+
+        assert!((1..=400).all(|boot| image.notes.has_served(id(boot))));
+        assert!(!image.notes.has_served(AskId { serial: 8, ..id(1) }));
+    }
 }

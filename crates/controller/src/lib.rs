@@ -9,6 +9,7 @@
 //! - `state_machine` turns what brokers and operators say into records.
 //! - [`rules`] are the few pure functions on one partition that the durability guarantees rest on.
 
+mod access_answers;
 mod active;
 mod clock;
 mod controller;

@@ -8,13 +8,19 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
+use hawser_format::Unreadable;
 use hawser_model::metadata::Record;
-use hawser_model::{DiskId, NodeId, PartitionId, TopicId};
+use hawser_model::{DiskId, FeatureLevel, NodeId, Nonce, PartitionId, TopicId};
 use hawser_protocol::peer::admin::{Place, Reply};
 use hawser_protocol::peer::control::AskId;
 
 use crate::served::{Forgotten, REMEMBERED_REPLIES};
 use crate::timekeeper::SteadyTime;
+
+/// The first feature level whose snapshots have a field for the forgotten requests.
+const FORGOTTEN_SINCE: FeatureLevel = FeatureLevel::new(3);
+/// Below it they are stored as the oldest reply, under this id. No request has serial number 0.
+const PACKED: AskId = AskId { boot: Nonce::new(0), serial: 0 };
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Notes {
@@ -33,7 +39,7 @@ pub struct Notes {
     /// carried out twice. They are kept encoded, so that the format of the log does not depend on
     /// that of the replies.
     answers: VecDeque<(AskId, Bytes)>,
-    /// The requests that have dropped out of `answers`. A snapshot of level 2 leaves them out.
+    /// The requests that have dropped out of `answers`.
     forgotten: Forgotten,
 }
 
@@ -69,14 +75,35 @@ impl Notes {
             Note::Rebalancing(rebalancing) => self.rebalancing = rebalancing,
             Note::Time(time) => self.steady_time = time,
             Note::Answered(id, ref reply) => {
-                if self.answers.len() == REMEMBERED_REPLIES
-                    && let Some((oldest, _)) = self.answers.pop_front()
-                {
-                    self.forgotten.add(oldest);
-                }
+                self.make_room_for_an_answer();
                 self.answers.push_back((id, reply.clone()));
             }
         }
+    }
+
+    fn make_room_for_an_answer(&mut self) {
+        if self.answers.len() == REMEMBERED_REPLIES
+            && let Some((oldest, _)) = self.answers.pop_front()
+        {
+            self.forgotten.add(oldest);
+        }
+    }
+
+    /// The notes as a snapshot of that level stores them.
+    pub fn packed_for(&self, level: FeatureLevel) -> Self {
+        let mut notes = self.clone();
+        if level < FORGOTTEN_SINCE && notes.forgotten != Forgotten::default() {
+            notes.make_room_for_an_answer();
+            notes.answers.push_front((PACKED, hawser_format::encode(&notes.forgotten, level)));
+        }
+        notes
+    }
+
+    pub fn unpacked(mut self) -> Result<Self, Unreadable> {
+        if let Some((_, bytes)) = self.answers.pop_front_if(|(id, _)| *id == PACKED) {
+            self.forgotten = hawser_format::decode(&bytes)?;
+        }
+        Ok(self)
     }
 
     /// Drops what was noted about a topic or broker that `record` removes.

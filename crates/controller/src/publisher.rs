@@ -60,6 +60,10 @@ impl Publisher {
         cursor.push(now, broker, image, &mut self.snapshot, out);
     }
 
+    pub fn has_applied(&self, broker: NodeId, index: u64) -> bool {
+        self.cursors.get(&broker).is_some_and(|cursor| cursor.applied >= Some(index))
+    }
+
     pub fn have_most_applied(&self, index: u64) -> bool {
         let behind = self.cursors.values().filter(|cursor| cursor.applied < Some(index));
         2 * behind.count() < self.cursors.len()

@@ -27,7 +27,6 @@ expected_failures! { expect_failure:
     many_segments_stall_the_disk
     group_names_blow_up_metrics
     one_client_fills_brokers_memory_with_producers
-    config_changes_exhaust_controller_memory
     static_restarts_exhaust_memory
     tiny_heartbeats_exhaust_memory
     expiring_transactions_exhaust_memory
@@ -35,7 +34,6 @@ expected_failures! { expect_failure:
     client_ids_escape_the_memory_budget
     idle_coordinator_says_it_is_full
     one_user_locks_others_out_of_their_groups
-    internal_topic_escapes_the_limits
     given_up_batch_tears_a_transaction
 }
 

@@ -7,13 +7,16 @@ use hawser_coordinator::{Groups, Machine, Transactions, partition_for};
 use hawser_model::metadata::{Partition, Topic};
 use hawser_model::{NodeId, PartitionId};
 use hawser_protocol::kafka::ErrorCode;
-use hawser_protocol::peer::admin::{Layout, NewTopic, Reply, Request};
+use hawser_protocol::peer::admin::{Layout, NewTopic, Rejection, Reply, Request};
 
 use crate::env::Env;
 use crate::view::View;
 use crate::waiter::{CoordinatorTask, InternalTopic, Outcome, RequestItem, ShardTask};
 
 const WAIT_FOR_CREATION: Duration = Duration::from_secs(2);
+
+/// Kafka's default, with which tools may create an internal topic ahead of its first use.
+const KAFKAS_PARTITIONS: u32 = 50;
 
 /// Small segments are compacted sooner, which shortens the next coordinator's load.
 const SETTINGS: [(&str, &str); 2] = [("cleanup.policy", "compact"), ("segment.bytes", "8388608")];
@@ -63,6 +66,24 @@ impl Creation {
         }
         self.0.drain(..).for_each(|waiter| env.out.wake(waiter, Outcome::Due));
     }
+}
+
+/// An internal topic is exempt from the cluster's limits and cannot be deleted, so a client may not
+/// make it larger than a broker would.
+pub fn check_size_if_internal(view: &View, topic: &NewTopic) -> Result<(), Rejection> {
+    let most = view.config.settings.coordinator.partitions.max(KAFKAS_PARTITIONS);
+    let asked = match &topic.layout {
+        Layout::Counts { partitions, .. } => partitions.unwrap_or(0) as usize,
+        Layout::Assigned(assigned) => assigned.len(),
+    };
+    if Topic::is_internal_name(&topic.name) && asked > most as usize {
+        let why = format!(
+            "{} may have {most} partitions; for more, raise broker.coordinator.partitions",
+            topic.name
+        );
+        return Err(Rejection::new(ErrorCode::PolicyViolation, why));
+    }
+    Ok(())
 }
 
 pub fn coordinating_partition<M: Kind>(view: &View, key: &str) -> Result<PartitionId, ErrorCode> {

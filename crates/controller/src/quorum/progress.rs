@@ -15,7 +15,9 @@ use super::raft::Raft;
 /// One message is ended once it has this many bytes of entries.
 const MAX_APPEND_BYTES: usize = 1 << 20;
 /// How far the entries that are sent may run ahead of a follower's disk.
-const MAX_ENTRIES_IN_FLIGHT: u64 = 256;
+const MAX_ENTRIES_IN_FLIGHT: usize = 256;
+/// The same in bytes, which one entry may exceed.
+const MAX_BYTES_IN_FLIGHT: usize = 32 << 20;
 
 pub struct Progress {
     /// The last index that is known to be on its disk.
@@ -65,7 +67,7 @@ impl Progress {
     /// `None` if there is no news for the follower, and no heartbeat is due.
     pub fn next(&mut self, raft: &Raft, serial: u64, is_heartbeat_due: bool) -> Option<Append> {
         let (first, commit) = (raft.snapshot().position, raft.committed());
-        let limit = self.matched.max(self.resumed_index) + MAX_ENTRIES_IN_FLIGHT;
+        let limit = window_end(raft, self.matched.max(self.resumed_index));
         let may_send = self.sent < raft.last().index.min(limit);
         if !may_send && !is_heartbeat_due && commit <= self.commit_sent {
             return None;
@@ -88,4 +90,16 @@ impl Progress {
         }
         Some(append)
     }
+}
+
+/// The last index that may be sent to a follower whose disk has the log up to `durable`.
+fn window_end(raft: &Raft, durable: u64) -> u64 {
+    let most = durable + MAX_ENTRIES_IN_FLIGHT as u64;
+    let after = durable.clamp(raft.snapshot().position.index, raft.last().index);
+    let mut bytes = 0;
+    let fills_it = raft.entries_after(after).iter().take(MAX_ENTRIES_IN_FLIGHT).find(|entry| {
+        bytes += entry.data.len();
+        bytes >= MAX_BYTES_IN_FLIGHT
+    });
+    fills_it.map_or(most, |entry| entry.position.index.min(most))
 }

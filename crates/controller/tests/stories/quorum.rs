@@ -1,10 +1,11 @@
 //! Controllers die, are cut off, and return with disks that are empty, old or rotted.
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU32;
 
 use hawser_controller::{Event, Settings};
 use hawser_model::NodeId;
-use hawser_model::metadata::{BrokerState, Witness};
+use hawser_model::metadata::{AccessChange, BrokerState, Credential, ScramHash, Witness};
 use hawser_protocol::peer::Message;
 use hawser_protocol::peer::admin::{Layout, Reply, Request};
 use hawser_protocol::peer::control::{AskId, FromBroker};
@@ -498,9 +499,7 @@ fn limits_that_would_let_the_metadata_outgrow_a_message_are_refused() {
     assert!(Settings { max_config_bytes: 1 << 30, ..Settings::default() }.check().is_err());
 }
 
-// A known bug: journal/bugs/five-controllers-wait-for-a-proof.md
 #[test]
-#[should_panic(expected = "a decision was committed that the new leader lacks")]
 fn of_five_a_paused_leader_does_not_count_an_acknowledgement_that_was_forgotten() {
     let mut world = World::new(0, 5, 3, Settings::default());
     let old = world.active().unwrap();
@@ -549,4 +548,23 @@ fn emptied_controllers_found_no_cluster_with_an_emptied_broker_that_starts_a_lit
 
     let now = world.cluster().metadata_log_id();
     assert!(now.is_none() || now == ours, "a second cluster was founded");
+}
+
+#[test]
+fn a_password_is_not_said_to_be_changed_while_most_brokers_are_cut_off_and_take_the_old_one() {
+    let (salt, stored_key, server_key) = (vec![1], vec![1; 32], vec![1; 32]);
+    let credential = Some(Credential { salt, iterations: NonZeroU32::MIN, stored_key, server_key });
+    let (user, hash) = ("ann".into(), ScramHash::Sha256);
+    let change =
+        Request::ChangeAccess(vec![vec![AccessChange::Credential { user, hash, credential }]]);
+    for (cut_off, is_answered) in [(&[A][..], true), (&[A, B], false)] {
+        let mut world = World::with_brokers(3);
+        let controller = world.active().unwrap();
+        cut_off.iter().for_each(|&broker| cut_apart(&mut world, controller, broker));
+
+        assert_eq!(world.try_ask(change.clone(), seconds(5)).is_some(), is_answered);
+
+        world.cuts.clear();
+        assert!(world.try_ask(change.clone(), seconds(5)).is_some());
+    }
 }

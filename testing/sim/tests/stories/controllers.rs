@@ -148,3 +148,16 @@ fn only_so_much_metadata_waits_for_the_controller_to_create_a_topic() {
         "20,000 partitions' worth"
     );
 }
+
+#[test]
+fn a_client_cannot_create_an_internal_topic_that_fills_the_cluster() {
+    let mut sim = Sim::with(Setup::default());
+    for (partitions, code) in [(51, ErrorCode::PolicyViolation.code()), (2, 0)] {
+        let topic = CreatableTopic::default()
+            .with_name(TopicName("__transaction_state".into()))
+            .with_num_partitions(partitions)
+            .with_replication_factor(3);
+        let request = CreateTopicsRequest::default().with_topics(vec![topic]);
+        assert_eq!(sim.request(A, &request, 5).unwrap().topics[0].error_code, code);
+    }
+}

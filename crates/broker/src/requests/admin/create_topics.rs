@@ -13,6 +13,7 @@ use hawser_protocol::peer::admin::{CreatedTopic, Layout, NewTopic, Rejection, Re
 
 use super::controller::{self, Admin, Checked, Outcome};
 use super::describe_configs;
+use crate::coordinators::check_size_if_internal;
 use crate::view::View;
 
 impl Outcome for CreatedTopic {
@@ -24,21 +25,23 @@ impl Outcome for CreatedTopic {
 pub fn handle(admin: &mut Admin, request: &CreateTopicsRequest) -> Option<CreateTopicsResponse> {
     let CreateTopicsRequest { topics: ref asked, timeout_ms, validate_only, .. } = *request;
     let (view, rights) = (admin.view, admin.rights);
-    let topics = asked.iter().map(|asked| new_topic(rights, asked));
+    let topics = asked.iter().map(|asked| new_topic(view, rights, asked));
     let request = |topics| Request::CreateTopics { topics, validate_only };
     let results = admin.forward(topics, timeout_ms, request)?;
     let rows = asked.iter().zip(results).map(|(asked, it)| row(view, rights, asked, it));
     Some(CreateTopicsResponse::default().with_topics(rows.collect()))
 }
 
-fn new_topic(rights: &Rights, asked: &CreatableTopic) -> Checked<NewTopic> {
+fn new_topic(view: &View, rights: &Rights, asked: &CreatableTopic) -> Checked<NewTopic> {
     rights.demand_of_topic_or_cluster(Create, &asked.name)?;
     let settings = asked.configs.iter().map(|config| match &config.value {
         Some(value) => Ok((config.name.to_string(), value.to_string())),
         None => Err(Rejection::new(ErrorCode::InvalidConfig, format!("{} is null", config.name))),
     });
     let settings = settings.collect::<Checked<_>>()?;
-    Ok(NewTopic { name: asked.name.to_string(), layout: layout(asked)?, settings })
+    let topic = NewTopic { name: asked.name.to_string(), layout: layout(asked)?, settings };
+    check_size_if_internal(view, &topic)?;
+    Ok(topic)
 }
 
 fn layout(asked: &CreatableTopic) -> Checked<Layout> {

@@ -1,0 +1,14 @@
+# A revocation was acknowledged although most brokers were cut off, and went on serving the user
+
+Fixed. Security. Found by reading [the fix for one cut-off broker](cut-off-broker-serves-a-revoked-user.md).
+
+**Cause.** Brokers that hear no controller go on by their old users and ACLs if they are a majority, so that traffic survives an outage of the controllers. They cannot tell
+that outage from being cut off together.
+
+**Fix.** The controller can. It answers a change of users or ACLs only once at least half of the registered brokers have it, or are known to have ended. Every majority then includes
+a broker that knows better. Until then the client gets a timeout, which says that the change may still take effect.
+
+**Cost.** Such a change waits for one more heartbeat, which brokers send at once. A minority that is cut off still takes about 10 s to notice. To wait for that too would make
+every change time out just after any broker has gone silent.
+
+**Tests.** `a_password_is_not_said_to_be_changed_while_most_brokers_are_cut_off_and_take_the_old_one` is new.
