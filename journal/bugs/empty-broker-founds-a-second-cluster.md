@@ -6,7 +6,11 @@ Open. A stop, with records that are kept but not served. What is left of the rev
 
 **Cause.** A broker with new disks is the word to found a cluster, and the others have 0.8 s to object.
 
-**Fix.** None yet. It needs an operator's word that is not left in a configuration file. No disk of the first cluster is changed, and [the runbook](../../docs/runbooks/controller.md#a-broker-or-a-disk-is-refused) leads back to it.
+**Why it is open.** No rule of the nodes' own can cure it. Until another broker speaks, their disks, files and messages are those of a new cluster of one broker, which must be founded, and any wait is outlasted by a slower machine.
+Three cures were weighed. A command to found a cluster ends the bug, but every deployment that only starts its nodes would then never come up. To wait for as many brokers as the default replication factor stops
+small clusters, and fails when three of 150 are emptied. To dissolve an unused second cluster when an older broker appears lets one misdirected broker dissolve a new cluster that is meant to exist.
+
+**What limits the harm.** No disk of the first cluster is changed, and [the runbook](../../docs/runbooks/controller.md#a-broker-or-a-disk-is-refused) leads back to it.
 
 **Cost.** None.
 

@@ -9,6 +9,7 @@ Listed. None has a test yet. Each gets a file of its own once it has been reprod
 | R10 | A full replica of a partition that has no leader frees nothing by retention |
 | R18 | Saving, loading or expiring millions of producers is one step, which costs a failover |
 | R19 | Creating tens of thousands of partitions, or changing many configs, holds up other writes for seconds |
+| R19 | Creating tens of thousands of partitions, changing many configs, or a flood of empty batches holds up other writes for seconds. A creation is still one step: 45,000 partitions on three brokers took 0.2 s of the controller's processor time and 0.3 s of each broker's, and `controller.max_replicas_per_broker` allows little more |
 | R21 | Listings and the deletion of a large group take the broker's thread, and budgets are shared by connection and not by user |
 | R22 | A compacted topic's list of aborted transactions only grows |
 | R23 | Batches that expand enormously delay the compaction of other topics |
@@ -21,7 +22,7 @@ Those who wrote or attacked the fixes since have named these, which have no test
 
 - A cut-off broker keeps a revoked user's rights for about 10 s.
 - A journal that was damaged before its disk was first opened by a build with outlines is not mended. With that on all three disks, a partition stayed offline.
-- A writable, empty mount point is still used as a new disk, and only the command line refuses to drain the disk that has a controller's store.
+- A writable, empty mount point is still used as a new disk.
 - A returning replica with further records is cut if its disk never noted that they were committed. A complete replica is still passed over if its leader died before the followers heard of the last commit.
 - After 1,023 re-creations of topics, every producer counts as older than its topic. A page of archived producers that is corrupt in both of its files is not repaired from other replicas.
 - A plain write can overtake another producer's waiting transactional write on the same connection.

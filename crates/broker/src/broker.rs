@@ -100,6 +100,7 @@ impl Broker {
             Event::Ask { id, rights, request } => operator::ask(env, id, &rights, request),
             Event::Message { from, message } => self.receive(from, message),
             Event::PeerDown(node) => env.controller.lose(node),
+            Event::ControllerDisk(path) => env.controller.controller_disk = Some(path),
             Event::Disk { slot, event } => {
                 let has_opened = matches!(event, DiskEvent::Opened(_));
                 self.replicas.take_disk_event(env, slot, event);

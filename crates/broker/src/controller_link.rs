@@ -60,6 +60,8 @@ pub struct ControllerLink {
     periodic: Every,
     wants_heartbeat: bool,
     asks: Asks,
+    /// See [`Heartbeat::controller_disk`].
+    pub controller_disk: Option<String>,
 }
 
 impl ControllerLink {
@@ -200,6 +202,7 @@ impl ControllerLink {
             proposals: Vec::new(),
             candidates: Vec::new(),
             replicas: Vec::new(),
+            controller_disk: self.controller_disk.clone(),
         }))
     }
 

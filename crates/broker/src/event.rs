@@ -58,6 +58,8 @@ pub enum Event {
     },
     /// The connection to the node was reset and a new one was refused, so its process is dead.
     PeerDown(NodeId),
+    /// This node's controller keeps its store on the disk with this path.
+    ControllerDisk(String),
     Disk {
         slot: DiskSlot,
         event: DiskEvent,

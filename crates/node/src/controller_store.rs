@@ -15,7 +15,7 @@ use hawser_storage::{OpenError, Owner};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 
-use crate::config::{Config, Role};
+use crate::config::Config;
 use crate::disks::folders::{CONTROLLER_FOLDER, Folders};
 use crate::mailbox::Mailbox;
 use crate::{process, shortage, threads};
@@ -28,7 +28,8 @@ const ATTEMPT: &str = "use the controller's disk";
 pub struct ControllerStore {
     owner: Owner,
     disks: Vec<PathBuf>,
-    shares_disks_with_broker: bool,
+    /// The broker that shares those disks, if the node is one.
+    broker: Option<Mailbox<hawser_broker::Event>>,
     snapshot_bytes: u64,
     folders: Arc<Folders>,
     /// Where the store is, or was when it failed.
@@ -53,11 +54,16 @@ pub struct Session {
 }
 
 impl ControllerStore {
-    pub fn new(config: &Config, owner: Owner, folders: Arc<Folders>) -> Arc<Self> {
+    pub fn new(
+        config: &Config,
+        owner: Owner,
+        folders: Arc<Folders>,
+        broker: Option<Mailbox<hawser_broker::Event>>,
+    ) -> Arc<Self> {
         Arc::new(Self {
             owner,
             disks: config.disks.clone(),
-            shares_disks_with_broker: config.has_role(Role::Broker),
+            broker,
             snapshot_bytes: config.controller.snapshot_bytes,
             folders,
             folder: Mutex::default(),
@@ -102,13 +108,16 @@ impl ControllerStore {
     fn files(&self) -> Result<Arc<RetryingFileSystem>, OpenError> {
         let folder = self.find()?;
         *self.folder.lock() = Some(folder.clone());
+        if let Some((broker, disk)) = self.broker.as_ref().zip(folder.parent()) {
+            broker.send(hawser_broker::Event::ControllerDisk(disk.display().to_string()));
+        }
         Ok(self.folders.for_use(&folder, ATTEMPT, || {})?)
     }
 
     fn find(&self) -> Result<PathBuf, OpenError> {
         let (found, unreadable) = self.search();
         match (&found[..], unreadable) {
-            ([folder], _) if self.shares_disks_with_broker && self.disks.contains(folder) => {
+            ([folder], _) if self.broker.is_some() && self.disks.contains(folder) => {
                 Err(OpenError::Refused(format!(
                     "a node that is a broker too keeps the controller's files in {}; move the \
                      `metadata.*` files there",
@@ -117,9 +126,7 @@ impl ControllerStore {
             }
             ([folder], _) => Ok(folder.clone()),
             ([], Some(error)) => Err(error),
-            ([], None) if self.shares_disks_with_broker => {
-                Ok(self.disks[0].join(CONTROLLER_FOLDER))
-            }
+            ([], None) if self.broker.is_some() => Ok(self.disks[0].join(CONTROLLER_FOLDER)),
             ([], None) => Ok(self.disks[0].clone()),
             ([one, another, ..], _) => Err(OpenError::Failed(format!(
                 "both {} and {} hold a controller's store; move the one that is not wanted away",

@@ -141,7 +141,9 @@ impl<'a> Node<'a> {
         let metrics = Arc::new(Metrics::default());
         let owner = Owner { cluster: config.cluster.clone(), node: config.id };
         let folders = Folders::new(config);
-        let store = || ControllerStore::new(config, owner.clone(), Arc::clone(&folders));
+        let store = || {
+            ControllerStore::new(config, owner.clone(), Arc::clone(&folders), roles.broker.clone())
+        };
         Ok(Self {
             config,
             store: roles.controller.is_some().then(store),

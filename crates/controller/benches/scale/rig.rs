@@ -262,6 +262,7 @@ impl Rig {
             disks: disks.map(|disk| disk_report(disk, self.steps, self.free_bytes)).collect(),
             unreadable: Vec::new(),
             final_commits: Vec::new(),
+            controller_disk: None,
             passed_over: Vec::new(),
             proposals,
             candidates: Vec::new(),

@@ -7,6 +7,7 @@
 //! that records its replicas' final commit reports, so no election can come between the two.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
 
 use hawser_model::metadata::{Broker, Disk, DiskState, Replica};
 use hawser_model::{DiskId, Map, NodeId, PartitionId, ReplicaId};
@@ -23,10 +24,16 @@ use crate::rules::{self, Reopening};
 pub struct Disks {
     /// The disks' write counters that have been reported but not yet written to the notes.
     positions: BTreeMap<Place, u64>,
+    /// On each node with both roles, the path of the disk that has the controller's store.
+    controller_disks: Map<NodeId, String>,
 }
 
 impl Disks {
     pub fn follow(&mut self, pending: &mut PendingImage, id: NodeId, heartbeat: &Heartbeat) {
+        match &heartbeat.controller_disk {
+            Some(path) => self.controller_disks.insert(id, path.clone()),
+            None => self.controller_disks.remove(&id),
+        };
         let known = pending.broker(id);
         let is_new = |opened: &&OpenedDisk| !is_attached(known, opened);
         let opened_disks: Vec<_> = (heartbeat.opened_disks.iter().filter(is_new))
@@ -96,6 +103,15 @@ impl Disks {
         }
         let space = Space { total_bytes: report.total_bytes, free_bytes: report.free_bytes };
         pending.set_space(place, space);
+    }
+
+    /// The disk's path, if it works and has the store of one of the cluster's controllers.
+    pub fn with_controller_store(&self, pending: &PendingImage, place: Place) -> Option<&str> {
+        let (cluster, path) = (pending.cluster(), self.controller_disks.get(&place.broker)?);
+        let disk = cluster.broker(place.broker)?.disks.get(&place.disk)?;
+        let is_listed = cluster.controllers().iter().any(|it| it.id == place.broker);
+        (is_listed && disk.state.is_in_use() && Path::new(path) == Path::new(&disk.path))
+            .then_some(path)
     }
 
     pub fn note_positions(&mut self, pending: &mut PendingImage) {

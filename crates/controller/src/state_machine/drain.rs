@@ -17,8 +17,22 @@ use super::repair::{evacuate, places_of};
 use crate::notes::Note;
 use crate::rules::Health;
 
-pub fn drain(pending: &mut PendingImage, broker: NodeId, disk: Option<DiskId>) -> Outcome<Plan> {
+pub fn drain(
+    pending: &mut PendingImage,
+    disks: &Disks,
+    broker: NodeId,
+    disk: Option<DiskId>,
+) -> Outcome<Plan> {
     let places = known_places(pending, broker, disk)?;
+    if let Some(path) =
+        disk.and_then(|disk| disks.with_controller_store(pending, Place { broker, disk }))
+    {
+        let why = format!(
+            "{path} also holds the cluster's metadata, which a drain does not move; see \
+             docs/runbooks/disk.md"
+        );
+        return reject(ErrorCode::InvalidRequest, why);
+    }
     let savepoint = pending.begin_savepoint();
     pending.note(Note::Draining { broker, disk, draining: true });
     let (plan, unplaceable) = evacuate_all(pending, &places, MoveReason::Drain);

@@ -94,7 +94,7 @@ impl Operator<'_> {
             Operation::ElectSurvivor(id) => {
                 elect_survivor(pending, progress, known(pending, id)?).map(remark)
             }
-            Operation::Drain { broker, disk } => drain(pending, broker, disk),
+            Operation::Drain { broker, disk } => drain(pending, self.disks, broker, disk),
             Operation::Undrain { broker, disk } => undrain(pending, broker, disk),
             Operation::RemoveBroker(broker) => remove_broker(pending, self.disks, broker),
             Operation::RemoveDisk(disk) => remove_disk(pending, disk),

@@ -180,6 +180,7 @@ fn drain(arguments: &Drain) -> Result<()> {
 }
 
 /// Refuses to drain a disk that holds a working controller's store, which a drain does not move.
+/// The controller refuses too, but one of feature level 2 cannot.
 fn spare_controller_store(target: &Target, Place { broker, disk }: Place) -> Result<()> {
     let status = target.status()?;
     let disks = status.brokers.iter().filter(|it| it.id == broker).flat_map(|it| &it.disks);

@@ -186,6 +186,8 @@ pub struct Heartbeat {
     pub passed_over: Vec<PartitionId>,
     /// A copy of the metadata on one of the `opened_disks`, if the broker's own does not include it.
     pub metadata_copy: Option<Witness>,
+    /// The path of the disk on which this node's controller keeps its store, if it has one.
+    pub controller_disk: Option<String>,
 }
 
 /// A disk that a broker has opened and asks the controller to attach, with what recovery found.
@@ -382,6 +384,7 @@ hawser_format::schema! {
         12 candidates: Vec<Candidate>, 13 replicas: Vec<ReplicaReport>,
         14 metadata_copy: Option<Witness> [since 3, ignorable],
         17 passed_over: Vec<PartitionId> [since 3, ignorable],
+        30 controller_disk: Option<String> [since 3, ignorable],
     }
     struct OpenedDisk {
         0 disk: DiskId, 1 path: String, 2 disk_session: Nonce, 3 position: u64,

@@ -177,7 +177,7 @@ impl Sim {
         self.nodes.get(&node)?.process.as_ref()?.broker.as_ref()
     }
 
-    pub(super) fn tell_broker(&mut self, node: NodeId, event: Event) {
+    pub fn tell_broker(&mut self, node: NodeId, event: Event) {
         if let Some(role) = self.process(node).broker.as_mut().filter(|role| !role.exited) {
             role.inbox.push(event);
             self.wake(node);

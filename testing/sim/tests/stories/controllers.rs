@@ -161,3 +161,15 @@ fn a_client_cannot_create_an_internal_topic_that_fills_the_cluster() {
         assert_eq!(sim.request(A, &request, 5).unwrap().topics[0].error_code, code);
     }
 }
+
+#[test]
+fn the_disk_with_a_controllers_store_cannot_be_drained() {
+    let mut sim = Sim::with(Setup { disks_per_broker: 2, combined: true, ..Setup::default() });
+    let disks = sim.cluster().broker(A).unwrap().disks.clone();
+    let with_store = disks.values().next().unwrap().path.clone();
+    sim.tell_broker(A, hawser_broker::Event::ControllerDisk(with_store));
+    sim.run_for(seconds(1));
+
+    let drain = |&disk| sim.operate(Operation::Drain { broker: A, disk: Some(disk) }).is_ok();
+    assert_eq!(Vec::from_iter(disks.keys().map(drain)), [false, true]);
+}

@@ -136,6 +136,7 @@ impl Broker {
             disks: Vec::new(),
             unreadable: Vec::new(),
             final_commits: Vec::new(),
+            controller_disk: None,
             passed_over: Vec::new(),
             proposals: Vec::new(),
             candidates: Vec::new(),
