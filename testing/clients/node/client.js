@@ -4,11 +4,12 @@ const readline = require('node:readline')
 const { CompressionTypes, Kafka, Partitioners, logLevel } = require('kafkajs')
 
 const [command, bootstrap, topic, ...options] = process.argv.slice(2)
-const kafka = new Kafka({
+const settings = {
   brokers: bootstrap.split(','),
   logLevel: logLevel.WARN,
   logCreator: () => entry => console.error(JSON.stringify(entry.log)),
-})
+}
+const kafka = new Kafka(settings)
 const input = () => readline.createInterface({ input: process.stdin })
 
 async function produce(codec, transactionalId) {
@@ -35,6 +36,18 @@ async function produce(codec, transactionalId) {
   await producer.disconnect()
 }
 
+// Gives up on a record after two short tries, says what became of it, and goes on with the next.
+async function produceImpatiently() {
+  const impatient = new Kafka({ ...settings, requestTimeout: 2000 })
+  const producer = impatient.producer({ idempotent: true, retry: { retries: 1 } })
+  await producer.connect()
+  for await (const line of input()) {
+    const sent = producer.send({ topic, messages: [{ key: line, value: line, partition: 0 }] })
+    console.log(await sent.then(() => 'stored', () => 'failed'), line)
+  }
+  await producer.disconnect()
+}
+
 async function consume(groupId) {
   const consumer = kafka.consumer({ groupId, maxWaitTimeInMs: 500 })
   await consumer.connect()
@@ -46,4 +59,4 @@ async function consume(groupId) {
   await consumer.disconnect()
 }
 
-;({ produce, consume })[command](...options).then(() => process.exit())
+;({ produce, consume, 'produce-impatiently': produceImpatiently })[command](...options).then(() => process.exit())

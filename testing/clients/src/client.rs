@@ -47,7 +47,7 @@ impl Client {
         self != Self::Kcat
     }
 
-    fn command(self) -> Result<Command> {
+    pub fn command(self) -> Result<Command> {
         let script = |interpreter, language, file| {
             let mut command = Command::new(interpreter);
             command.arg(stock::sources(language).join(file));

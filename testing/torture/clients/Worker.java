@@ -55,7 +55,10 @@ public class Worker {
     }
 
     static void produce(String name) throws InterruptedException {
-        try (var producer = producer(Map.of("delivery.timeout.ms", Integer.MAX_VALUE, "max.block.ms", Long.MAX_VALUE))) {
+        // One keeps Java's default, and so retries batches that several leaders have since written past.
+        int requestTimeoutMs = name.equals("java-0") ? 30_000 : 2_000;
+        try (var producer = producer(Map.of(
+                "delivery.timeout.ms", Integer.MAX_VALUE, "max.block.ms", Long.MAX_VALUE, "request.timeout.ms", requestTimeoutMs))) {
             for (long number = 0; !stopping; number++) {
                 send(producer, SCANS, name + "#" + number, null);
                 Thread.sleep(random(10));
@@ -294,7 +297,7 @@ public class Worker {
     static Map<String, Object> withTimeouts(Map<String, Object> settings) {
         var all = new HashMap<>(settings);
         all.put("bootstrap.servers", bootstrap);
-        all.put("request.timeout.ms", 2_000);
+        all.putIfAbsent("request.timeout.ms", 2_000);
         all.put("socket.connection.setup.timeout.ms", 1_000);
         all.put("socket.connection.setup.timeout.max.ms", 2_000);
         for (String setting : furtherSettings) all.put(setting.split("=")[0], setting.split("=", 2)[1]);

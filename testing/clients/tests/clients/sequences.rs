@@ -204,3 +204,37 @@ fn write_until_all_producers_have_expired(admin: &Admin, mut next: usize) -> Res
         Ok(next)
     })
 }
+
+/// KafkaJS gives the sequence of a send that has failed to its next one, although that send may have
+/// been stored. It is stored here, when the paused broker reads what has waited for it.
+#[test]
+fn kafkajs_goes_on_after_it_has_given_up_on_a_record() -> Result<()> {
+    let cluster = Subject::hawser(1)?;
+    let Subject::Hawser(nodes) = &cluster else { unreachable!("it was started as one") };
+    cluster.admin().create_topic(TOPIC, 1)?;
+    let mut command = Client::KafkaJs.command()?;
+    let mut producer =
+        Program::start(command.args(["produce-impatiently", &cluster.bootstrap(), TOPIC]))?;
+    let (mut sent, mut stored) = (0, Vec::new());
+    let mut send = || {
+        producer.write(&lines(sent..sent + 1))?;
+        let outcome = || Some(producer.output().lines().nth(sent)?.starts_with("stored"));
+        let is_stored = hawser_harness::wait_for("KafkaJS to end its send", PATIENCE, outcome)?;
+        stored.extend(is_stored.then(|| scan(sent)));
+        sent += 1;
+        ensure!(is_stored, "the send has failed");
+        Ok(())
+    };
+    retry(&mut send)?;
+
+    nodes.pause(1)?;
+    ensure!(send().is_err(), "a paused broker has answered");
+    nodes.resume(1)?;
+
+    retry(&mut send)?;
+    let log = read_committed(&cluster, TOPIC, "%s\n")?;
+    for value in stored {
+        ensure!(log.lines().filter(|it| *it == value).count() == 1, "{value} is not once in {log}");
+    }
+    cluster.finish()
+}

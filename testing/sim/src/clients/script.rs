@@ -36,7 +36,7 @@ struct Stage {
     now: Cell<Time>,
     is_finishing: Cell<bool>,
     action: Cell<Option<Action>>,
-    reply: RefCell<Option<Reply>>,
+    replies: RefCell<Vec<Reply>>,
 }
 
 type Action = Box<dyn FnOnce(&mut Port)>;
@@ -103,7 +103,7 @@ impl Client for Script {
     }
 
     fn receive(&mut self, port: &mut Port, reply: Reply) {
-        self.stage.reply.replace(Some(reply));
+        self.stage.replies.borrow_mut().push(reply);
         self.resume(port);
     }
 
@@ -163,28 +163,45 @@ impl Actor {
     where
         C: Call + Clone + 'static,
     {
+        self.pipeline(role, vec![request.clone()], version).await.pop()?
+    }
+
+    /// One try of each request, all sent on one connection before any is answered.
+    pub async fn pipeline<C: Call + 'static>(
+        &mut self,
+        role: &Role,
+        requests: Vec<C>,
+        version: i16,
+    ) -> Vec<Option<C::Response>> {
         let node = self.locate(role).await;
         let mut timeout = self.timeout;
         if let Some(lateness) = self.lateness {
-            self.connect(node).await?;
+            if self.connect(node).await.is_none() {
+                return requests.iter().map(|_| None).collect();
+            }
             if self.dice.chance(lateness) {
                 self.stall(node).await;
                 timeout = timeout.min(millis(10));
             }
         }
-        let response = self.call(node, request.clone(), version, timeout).await;
-        self.has_stragglers |= response.is_none();
-        response
+        let responses = self.call_all(node, requests, version, timeout).await;
+        self.has_stragglers |= responses.iter().any(Option::is_none);
+        responses
     }
 
-    /// Sends a request, and gives its connection up without waiting for the answer.
-    pub async fn abandon<C: Call + 'static>(&mut self, role: &Role, request: C, version: i16) {
+    /// Sends requests, and gives their connection up without waiting for an answer.
+    pub async fn abandon<C: Call + 'static>(
+        &mut self,
+        role: &Role,
+        requests: Vec<C>,
+        version: i16,
+    ) {
         let node = self.locate(role).await;
         if self.connect(node).await.is_some() {
             if self.dice.chance(0.7) {
                 self.stall(node).await;
             }
-            self.call(node, request, version, millis(1)).await;
+            self.call_all(node, requests, version, millis(1)).await;
         }
     }
 
@@ -233,8 +250,25 @@ impl Actor {
         version: i16,
         timeout: Duration,
     ) -> Option<C::Response> {
-        self.with(move |port| port.call_within(node, &request, version, timeout)).await;
-        until(|| self.stage.reply.take()).await.to::<C>()
+        self.call_all(node, vec![request], version, timeout).await.pop()?
+    }
+
+    async fn call_all<C: Call + 'static>(
+        &self,
+        node: NodeId,
+        requests: Vec<C>,
+        version: i16,
+        timeout: Duration,
+    ) -> Vec<Option<C::Response>> {
+        let (count, replies) = (requests.len(), &self.stage.replies);
+        let send = move |port: &mut Port| {
+            requests.iter().for_each(|it| _ = port.call_within(node, it, version, timeout));
+        };
+        self.with(send).await;
+        until(|| (replies.borrow().len() == count).then_some(())).await;
+        let mut replies = replies.take();
+        replies.sort_by_key(|reply| reply.call);
+        replies.iter().map(Reply::to::<C>).collect()
     }
 
     async fn locate(&mut self, role: &Role) -> NodeId {

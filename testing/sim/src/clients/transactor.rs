@@ -1,6 +1,6 @@
 //! A transactional producer that also commits an offset in each transaction, as Streams does. It
-//! stalls, crashes and gives up on writes, and a rival may share its transactional id. Its requests
-//! arrive late on connections that it has given up, and it keeps its epoch all the same.
+//! pipelines, stalls, crashes and gives up on writes, and a rival may share its transactional id. Its
+//! requests arrive late on connections that it has given up, and it keeps its epoch all the same.
 //!
 //! # Invariant
 //!
@@ -19,7 +19,7 @@ use hawser_protocol::kafka::messages::txn_offset_commit_request::{
 };
 use hawser_protocol::kafka::messages::{
     AddOffsetsToTxnRequest, AddPartitionsToTxnRequest, EndTxnRequest, InitProducerIdRequest,
-    ProduceResponse, TxnOffsetCommitRequest,
+    ProduceRequest, ProduceResponse, TxnOffsetCommitRequest,
 };
 use hawser_protocol::kafka::{ErrorCode, StrBytes};
 use hawser_protocol::peer::transaction::Protocol;
@@ -244,40 +244,67 @@ impl Transactor {
             self.add_partition(producer, &target).await?;
             self.linger(if self.reused.is_empty() { 0.05 } else { 0.7 }).await;
         }
-        let sequence = self.sequences.entry(partition).or_default();
-        let stamp = Stamp { id: producer.id, epoch: producer.epoch, sequence: Some(*sequence) };
-        *sequence = sequence.plus(1);
+        let first = *self.sequences.entry(partition).or_default();
+        let may_pipeline = !self.reused.contains(&partition) && self.actor.dice.chance(0.3);
+        let count = if may_pipeline { self.actor.dice.number(2..=5) } else { 1 };
+        let mut requests = Vec::new();
+        for place in 0..count {
+            let sequence = Some(first.plus(place));
+            let stamp = Stamp { id: producer.id, epoch: producer.epoch, sequence };
+            let value = format!("{id:?}-{number}-{place}");
+            requests.push(self.pack((partition, &target), stamp, id, value).await);
+        }
+        let (leader, version) = (Role::Leader(partition), self.version(3, 12));
+        if self.actor.dice.chance(0.05) {
+            // KafkaJS repeats a write that has timed out without closing its connection.
+            if self.actor.dice.chance(0.3) {
+                requests.extend_from_within(..);
+            }
+            self.actor.abandon(&leader, requests, version).await;
+            self.reused.insert(partition);
+            return Ok(false);
+        }
+        self.sequences.insert(partition, first.plus(count));
+        let code = |it: &ProduceResponse| it.responses[0].partition_responses[0].error_code;
+        if may_pipeline {
+            let responses = self.actor.pipeline(&leader, requests.clone(), version).await;
+            let stored = responses.iter().map_while(|it| it.as_ref().filter(|it| code(it) == 0));
+            requests.drain(..stored.count());
+        }
+        for request in &requests {
+            match self.actor.insist(&leader, request, version, code).await {
+                Ok(_) => _ = self.reused.remove(&partition),
+                Err(ErrorCode::OutOfOrderSequenceNumber) if self.reused.contains(&partition) => {
+                    return Err(Stop::Crashed);
+                }
+                Err(
+                    code @ (ErrorCode::OutOfOrderSequenceNumber | ErrorCode::UnknownProducerId),
+                ) => {
+                    panic!(
+                        "a correct batch for {partition} was refused with {code:?}: {producer:?} from {first}"
+                    )
+                }
+                Err(code) => return Err(stopped_by(code)),
+            }
+        }
+        Ok(true)
+    }
+
+    async fn pack(
+        &mut self,
+        (partition, target): (PartitionId, &Target),
+        stamp: Stamp,
+        id: TransactionId,
+        value: String,
+    ) -> ProduceRequest {
         let time: Timestamp = self.actor.with(|port| port.sim.true_wall_time()).await;
-        let value = format!("{id:?}-{number}");
         let key = self.actor.with(move |port| port.draw_key(partition)).await;
         let builder = Builder::new().transactional(stamp);
         let batch = builder.record(time, key.as_deref(), Some(value.as_bytes())).finish();
         let fingerprint = Fingerprint::of(&batch.body);
         self.actor.with(move |port| port.sim.checks.transactions.sent(id, fingerprint)).await;
-
-        let request = requests::produce(&[(&target, &batch)], seconds(3));
-        let request = request.with_transactional_id(Some(self.name.clone().into()));
-        let (leader, version) = (Role::Leader(partition), self.version(3, 12));
-        if self.actor.dice.chance(0.05) {
-            self.actor.abandon(&leader, request, version).await;
-            self.sequences.extend(stamp.sequence.map(|unused| (partition, unused)));
-            self.reused.insert(partition);
-            return Ok(false);
-        }
-        let code = |it: &ProduceResponse| it.responses[0].partition_responses[0].error_code;
-        match self.actor.insist(&leader, &request, version, code).await {
-            Ok(_) => {
-                self.reused.remove(&partition);
-                Ok(true)
-            }
-            Err(ErrorCode::OutOfOrderSequenceNumber) if self.reused.contains(&partition) => {
-                Err(Stop::Crashed)
-            }
-            Err(code @ (ErrorCode::OutOfOrderSequenceNumber | ErrorCode::UnknownProducerId)) => {
-                panic!("a correct batch for {partition} was refused with {code:?}: {stamp:?}")
-            }
-            Err(code) => Err(stopped_by(code)),
-        }
+        let request = requests::produce(&[(target, &batch)], seconds(3));
+        request.with_transactional_id(Some(self.name.clone().into()))
     }
 
     async fn add_partition(
@@ -328,7 +355,7 @@ impl Transactor {
             .with_topics(vec![topic.with_partitions(vec![partition.with_committed_offset(id.0)])]);
         let (role, version) = (Role::GroupCoordinator(self.name.clone()), self.version(0, 5));
         if self.actor.dice.chance(0.05) {
-            self.actor.abandon(&role, request, version).await;
+            self.actor.abandon(&role, vec![request], version).await;
             return Ok(false);
         }
         let sent_at = self.actor.now();
