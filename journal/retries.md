@@ -38,12 +38,18 @@ a batch of another size. So the first such batch is refused, which makes sarama 
 
 A partition can never know that a producer is gone for good, so it forgets none. Once 8,192 have expired they are written to disk as one *page*, and
 memory keeps four bytes of each. A Bloom filter would have been smaller, but it fills up, and then every newcomer costs a read. The four bytes
-still grow without bound, by a thirtieth of what the table did. A sorted file that storage merges would end that, and could take idle producers too.
+still grow without bound, by a thirtieth of what the table did. They count toward the budget below. A sorted file that storage merges would end that.
 
 A returning producer gets one retriable error while its page is read. Holding its request would let its next batch overtake. What is read stays in the
 leader's cache and never enters the producer state, so followers need no disk to apply a batch.
 
 Each replica archives at its own pace, so one replica's page cannot repair another's. Each page is therefore written to two files. A follower that is
-sent the whole producer state gets the leader's pages first, in place of its own.
+sent the whole producer state gets the leader's pages first, in place of its own. That is also how a leader mends a page that is lost from both files: it hands the partition to a follower, and asks for its state.
 
-Transactional producers are not archived, because a marker is checked in the step in which it arrives. Their ids last as long as their transactional ids, so they are few.
+A marker for an archived producer is dropped while its page is read, since the coordinator sends it again. The entry that a marker starts has no sequence, and the one that a write starts has
+no last marker, so the leader takes those from the archive.
+
+## Idle producers
+
+Nothing in the archive depends on a producer having expired, so it also bounds memory. Over `broker.producer_memory_bytes`, the largest table is halved at each tick. Refusing new producers alone would have let
+one client shut all others out for a day. A table is also halved at 262,144 producers. That bounds a sweep, a full save and a load, without cutting any of them into pieces that a crash could separate.

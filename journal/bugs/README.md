@@ -68,6 +68,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [An aborted transaction's write joined the next one if it arrived late twice on one connection](late-write-sent-twice-is-taken.md)
 - [An error message or a quota that quoted a very long name could not be encoded](long-name-cannot-be-encoded.md)
 - [At feature level 2, a controller that loaded a snapshot could serve a late repeat again](level-2-snapshot-forgets-requests.md)
+- [A retry was stored twice if its leader had lost both files of a page of expired producers](lost-page-doubles-a-first-batch.md)
 - [A twin that a full disk had given up was logged as corruption](missing-twin-called-corruption.md)
 - [A replica that had lost its last records gave their offsets to others](offsets-refilled-after-a-crash.md)
 - [A retry from before the last five batches was refused, although the batch was stored](old-retry-not-recognised.md)
@@ -78,6 +79,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Brokers passed on the answers of a second cluster](second-cluster-answers.md)
 - [A crash just after an unclean election left transactions open for good](second-skip-leaves-transactions-open.md)
 - [An unclean election counted skipped offsets as records](skipped-offsets-counted-as-records.md)
+- [A partition forgot transactional producers, once 147,456 had expired there](unarchived-producers-are-forgotten.md)
 - [`hawser group list` showed a lag of 0 that it did not know](unknown-lag-shown-as-zero.md)
 - [`hawser verify` said that all agree although a replica of a compacted topic lacked a key's latest record](verify-misses-a-lost-latest-record.md)
 
@@ -117,6 +119,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [No alert fired when the whole cluster was down](no-alert-for-a-dead-cluster.md)
 - [After a pause, a broker answered no Metadata for twice as long](pause-silences-metadata.md)
 - [A plain power loss during a move made offsets leap](plain-crash-during-a-move-skips-offsets.md)
+- [One client filled every broker's memory with producers](producers-fill-memory.md)
 - [Consumers with a rack read nothing while the controllers were down](rack-consumer-sent-back-and-forth.md)
 - [Refused batches were remembered without limit](refusals-remembered-without-limit.md)
 - [Huge admin requests got brokers fenced, although they were refused](refused-admin-requests-fence-brokers.md)
@@ -141,6 +144,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 - [Guesses at a password from a user's own address delay that user, and Prometheus sends its password in the clear](guesses-delay-a-login.md)
 - [Bugs that were found by reading, and have not been reproduced](read-and-not-reproduced.md)
+- [Writes that belong to no one producer can change places](writes-of-no-one-producer-change-places.md)
 
 ## Open
 
@@ -152,9 +156,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Damage to the last writes before a power loss lets an only replica use their offsets again](damage-after-a-power-loss-reuses-an-offset.md)
 - [A reader sees the rest of a committed transaction of which a batch was given up](given-up-batch-tears-a-transaction.md)
 - [A late EndTxn of transactions v1 can end the next transaction, if it is its connection's first request](late-end-passes-for-a-timely-one.md)
-- [A retry is stored twice if its leader has lost both files of a page of expired producers](lost-page-doubles-a-first-batch.md)
 - [After a skip that lost records, a transaction can take the next one's outcome](skipped-marker-joins-two-transactions.md)
-- [A partition still forgets transactional producers, once 147,456 have expired there](unarchived-producers-are-forgotten.md)
 - [One broken link keeps a coordinator loading](broken-link-keeps-coordinator-loading.md)
 - [One broken link leaves transactions open, and visible in only some of their partitions](broken-link-leaves-transactions-open.md)
 - [A saturated disk fills with expired records](busy-disk-fills-with-expired-records.md)
@@ -178,5 +180,4 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A move to a disk that is slower than the partition's writes never ends](move-to-slower-disk-never-ends.md)
 - [One user can fill a coordinator, and lock others out of their groups](one-user-fills-a-coordinator.md)
 - [A regular expression stops a broker for seconds, and stored ones stall each coordinator in turn](patterns-stall-a-broker.md)
-- [One client fills every broker's memory with producers](producers-fill-memory.md)
 - [Each skip of offsets makes later backfills of its partition slower](skips-slow-later-backfills.md)

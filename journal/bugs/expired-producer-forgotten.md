@@ -19,4 +19,4 @@ A producer id still counts only 1,023 re-creations of topics (R15).
 **Tests.** `a_retry_after_its_producers_expiry_gets_its_offset` and `expired_producers_leave_memory_and_are_remembered_by_a_new_replica_after_a_blackout` fail with the planted bug
 `forget-an-expired-producer`, which the simulator's random runs find too. `either_file_of_a_page_may_be_lost_and_the_scrub_repairs_it` covers the files.
 
-**Review.** With one file of every page deleted, the producers are remembered. With both deleted, [a first batch is stored twice](lost-page-doubles-a-first-batch.md).
+**Review.** With one file of every page deleted, the producers are remembered. With both deleted, [a first batch was stored twice](lost-page-doubles-a-first-batch.md).

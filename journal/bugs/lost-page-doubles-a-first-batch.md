@@ -1,13 +1,15 @@
-# A retry is stored twice if its leader has lost both files of a page of expired producers
+# A retry was stored twice if its leader had lost both files of a page of expired producers
 
-Open. A wrong answer. Found by a reviewer of the fix for K12.
+Fixed. A wrong answer. Found by a reviewer of the fix for K12.
 
-**How it shows.** An archived producer retries the first batch of an epoch other than 0, and it is stored again, although two other replicas have intact archives.
-By the same rule, a fenced epoch other than 0 can write at sequence 0.
+**How it showed.** An archived producer retried the first batch of an epoch other than 0, and it was stored again, although two other replicas had intact archives.
+By the same rule, a fenced epoch other than 0 could write at sequence 0.
 
 **Cause.** A producer whose page is lost is refused until it takes a new epoch. Any batch at sequence 0 of an epoch above 0 passes for that.
 
-**Fix.** None yet. Refusing those too would stop such producers for good. The replica should count its producer state as lost when a read or the scrub finds a page
-gone, and copy another replica's, as it does when recovery finds one corrupt in the journal.
+**Fix.** A leader that finds a page missing answers its producers with a retriable error, and proposes an ISR without itself. As a follower it takes the new leader's whole producer state, and only then rejoins.
+The old rule is left for an only replica, and for a page that a leader had to pass on as lost because no in-sync follower could take over.
 
-**Tests.** `a_retry_is_stored_once_although_one_replica_has_lost_both_files_of_its_page` is expected to fail.
+**Cost.** One change of leader. A follower's request to follow has one more field.
+
+**Tests.** `a_retry_is_stored_once_although_one_replica_has_lost_both_files_of_its_page` was an expected failure, and now also checks the repaired replica. New: `a_producer_goes_on_in_a_new_epoch_once_every_replica_has_lost_its_page`.

@@ -1,11 +1,16 @@
-# One client fills every broker's memory with producers
+# One client filled every broker's memory with producers
 
-Open. A crash. The review's K26.
+Fixed. A crash. The review's K26 and R18.
 
-**How it showed.** On real processes, as the top of its script describes.
+**How it showed.** One connection wrote a small record to each of 500 partitions under each of 10,000 producer ids, and each broker grew by 130 bytes for each pair, for a day.
+With millions of producers in one partition, expiring, saving or loading them was one step of seconds.
 
-**Cause.** The limit counts new producer ids, and not pairs of producer and partition.
+**Cause.** The limit counted new producer ids, and not pairs of producer and partition.
 
-**Fix.** None has been tried yet.
+**Fix.** Over `broker.producer_memory_bytes`, the replica with the most producers [archives](../retries.md#idle-producers) the half that has been silent longest. So does any replica with more than 262,144, which bounds those steps.
+An eighth over the budget, leaders refuse new producers retriably, except in partitions that have few. Nothing is forgotten, and a producer that is in memory goes on.
 
-**Tests.** [`one_client_fills_brokers_memory_with_producers`](../../testing/known-bugs/scripts/one_client_fills_brokers_memory_with_producers.py) is expected to fail.
+**Cost.** An archived producer's next write gets one retriable error. The default of 4 GiB holds 33 million pairs, since 60,000 producers that write to all of a broker's 400 replicas make 24 million.
+Below feature level 3 nothing can be archived, so new producers wait until old ones have expired.
+
+**Tests.** `a_flood_of_producers_stays_within_its_budget_and_none_is_forgotten` replaces the script that was expected to fail.

@@ -7,16 +7,14 @@ Listed. None has a test yet. Each gets a file of its own once it has been reprod
 | R2 | A backfill of unsorted history on a slow disk is very slow |
 | R9 | With the journals' reservations used up, a new leader gives no end offset |
 | R10 | A full replica of a partition that has no leader frees nothing by retention |
-| R18 | Saving, loading or expiring millions of producers is one step, which costs a failover |
 | R19 | Creating tens of thousands of partitions, or changing many configs, holds up other writes for seconds |
 | R19 | Creating tens of thousands of partitions, changing many configs, or a flood of empty batches holds up other writes for seconds. A creation is still one step: 45,000 partitions on three brokers took 0.2 s of the controller's processor time and 0.3 s of each broker's, and `controller.max_replicas_per_broker` allows little more |
 | R21 | Listings and the deletion of a large group take the broker's thread, and budgets are shared by connection and not by user |
-| R22 | A compacted topic's list of aborted transactions only grows |
+| R22 | A compacted topic's list of aborted transactions only grows, by about 100 bytes for each. Dropping an entry with its purged marker is not safe: a replica from an older disk image still has the aborted records, takes the leader's list when it jumps, and would show them as committed |
 | R23 | Batches that expand enormously delay the compaction of other topics |
 | R25 | A second process takes a broker's id after a pause of 2 s, and the rightful one exits |
 | R26 | Heartbeats share a saturated link, so overload can cause a failover |
 | storage 5, the rest | A disk's reads wait in a queue with no bound, and are not withdrawn when their client goes. The review's script passes now that [each read is quick](record-passes-for-frames.md) |
-| shell, smaller things | A Produce without idempotence whose connection has closed can be appended after later writes |
 
 Those who wrote or attacked the fixes since have named these, which have no test either:
 
@@ -24,8 +22,6 @@ Those who wrote or attacked the fixes since have named these, which have no test
 - A journal that was damaged before its disk was first opened by a build with outlines is not mended. With that on all three disks, a partition stayed offline.
 - A writable, empty mount point is still used as a new disk.
 - A returning replica with further records is cut if its disk never noted that they were committed. A complete replica is still passed over if its leader died before the followers heard of the last commit.
-- After 1,023 re-creations of topics, every producer counts as older than its topic. A page of archived producers that is corrupt in both of its files is not repaired from other replicas.
-- A plain write can overtake another producer's waiting transactional write on the same connection.
 - **Offsets may be used twice** if every holder's disk went back, only a move's new replica knows of the later commit, and the move is cancelled during the comparison. Likewise if that replica had been released, and has a gap.
 - A leader may ignore a follower for good if restored controllers give that broker the very epoch that it had before.
 - While restored controllers run on a stray branch, the simulator's check of commits accepts the holders of either branch.

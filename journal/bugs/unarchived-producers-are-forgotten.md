@@ -1,12 +1,16 @@
-# A partition still forgets transactional producers, once 147,456 have expired there
+# A partition forgot transactional producers, once 147,456 had expired there
 
-Open. A wrong answer. What is left of the review's R14 and R15.
+Fixed. A wrong answer. What was left of the review's R14 and R15.
 
-**How it shows.** It has only been read. A marker that is delayed for longer than `broker.producer_expiry` could end such a producer's next transaction.
-Below level 3 the limit holds for idempotent producers too. Apart from that, after 1,023 re-creations of topics every producer counts as older than a re-created topic.
+**How it showed.** It had only been read. A marker that was delayed for longer than `broker.producer_expiry` could end such a producer's next transaction.
 
-**Cause.** Markers are checked without waiting for the disk, so transactional producers are not [archived](../retries.md#expired-producers). A producer id has ten bits for re-creations.
+**Cause.** Markers are checked without waiting for the disk, so transactional producers were not [archived](../retries.md#expired-producers).
 
-**Fix.** None yet. A marker or a first write could be refused retriably until the page is read, as an idempotent batch is.
+**Fix.** They are archived like any other. A marker or a first write is refused until the page has been read, and the coordinator or the client sends it again. Below feature level 3 there is no archive, and the limit remains.
 
-**Tests.** `a_producer_that_cannot_be_archived_is_remembered_however_many_follow` is expected to fail.
+R15's other half stays as it is: after 1,023 re-creations of topics every producer counts as older than a re-created topic. A newcomer's batch that is not at sequence 0 is then refused once, and believed if the client retries nothing older.
+That is the rule for producers that really are older, and it keeps the order of every client that retries from its oldest batch. A producer id has no bits left to count further.
+
+**Cost.** The first marker of a transactional producer that comes back from the archive may be 200 ms late.
+
+**Tests.** `an_archived_producer_keeps_its_sequence_and_its_last_marker` replaces the expected failure, which tested the list that only level 2 now adds to. A third of the simulator's runs archive producers as soon as a partition has five.

@@ -63,6 +63,10 @@ pub struct Settings {
     pub producer_expiry: Duration,
     /// How many expired producers go to disk together, as one page. Only tests change it.
     pub page_producers: usize,
+    /// How many producers one replica keeps in memory. Only tests change it.
+    pub table_producers: usize,
+    /// How much memory the producers of all replicas may take before idle ones go to disk.
+    pub producer_memory_bytes: usize,
     /// How many bytes a replica may append before its producer state is saved again. This bounds
     /// the replay during recovery.
     pub replay_bytes: u64,
@@ -83,6 +87,7 @@ impl Settings {
             producer_expiry: self.producer_expiry,
             expired_producers: UNARCHIVED_PRODUCERS,
             page_producers: self.page_producers,
+            table_producers: self.table_producers,
             piece_entries: self.piece_entries,
         }
     }
@@ -97,6 +102,8 @@ impl Default for Settings {
             tail_bytes: 64 << 20,
             producer_expiry: Duration::from_secs(24 * 3600),
             page_producers: 8192,
+            table_producers: 1 << 18,
+            producer_memory_bytes: 4 << 30,
             replay_bytes: 1 << 20,
             backfill_chunk_bytes: 8 << 20,
             piece_entries: 8192,

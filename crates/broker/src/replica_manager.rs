@@ -12,6 +12,7 @@ mod assigning;
 mod disk_events;
 mod paging;
 mod passed_over;
+mod producer_memory;
 mod reports;
 mod scanning;
 mod settling;
@@ -99,6 +100,10 @@ impl ReplicaManager {
         }
     }
 
+    pub fn has_room_for_producer(&self, view: &View, leading: Leading) -> bool {
+        producer_memory::has_room(view, &self.replicas, leading.log)
+    }
+
     /// Appends a batch in memory, and returns its first offset. The replica must be a leader.
     pub fn append(&mut self, replica_id: ReplicaId, batch: Submitted, now: Timestamp) -> Offset {
         let (leader, log) = self.replicas.edit_leader(replica_id).expect("only a leader appends");
@@ -124,6 +129,20 @@ impl ReplicaManager {
     }
 
     /// Begins to look a producer up in a page of the replica's archive.
+    /// Has the archive read if it may have the producer's last marker. Returns whether it may.
+    pub fn want_last_marker(
+        &mut self,
+        view: &View,
+        partition: PartitionId,
+        id: ProducerId,
+    ) -> bool {
+        let leading =
+            view.cluster.partition(partition).map(|it| self.replicas.leading(view.config.id, it));
+        let Some(Ok(Leading { replica_id, log, .. })) = leading else { return false };
+        let page = log.page_with_last_marker(id);
+        page.inspect(|&page| self.want_archived(replica_id, page, id)).is_some()
+    }
+
     pub fn want_archived(&mut self, replica_id: ReplicaId, page: u32, id: ProducerId) {
         if let Some(hosted) = self.replicas.edit(replica_id) {
             hosted.replica.log.want_archived(page, id);
@@ -269,7 +288,7 @@ impl ReplicaManager {
 
     pub fn tick_disks(&mut self, env: &mut Env) {
         let (view, timeout) = (env.view, env.view.config.settings.stall_timeout);
-        self.agenda.tick(&mut self.replicas, view.now());
+        self.agenda.tick(&mut self.replicas, view);
         let peers = || peers(view, &self.feeds, &self.pulls);
         let elapsed = self.overload_detector.advance(peers, timeout, view.now());
         self.disks.tick(env, elapsed);

@@ -39,6 +39,8 @@ pub struct Hosted {
     pub page_read: Option<(LeaderEpoch, u32)>,
     disk_session: Nonce,
     reported_weight: u64,
+    /// What the memory of its producers was when it was last settled, in bytes.
+    producer_bytes: usize,
     is_touched: bool,
 }
 
@@ -69,6 +71,8 @@ pub struct Replicas {
     hosted: Map<ReplicaId, Box<Hosted>>,
     touched: Vec<ReplicaId>,
     to_touch: Vec<ReplicaId>,
+    /// The sum of every replica's `producer_bytes`.
+    producer_bytes: usize,
 }
 
 impl Hosted {
@@ -88,6 +92,7 @@ impl Hosted {
             page_read: None,
             disk_session,
             reported_weight: weight,
+            producer_bytes: 0,
             is_touched: false,
             replica,
         }
@@ -146,12 +151,24 @@ impl Replicas {
         hosted.leading().ok_or(ErrorCode::NotLeaderOrFollower)
     }
 
-    pub fn add(&mut self, hosted: Hosted) {
+    pub fn count(&self) -> usize {
+        self.hosted.len()
+    }
+
+    /// The memory that the producers of all replicas take, in bytes.
+    pub fn producer_bytes(&self) -> usize {
+        self.producer_bytes
+    }
+
+    pub fn add(&mut self, mut hosted: Hosted) {
+        self.remove(hosted.replica.id);
+        hosted.producer_bytes = hosted.replica.log.producer_state().memory_bytes();
+        self.producer_bytes += hosted.producer_bytes;
         self.hosted.insert(hosted.replica.id, Box::new(hosted));
     }
 
     pub fn remove(&mut self, replica_id: ReplicaId) -> Option<Box<Hosted>> {
-        self.hosted.remove(&replica_id)
+        self.hosted.remove(&replica_id).inspect(|it| self.producer_bytes -= it.producer_bytes)
     }
 
     /// Returns a replica for editing, and touches it so that this step settles it.
@@ -194,6 +211,9 @@ impl Replicas {
             if let Some(hosted) = self.hosted.get_mut(&replica_id) {
                 hosted.is_touched = false;
                 settle(hosted);
+                let bytes = hosted.replica.log.producer_state().memory_bytes();
+                self.producer_bytes -= std::mem::replace(&mut hosted.producer_bytes, bytes);
+                self.producer_bytes += bytes;
             }
         }
     }

@@ -63,6 +63,7 @@ impl Follower {
             end: log.end(),
             epochs: runs[committed_runs.saturating_sub(1)..].to_vec(),
             needs_snapshot: log.producer_state_is_lost(),
+            has_missing_page: log.has_missing_page(),
             has_free_space: self.has_free_space,
         }
     }
@@ -115,7 +116,7 @@ impl Follower {
         let progress = Progress {
             durable: on_disk.end,
             adopted: on_disk.adopted == Some(self.epoch) && on_disk.end >= epoch_start,
-            complete: log.is_complete(),
+            complete: log.is_complete() && !log.has_missing_page(),
             clean: log.marks().clean,
         };
         (self.reported.replace(progress) != Some(progress)).then_some(progress)

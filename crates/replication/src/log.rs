@@ -48,6 +48,9 @@ pub struct Limits {
     pub expired_producers: usize,
     /// How many producers a page of the archive has.
     pub page_producers: usize,
+    /// How many producers the table may have before idle ones are archived. This bounds the time
+    /// that a sweep, a full save or a load takes.
+    pub table_producers: usize,
     /// The most producers, and the most aborted transactions, in one piece of a jump's producer
     /// state.
     pub piece_entries: usize,

@@ -29,7 +29,7 @@ use hawser_model::{ClusterNow, Offset, ProducerId, Set, Timestamp};
 use hawser_protocol::batch::BatchHeader;
 use hawser_storage::{PAGES_SINCE, SavedState};
 
-use archive::Archive;
+pub use archive::Archive;
 pub use epochs::Epochs;
 use expired::Expired;
 use overtaken::{Overtaken, OvertakenBatch};
@@ -46,6 +46,8 @@ const DELTAS_PER_FULL: usize = 2;
 /// How many times in one expiry period the producers are searched for expired ones.
 const SWEEPS_PER_EXPIRY: u32 = 8;
 
+/// The memory that one producer takes in the table.
+const PRODUCER_MEMORY_BYTES: usize = 128;
 /// The usual size of one encoded producer.
 const USUAL_PRODUCER_BYTES: usize = 80;
 /// The size of an encoded producer that has written a single batch.
@@ -133,9 +135,14 @@ impl ProducerState {
         self.producers.count() * SEARCH_COST_BYTES
     }
 
+    /// About how much memory the producers take, in bytes.
+    pub fn memory_bytes(&self) -> usize {
+        self.producers.count() * PRODUCER_MEMORY_BYTES + self.archive.memory_bytes()
+    }
+
     /// A producer has expired once it has not written for `expiry`, unless it has a transaction
-    /// open. It may still come back with a retry. So idempotent ones are archived, whenever they
-    /// fill a page of `page` producers. Of those that cannot be, the latest `kept` stay in the table.
+    /// open. It may still come back with a retry. So they are archived, whenever they fill a page of
+    /// `page` producers. If there is no archive yet, the latest `kept` stay in the table.
     /// Returns the numbers and bodies of the new pages, which must be saved.
     pub fn sweep(
         &mut self,
@@ -145,31 +152,49 @@ impl ProducerState {
         committed: Offset,
     ) -> Vec<(u32, Bytes)> {
         self.swept_at = self.known_until(now);
-        let has_expired = |producer: &&Producer| {
+        let mut expired = self.outside_transactions(|producer| {
             (self.swept_at - producer.last_seen).min(now.age_of(producer.last_seen)) > expiry
-                && self.transactions.open_since(producer.id).is_none()
-        };
-        // A marker cannot wait for the disk, so a transactional producer is never archived.
-        let (archivable, mut others): (Vec<&Producer>, Vec<_>) = (self.producers.all())
-            .filter(has_expired)
-            .partition(|it| page.is_some() && it.last_marker().is_none());
-        let (mut pages, mut removed) = (Vec::new(), Set::default());
-        for producers in archivable.chunks_exact(page.unwrap_or(1)) {
-            removed.extend(producers.iter().map(|producer| producer.id));
-            pages.push(self.archive.add(producers.iter().map(|&&producer| producer).collect()));
+        });
+        if let Some(page) = page {
+            expired.truncate(expired.len() / page * page);
+            return self.archive(&expired, page, committed);
         }
-        if others.len() > kept {
-            others.select_nth_unstable_by_key(kept, |it| Reverse((it.last_seen, it.id)));
-            for producer in &others[kept..] {
-                removed.insert(producer.id);
-                self.expired.add(producer);
-            }
+        if expired.len() > kept {
+            expired.select_nth_unstable_by_key(kept, |it| Reverse((it.last_seen, it.id)));
+            expired[kept..].iter().for_each(|producer| self.expired.add(producer));
+            self.remove(&expired[kept..], committed);
         }
-        if self.producers.remove_where(|producer| removed.contains(&producer.id)) {
+        Vec::new()
+    }
+
+    /// Archives the half of the producers that has been silent longest, whether or not they have
+    /// expired. Returns the new pages, as [`Self::sweep`] does.
+    pub fn archive_idle_half(&mut self, page: usize, committed: Offset) -> Vec<(u32, Bytes)> {
+        let mut idle = self.outside_transactions(|_| true);
+        let half = idle.len() / 2;
+        if half > 0 {
+            idle.select_nth_unstable_by_key(half, |it| (it.last_seen, it.id));
+        }
+        self.archive(&idle[..half], page, committed)
+    }
+
+    fn outside_transactions(&self, is_wanted: impl Fn(&Producer) -> bool) -> Vec<Producer> {
+        let wanted = self.producers.all().filter(|it| is_wanted(it));
+        wanted.filter(|it| self.transactions.open_since(it.id).is_none()).copied().collect()
+    }
+
+    fn archive(&mut self, all: &[Producer], page: usize, committed: Offset) -> Vec<(u32, Bytes)> {
+        self.remove(all, committed);
+        all.iter().for_each(|producer| self.expired.supersede(producer.id));
+        all.chunks(page).map(|producers| self.archive.add(producers.into())).collect()
+    }
+
+    fn remove(&mut self, producers: &[Producer], committed: Offset) {
+        let ids: Set<_> = producers.iter().map(|producer| producer.id).collect();
+        if self.producers.remove_where(|producer| ids.contains(&producer.id)) {
             self.remembers_from = committed;
             self.forget_saves();
         }
-        pages
     }
 
     pub fn trim(&mut self, start: Offset) {

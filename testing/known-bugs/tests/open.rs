@@ -26,7 +26,6 @@ expected_failures! { expect_failure:
     stored_patterns_stall_every_coordinator
     many_segments_stall_the_disk
     group_names_blow_up_metrics
-    one_client_fills_brokers_memory_with_producers
     static_restarts_exhaust_memory
     tiny_heartbeats_exhaust_memory
     expiring_transactions_exhaust_memory

@@ -104,6 +104,9 @@ fn broker_settings(dice: &mut Dice) -> hawser_broker::Settings {
     settings.backfill_chunk_bytes = dice.size(256..=1 << 16) as u32;
     settings.piece_entries = dice.one_of([1, 2, 4, settings.piece_entries]);
     settings.page_producers = dice.one_of([1, 2, 8]);
+    if settings.page_producers == 2 {
+        settings.table_producers = 4;
+    }
     settings.coordinator.partitions = dice.number(1..=2);
     settings.coordinator.tombstone_batch_bytes = dice.size(1..=1 << 16) as usize;
     if dice.chance(0.3) {

@@ -197,8 +197,8 @@ fn admit(
     } else if is_open || log.awaits_marker(writer.id, granted_serial?) {
         Some(Ok(()))
     } else {
-        // The coordinator's answer is about a transaction that has since ended. The client's
-        // retry will ask the coordinator again.
+        // The coordinator's answer is about a transaction that has since ended, or the archive has
+        // yet to say whether it has. The client's retry will ask the coordinator again.
         Some(Err(ErrorCode::CoordinatorNotAvailable))
     }
 }

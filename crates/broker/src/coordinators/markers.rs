@@ -72,6 +72,11 @@ impl Markers {
             (self.received.vacant_key(), delivery.marker, delivery.partitions.len());
         for (place, &partition) in delivery.partitions.iter().enumerate() {
             let waiter = CoordinatorTask::NoteMarker { key, place }.into();
+            // The coordinator sends the marker again, by which time the archive has been read.
+            if replicas.want_last_marker(env.view, partition, marker.producer.id) {
+                env.out.wake(waiter, Outcome::Committed(Err(InDoubt::Unknown)));
+                continue;
+            }
             match leading(env.view, replicas, partition) {
                 Some(Leading { replica_id, log, .. })
                     if !log.awaits_marker(marker.producer.id, marker.serial) =>

@@ -19,7 +19,10 @@ const RETRY_AFTER: Duration = Duration::from_millis(100);
 pub fn read_if_due(env: &mut Env, disks: &mut Disks, hosted: &mut Hosted) {
     let (replica_id, log) = (hosted.replica.id, &hosted.replica.log);
     let Some(leader) = hosted.replica.leader() else { return };
-    let wanted = log.wanted_page().or_else(|| leader.awaited_page(log));
+    // Producers ask for a missing page over and over, until a follower has jumped and can take over.
+    let for_follower = || leader.awaited_page(log);
+    let urgent = log.has_missing_page().then(for_follower).flatten();
+    let wanted = urgent.or_else(|| log.wanted_page()).or_else(for_follower);
     if let Some(number) = wanted.filter(|_| hosted.page_read.is_none() && log.are_pages_durable()) {
         hosted.page_read = Some((leader.epoch(), number));
         let task = ReplicaTask::ReadPage { replica_id, epoch: leader.epoch(), number };
@@ -34,10 +37,12 @@ pub fn resume(
     (epoch, number): (LeaderEpoch, u32),
     outcome: Outcome,
 ) {
-    if let Outcome::ReadFailed(_) = outcome {
+    let retry = |env: &mut Env| {
         let task = ReplicaTask::ReadPage { replica_id, epoch, number };
         env.out.set_timer(env.view.now() + RETRY_AFTER, task);
-        return;
+    };
+    if let Outcome::ReadFailed(_) = outcome {
+        return retry(env);
     }
     let Some(hosted) = replicas.edit(replica_id) else { return };
     // A replica that has followed another meanwhile may have been given other pages.
@@ -46,7 +51,20 @@ pub fn resume(
         && let Some((leader, log)) = hosted.replica.as_leader()
         && leader.epoch() == epoch
     {
-        log.take_page(number, &body);
-        leader.take_page(log, number, &body);
+        let is_first = !log.has_missing_page();
+        let stand_in = (!leader.is_only_replica()).then(|| log.note_if_missing(number, &body));
+        let Some(stand_in) = stand_in.flatten() else {
+            log.take_page(number, &body);
+            return leader.take_page(log, number, &body);
+        };
+        if is_first {
+            tracing::warn!(%replica_id, "a page of archived producers is lost, so this replica will take another's producer state");
+        }
+        // A follower that jumps is better served by the next leader, if there can be one.
+        if !leader.can_hand_over() && leader.awaited_page(log) == Some(number) {
+            return leader.take_page(log, number, &stand_in);
+        }
+        hosted.page_read = Some((epoch, number));
+        retry(env);
     }
 }

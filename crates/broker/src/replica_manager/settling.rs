@@ -9,13 +9,14 @@
 
 use std::time::Duration;
 
-use hawser_model::{ClusterNow, FeatureLevel, Instant, ReplicaId, Set};
+use hawser_model::{ClusterNow, FeatureLevel, ReplicaId, Set};
 
-use super::{ReplicaManager, paging, scanning};
+use super::{ReplicaManager, paging, producer_memory, scanning};
 use crate::clock::Every;
 use crate::env::Env;
 use crate::replicas::{Hosted, Replicas};
 use crate::tick_budget::TickBudget;
+use crate::view::View;
 
 /// How often the high watermark is written to disk for a replica that has no other write to carry
 /// it.
@@ -37,11 +38,17 @@ pub struct Agenda {
 }
 
 impl Agenda {
-    pub fn tick(&mut self, replicas: &mut Replicas, now: Instant) {
+    pub fn tick(&mut self, replicas: &mut Replicas, view: &View) {
         self.saving.tick();
+        // Followers cannot refuse producers, so far over the budget this work is not rationed.
+        if producer_memory::is_far_over_budget(view, replicas) {
+            producer_memory::relieve(view, replicas);
+        } else if self.saving.has_remaining() {
+            self.saving.spend(producer_memory::relieve(view, replicas));
+        }
         replicas.tick();
         std::mem::take(&mut self.watched).into_iter().for_each(|it| replicas.touch(it));
-        if self.note_commits.is_due(NOTE_COMMITS_EVERY, now) {
+        if self.note_commits.is_due(NOTE_COMMITS_EVERY, view.now()) {
             for replica_id in std::mem::take(&mut self.unnoted) {
                 if let Some(hosted) = replicas.edit(replica_id) {
                     hosted.replica.log.note_commit();
@@ -111,7 +118,9 @@ impl ReplicaManager {
     /// save of producer state was put off for lack of budget.
     fn settle_log(&mut self, hosted: &mut Hosted, now: ClusterNow, level: FeatureLevel) -> bool {
         let (replica, saving) = (&mut hosted.replica, &mut self.agenda.saving);
-        if saving.has_remaining() {
+        if replica.log.has_too_many_producers(level) {
+            saving.spend(replica.log.archive_idle_producers());
+        } else if saving.has_remaining() {
             saving.spend(replica.log.expire_producers(now, level));
         }
         if replica.log.is_save_due() && saving.has_remaining() {

@@ -143,6 +143,10 @@ impl Context<'_> {
         self.replicas.takes_records(leading)
     }
 
+    pub fn has_room_for_producer(&self, leading: Leading) -> bool {
+        self.replicas.has_room_for_producer(self.view, leading)
+    }
+
     pub fn append(&mut self, replica_id: ReplicaId, batch: Submitted, now: Timestamp) -> Offset {
         self.replicas.append(replica_id, batch, now)
     }
@@ -276,6 +280,7 @@ impl Context<'_> {
     }
 
     pub fn add_to_transaction(&mut self, place: usize, writer: Writer, partition: PartitionId) {
+        self.replicas.want_last_marker(self.view, partition, writer.producer.id);
         let waiter = self.begin_wait(place);
         self.coordinators.add_to_transaction(
             &mut self.env,

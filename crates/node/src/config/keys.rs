@@ -64,6 +64,7 @@ keys! {
     broker.stall_timeout,
     broker.tail_bytes,
     broker.producer_expiry,
+    broker.producer_memory_bytes,
     broker.replay_bytes,
     broker.backfill_chunk_bytes,
     broker.coordinator.partitions,

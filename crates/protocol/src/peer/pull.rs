@@ -77,6 +77,9 @@ pub struct Follow {
     pub needs_snapshot: bool,
     /// If the follower's disk has no free space, the leader sends it no new records.
     pub has_free_space: bool,
+    /// The follower has lost a page of its archive of producers. It needs a snapshot too, but its log
+    /// is compared as usual, since it may still be a holder.
+    pub has_missing_page: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -206,7 +209,7 @@ hawser_format::schema! {
     struct Follow {
         0 partition: PartitionId, 1 epoch: LeaderEpoch, 2 disk_session: Nonce, 3 committed: Offset,
         4 end: Offset, 5 epochs: Vec<(LeaderEpoch, Offset)>, 6 needs_snapshot: bool,
-        7 has_free_space: bool,
+        7 has_free_space: bool, 8 has_missing_page: bool [since 3, ignorable],
     }
     fixed Progress { durable: Offset, adopted: bool, complete: bool, clean: Offset }
 

@@ -56,7 +56,9 @@ impl Leader {
         let ends_move =
             self.confirmed.is_ready_to_shrink() && !has_late && self.have_all_answered();
         let join: Vec<_> = self.peers.iter().filter_map(|peer| peer.as_joiner(log)).collect();
-        let (keep, join) = if self.leader_is_likely_at_fault(timeout, now) {
+        let (keep, join) = if self.leader_is_likely_at_fault(timeout, now)
+            || log.has_missing_page() && self.can_hand_over()
+        {
             let followers = self.peers.iter().filter(|peer| peer.is_in_sync());
             (followers.map(|peer| peer.replica.id).collect(), Vec::new())
         } else if releases || ends_move || !join.is_empty() {
@@ -69,6 +71,17 @@ impl Leader {
         let (version, keeps_holders) = (self.confirmed.version, !releases);
         let proposal = Proposal { partition: id, version, join, keep, keeps_holders, ends_move };
         Some(self.proposal.insert(proposal))
+    }
+
+    pub fn is_only_replica(&self) -> bool {
+        self.peers.is_empty()
+    }
+
+    /// Whether there are in-sync followers, and all have reported that they lack nothing.
+    pub fn can_hand_over(&self) -> bool {
+        let followers = || self.peers.iter().filter(|peer| peer.is_in_sync());
+        followers().next().is_some()
+            && followers().all(|peer| peer.progress().is_some_and(|it| it.adopted && it.complete))
     }
 
     /// Whether the next review could decide differently just because time has passed.

@@ -86,7 +86,8 @@ impl Subscription {
         let stage = match keep {
             None => Stage::Refusing,
             Some(_) => {
-                Stage::Accepting { needs_snapshot: follow.needs_snapshot && follow.has_free_space }
+                let needs_snapshot = follow.needs_snapshot || follow.has_missing_page;
+                Stage::Accepting { needs_snapshot: needs_snapshot && follow.has_free_space }
             }
         };
         Self {

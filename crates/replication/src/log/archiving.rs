@@ -4,6 +4,9 @@
 //!
 //! Nothing is decided about a producer while a page that may bear on it is unread. What has been
 //! read is only a cache: the producer state does not depend on it.
+//!
+//! Replicas archive at their own pace, so none has a copy of another's page. A leader that finds a
+//! page missing hands the partition to a follower, and then takes that one's whole producer state.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -12,7 +15,7 @@ use hawser_model::ProducerId;
 use hawser_storage::{Change, Ticket};
 
 use super::Log;
-use crate::producer_state::Producer;
+use crate::producer_state::{Archive, Producer};
 
 /// When this many lookups are cached, or wait, they are all dropped. Their producers ask again.
 const MOST_LOOKUPS: usize = 1 << 17;
@@ -23,7 +26,7 @@ pub(super) enum Archived {
     State(Producer),
     /// Another id has the same hash.
     Absent,
-    /// The page is corrupt for good.
+    /// The page is corrupt, and no other replica can make up for it.
     Lost,
     Unread(u32),
 }
@@ -32,6 +35,8 @@ pub(super) enum Archived {
 pub struct Lookups {
     read: BTreeMap<(u32, ProducerId), Archived>,
     wanted: BTreeSet<(u32, ProducerId)>,
+    /// Whether a page has been found missing or corrupt, since the archive was last replaced.
+    pub(super) has_missing_page: bool,
     /// Whether a page is among the changes that have not been handed to the disk.
     pub(super) has_queued_page: bool,
     /// The last write with a page, until it is durable.
@@ -74,6 +79,23 @@ impl Log {
     /// Whether the disk has every page that the archive lists.
     pub fn are_pages_durable(&self) -> bool {
         !self.lookups.has_queued_page && self.lookups.writing.is_none()
+    }
+
+    /// Whether this replica needs another's producer state in place of its own.
+    pub fn has_missing_page(&self) -> bool {
+        self.lookups.has_missing_page
+    }
+
+    /// If the disk has lost this page, notes that, drops the lookups that wait for it, and returns
+    /// what must stand in for it.
+    pub fn note_if_missing(&mut self, page: u32, body: &[u8]) -> Option<Bytes> {
+        let given_up = Archive::given_up_page();
+        if *body == given_up || self.producer_state.archive.decode(page, body).is_some() {
+            return None;
+        }
+        self.lookups.has_missing_page = true;
+        self.lookups.wanted.retain(|(number, _)| *number != page);
+        Some(given_up)
     }
 
     /// Answers all the lookups that wait for this page.

@@ -98,6 +98,7 @@ impl Log {
                 (self.producer_state, self.rebuild) = (whole, None);
                 pages.into_iter().for_each(|(number, body)| self.save_page(number, body));
                 self.lookups.clear();
+                self.lookups.has_missing_page = false;
                 let saved = std::mem::take(&mut self.pieces_saved);
                 if saved > 0 && saved + 1 == pieces.len() {
                     return Some((SavedState::Delta(pieces.remove(saved)), Vec::new()));

@@ -29,15 +29,13 @@ impl Log {
     pub fn judge(&self, batch: &Submitted) -> Verdict {
         let Some(stamp) = batch.contents.producer else { return Verdict::Next };
         let live = self.producer(stamp.id);
-        let verdict = match (live, live.is_none().then(|| self.archived(stamp.id).next()).flatten())
-        {
-            (Some(producer), _) => producer.judge(stamp),
-            (None, Some(Archived::State(producer))) => producer.judge(stamp),
-            (None, Some(Archived::Unread(page))) => Verdict::Unread(page),
+        let verdict = match self.state_with_sequence(stamp.id) {
+            Archived::State(producer) => producer.judge(stamp),
+            Archived::Unread(page) => Verdict::Unread(page),
             // The refusal makes the client take a new epoch, and that must be let in.
-            (None, Some(Archived::Lost)) if begins_later_epoch(stamp) => Verdict::Next,
-            (None, Some(Archived::Lost)) => Verdict::Forgotten,
-            (None, Some(Archived::Absent) | None) => self.producer_state.expired.judge(stamp),
+            Archived::Lost if begins_later_epoch(stamp) => Verdict::Next,
+            Archived::Lost => Verdict::Forgotten,
+            Archived::Absent => self.producer_state.expired.judge(stamp),
         };
         let is_plain = batch.contents.kind == Kind::Plain;
         let verdict = match verdict {
@@ -49,6 +47,27 @@ impl Log {
         };
         let original = (verdict == Verdict::SequenceUsed).then(|| self.find(stamp, batch));
         original.flatten().map_or(verdict, Verdict::Duplicate)
+    }
+
+    /// A producer's state in the table, and then its archived ones, newest first.
+    fn states(&self, id: ProducerId) -> impl Iterator<Item = Archived> {
+        let archived = std::iter::once(id).flat_map(|id| self.archived(id));
+        self.producer(id).copied().map(Archived::State).into_iter().chain(archived)
+    }
+
+    /// The state that says which sequence is due. If a marker has brought the producer back from
+    /// the archive, that is an earlier state of the same epoch.
+    fn state_with_sequence(&self, id: ProducerId) -> Archived {
+        let mut newest: Option<Producer> = None;
+        for state in self.states(id) {
+            match state {
+                Archived::State(it) if newest.is_some_and(|newer| it.epoch < newer.epoch) => break,
+                Archived::State(it) if !it.is_sequence_known() => newest = Some(it),
+                Archived::Lost if newest.is_some() => break,
+                state => return state,
+            }
+        }
+        newest.map_or(Archived::Absent, Archived::State)
     }
 
     /// Checks a sequence from before the producer's latest state began, which may have been when it
@@ -116,9 +135,24 @@ impl Log {
         open.filter_map(|id| self.producer(id).copied()).collect()
     }
 
-    /// Whether the marker of this transaction is still to come, going by the whole log.
+    /// Whether the marker of this transaction is still to come, going by the whole log. Nothing
+    /// may be concluded from a `false` while there is a [`Self::page_with_last_marker`].
     pub fn awaits_marker(&self, id: ProducerId, serial: TransactionSerial) -> bool {
-        self.last_state(id).and_then(|it| it.last_marker()).is_none_or(|last| serial.is_after(last))
+        self.last_marker(id).is_ok_and(|last| last.is_none_or(|last| serial.is_after(last)))
+    }
+
+    /// The page of the archive that must be read to know which transaction of this producer ended last.
+    pub fn page_with_last_marker(&self, id: ProducerId) -> Option<u32> {
+        self.last_marker(id).err()
+    }
+
+    fn last_marker(&self, id: ProducerId) -> Result<Option<TransactionSerial>, u32> {
+        let found = self.states(id).find_map(|state| match state {
+            Archived::State(producer) => producer.last_marker().map(Ok),
+            Archived::Unread(page) => Some(Err(page)),
+            Archived::Lost | Archived::Absent => None,
+        });
+        found.or_else(|| self.producer_state.expired.recall(id)?.last_marker().map(Ok)).transpose()
     }
 
     pub fn producer_state(&self) -> &ProducerState {

@@ -1,10 +1,11 @@
 //! Saves a log's producer state often enough that recovery has few batches to replay.
 
+use bytes::Bytes;
 use hawser_model::{ClusterNow, FeatureLevel, Offset};
 use hawser_storage::{Change, PAGES_SINCE, SavedState};
 
 use super::{LastSave, Limits, Log};
-use crate::producer_state::Producer;
+use crate::producer_state::{Producer, ProducerState};
 
 /// More changed producers than this do not postpone a save further, since a larger save would stall
 /// the broker.
@@ -63,13 +64,40 @@ impl Log {
         let page = (level >= PAGES_SINCE).then_some(page_producers);
         let pages =
             self.producer_state.sweep(expiry, (page, expired_producers), now, self.committed);
+        cost + self.save_with_pages(pages)
+    }
+
+    /// How many producers could be archived, at the cluster's `level`.
+    pub fn archivable_producers(&self, level: FeatureLevel) -> usize {
+        if self.producer_state_is_lost() || level < PAGES_SINCE {
+            return 0;
+        }
+        let ProducerState { producers, transactions, .. } = &self.producer_state;
+        producers.count().saturating_sub(transactions.open_count())
+    }
+
+    /// Whether the table has more producers than one step should go through.
+    pub fn has_too_many_producers(&self, level: FeatureLevel) -> bool {
+        self.archivable_producers(level) > self.limits.table_producers
+    }
+
+    /// Moves the longest silent half of the producers to disk. Some must be archivable.
+    /// Returns the CPU cost, in the unit of [`Self::save`].
+    pub fn archive_idle_producers(&mut self) -> usize {
+        let cost = self.producer_state.search_cost();
+        let pages =
+            self.producer_state.archive_idle_half(self.limits.page_producers, self.committed);
+        cost + self.save_with_pages(pages)
+    }
+
+    fn save_with_pages(&mut self, pages: Vec<(u32, Bytes)>) -> usize {
         if pages.is_empty() {
-            return cost;
+            return 0;
         }
         // The pages and the state that lists them go to the disk in one write.
         let bytes: usize = pages.iter().map(|(_, body)| body.len()).sum();
         pages.into_iter().for_each(|(number, body)| self.save_page(number, body));
-        cost + bytes + self.save()
+        bytes + self.save()
     }
 
     /// Saves the whole producer state in place of all earlier saves, as when one of them is

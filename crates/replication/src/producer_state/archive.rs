@@ -1,4 +1,4 @@
-//! The archive: expired idempotent producers, kept on disk for as long as their partition exists.
+//! The archive: expired and idle producers, kept on disk for as long as their partition exists.
 //!
 //! # Invariant
 //!
@@ -26,6 +26,10 @@ impl Archive {
         self.0.len() as u32
     }
 
+    pub fn memory_bytes(&self) -> usize {
+        self.0.iter().map(Bytes::len).sum()
+    }
+
     /// Adds a page, and returns its number and its body.
     pub fn add(&mut self, producers: Vec<Producer>) -> (u32, Bytes) {
         self.0.push(index_of(&producers));
@@ -36,6 +40,11 @@ impl Archive {
     pub fn candidates(&self, id: ProducerId) -> impl Iterator<Item = u32> {
         let (wanted, numbers) = (hash(id), (0..self.pages()).rev());
         numbers.filter(move |&it| self.0[it as usize].as_chunks().0.binary_search(&wanted).is_ok())
+    }
+
+    /// What a replica keeps in place of a page that no replica could give it.
+    pub fn given_up_page() -> Bytes {
+        hawser_format::encode(&Vec::<Producer>::new(), PAGES_SINCE)
     }
 
     /// `None` unless `body` is that page.

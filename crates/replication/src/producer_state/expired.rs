@@ -1,5 +1,5 @@
 //! What a partition remembers of the expired producers that are neither in its table nor in its
-//! archive: very many transactional ones, or any from before the cluster had archives.
+//! archive, because the cluster had no archives yet.
 //!
 //! # Invariant
 //!
@@ -45,6 +45,13 @@ impl Expired {
             }
             Self::Filtered(filter) => filter.insert(producer.id),
             Self::Unknown => {}
+        }
+    }
+
+    /// Drops what is listed of a producer, since the archive has a later state.
+    pub fn supersede(&mut self, id: ProducerId) {
+        if let Self::Listed(final_states) = self {
+            final_states.remove(&id);
         }
     }
 
@@ -96,15 +103,6 @@ mod tests {
     fn stamp(id: usize, sequence: u32) -> Stamp {
         let (id, epoch) = (ProducerId::new(id as u64), ProducerEpoch::new(0));
         Stamp { id, epoch, sequence: Some(Sequence::new(sequence)) }
-    }
-
-    /// Open: `journal/bugs/unarchived-producers-are-forgotten.md`.
-    #[test]
-    #[should_panic(expected = "its last marker is forgotten")]
-    fn a_producer_that_cannot_be_archived_is_remembered_however_many_follow() {
-        let mut expired = Expired::default();
-        (0..=MOST_LISTED).for_each(|id| expired.add(&Producer::new(stamp(id, 0))));
-        assert!(expired.recall(stamp(0, 0).id).is_some(), "its last marker is forgotten");
     }
 
     #[test]

@@ -101,6 +101,10 @@ impl Producer {
         Self { next_sequence, is_sequence_known, last_marker, ..blank }
     }
 
+    pub fn is_sequence_known(&self) -> bool {
+        self.is_sequence_known
+    }
+
     pub fn last_marker(&self) -> Option<TransactionSerial> {
         Some(self.last_marker).filter(|serial| serial.get() > 0)
     }

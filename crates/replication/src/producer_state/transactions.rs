@@ -83,6 +83,10 @@ impl Transactions {
         self.open.iter().map(|(&producer, &first)| (producer, first))
     }
 
+    pub fn open_count(&self) -> usize {
+        self.open.len()
+    }
+
     pub fn last_aborted(&self) -> Option<&Aborted> {
         self.aborted.last()
     }

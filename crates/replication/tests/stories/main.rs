@@ -26,6 +26,7 @@ const LIMITS: Limits = Limits {
     producer_expiry: DAY,
     expired_producers: 0,
     page_producers: 1,
+    table_producers: usize::MAX,
     piece_entries: 1000,
 };
 

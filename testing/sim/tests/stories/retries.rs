@@ -1,6 +1,7 @@
 //! What counts as a retry, and how a producer goes on after a send has failed.
 
-use hawser_protocol::kafka::messages::ProduceRequest;
+use hawser_protocol::kafka::messages::describe_producers_request::TopicRequest;
+use hawser_protocol::kafka::messages::{DescribeProducersRequest, ProduceRequest};
 use hawser_storage::fs::Damage;
 
 use crate::stage::*;
@@ -8,6 +9,16 @@ use crate::stage::*;
 const OUT_OF_ORDER: Result<u64, ErrorCode> = Err(ErrorCode::OutOfOrderSequenceNumber);
 /// The newest version of Produce that KafkaJS and aiokafka send.
 const OLD: i16 = 7;
+
+/// The producers in the table of the partition's leader, unless they have expired.
+pub fn producers_in_memory(sim: &mut Sim, id: PartitionId) -> Vec<i64> {
+    let topic = TopicRequest::default().with_name(sim.target(id).topic);
+    let topics = vec![topic.with_partition_indexes(vec![0])];
+    let request = DescribeProducersRequest::default().with_topics(topics);
+    let response = sim.request(sim.leader(id).unwrap(), &request, 0).unwrap();
+    assert_eq!(response.topics[0].partitions[0].error_code, 0);
+    response.topics[0].partitions[0].active_producers.iter().map(|it| *it.producer_id).collect()
+}
 
 /// Others write on until every earlier producer has expired.
 fn outlast_expiry(sim: &mut Sim, scans: PartitionId) {
@@ -137,9 +148,33 @@ fn expired_producers_leave_memory_and_are_remembered_by_a_new_replica_after_a_bl
     assert_remembered(&mut sim, D, &mut trucks);
 }
 
-/// Deletes the leader's files of saved producer state, pages included, that have one of `endings`.
-fn delete_saved_state(sim: &mut Sim, scans: PartitionId, endings: &[&str]) {
-    let bay = sim.disk_holding(scans, A);
+#[test]
+fn a_flood_of_producers_stays_within_its_budget_and_none_is_forgotten() {
+    // First the bound on one replica's table, and then the bound on all of them.
+    for (table_producers, budget) in [(100, 1 << 30), (1 << 20, 100 * 128)] {
+        let mut setup = short_memory(3);
+        (setup.broker.table_producers, setup.broker.producer_memory_bytes) =
+            (table_producers, budget);
+        setup.broker.page_producers = 32;
+        let (mut sim, scans, _) = three_replicas_in(setup);
+        let mut trucks = Vec::new();
+        for number in 0..600 {
+            let mut truck = sim.sender(scans);
+            let scan = truck.pack(&format!("first of {number}"));
+            trucks.push((truck, sim.write(&scan), scan));
+            assert!(producers_in_memory(&mut sim, scans).len() <= 115, "after {number} producers");
+        }
+
+        for (mut truck, offset, scan) in trucks.into_iter().step_by(7) {
+            sim.write(&truck.pack(&format!("after {offset}")));
+            assert_eq!(sim.write(&scan), offset);
+        }
+    }
+}
+
+/// Deletes a broker's files of saved producer state, pages included, that have one of `endings`.
+fn delete_saved_state(sim: &mut Sim, scans: PartitionId, node: NodeId, endings: &[&str]) {
+    let bay = sim.disk_holding(scans, node);
     let mut files = sim.drive(bay).files.files();
     files.retain(|(name, _)| endings.iter().any(|it| name.ends_with(it)));
     assert!(files.len() >= 4 * endings.len(), "the pages are not in files: {files:?}");
@@ -149,20 +184,36 @@ fn delete_saved_state(sim: &mut Sim, scans: PartitionId, endings: &[&str]) {
 #[test]
 fn expired_producers_are_remembered_when_one_file_of_each_page_is_lost() {
     let (mut sim, scans, mut trucks) = with_archived_trucks(3);
-    delete_saved_state(&mut sim, scans, &[".state"]);
+    delete_saved_state(&mut sim, scans, A, &[".state"]);
 
     assert_remembered(&mut sim, A, &mut trucks);
 }
 
-// A known bug: journal/bugs/lost-page-doubles-a-first-batch.md
 #[test]
-#[should_panic(expected = "committed where sequence 2 was due")]
 fn a_retry_is_stored_once_although_one_replica_has_lost_both_files_of_its_page() {
-    let (mut sim, scans, trucks) = with_archived_trucks(3);
-    delete_saved_state(&mut sim, scans, &[".state", ".twin"]);
+    let (mut sim, scans, mut trucks) = with_archived_trucks(3);
+    delete_saved_state(&mut sim, scans, A, &[".state", ".twin"]);
 
     let (offset, scan) = &trucks[0].sent[0];
     assert_eq!(sim.write(scan), *offset);
+
+    sim.run_until_settled();
+    if sim.leader(scans) != Some(A) {
+        lead_again(&mut sim, scans, A);
+    }
+    sim.run_for(seconds(1));
+    assert_remembered(&mut sim, A, &mut trucks);
+}
+
+#[test]
+fn a_producer_goes_on_in_a_new_epoch_once_every_replica_has_lost_its_page() {
+    let (mut sim, scans, trucks) = with_archived_trucks(3);
+    for node in [A, B, C] {
+        delete_saved_state(&mut sim, scans, node, &[".state", ".twin"]);
+    }
+
+    sim.write(&trucks[0].sender.reborn().pack("in a new epoch"));
+    sim.run_until_settled();
 }
 
 #[test]

@@ -22,6 +22,8 @@ use hawser_sim::clients::requests::{self, LATEST};
 
 use crate::compaction::EAGER;
 use crate::groups::{GROUP, coordinate, fetch_offset, setup};
+use crate::late_requests::lead_elsewhere;
+use crate::retries::producers_in_memory;
 use crate::stage::*;
 
 /// A transactional producer that writes to one partition, which its coordinator does not lead.
@@ -239,6 +241,46 @@ fn an_expired_producer_keeps_its_sequence_through_a_transaction_that_wrote_nothi
 
     truck.begin(&mut sim);
     assert_eq!(truck.write(&mut sim, "second"), Ok(23));
+}
+
+#[test]
+fn an_archived_producer_keeps_its_sequence_and_its_last_marker() {
+    for returns_with_marker in [false, true] {
+        let mut setup = setup();
+        setup.broker.table_producers = 2;
+        let (mut sim, mut truck) = truck_in(setup, Protocol::V1, &[]);
+        truck.begin(&mut sim);
+        truck.write(&mut sim, "first").unwrap();
+        let delayed = sim.hold(is_marker);
+        truck.end(&mut sim, Commit).unwrap();
+        sim.run_for(millis(50));
+        let Packet { from, message, .. } = sim.take_held(delayed).remove(0);
+        for number in 0..4 {
+            sim.run_for(millis(500));
+            let other = sim.sender(truck.scans).pack(&format!("other {number}"));
+            sim.write(&other);
+        }
+        assert!(!producers_in_memory(&mut sim, truck.scans).contains(&truck.identity.id.to_wire()));
+
+        if returns_with_marker {
+            truck.begin(&mut sim);
+            truck.end(&mut sim, Abort).unwrap();
+        }
+        truck.begin(&mut sim);
+        let second = (0..3).find_map(|_| Truck { ..truck }.write(&mut sim, "second").ok());
+        // The next leader has read nothing of its archive.
+        lead_elsewhere(&mut sim, truck.scans, |sim| {
+            for _ in 0..2 {
+                let to = sim.leader(truck.scans).unwrap();
+                sim.deliver(Packet { from, to, message: message.clone() });
+                sim.run_for(millis(200));
+            }
+        });
+
+        let second = second.expect("its sequence is known");
+        assert_eq!(second, 6 + u64::from(returns_with_marker));
+        assert_eq!(truck.bounds(&mut sim), [second as i64, second as i64 + 1]);
+    }
 }
 
 #[test]

@@ -121,6 +121,9 @@ fn decide_on_new(
     }
     check_writable(cx, named)?;
     let leading = cx.leading(named.partition)?;
+    if leading.log.producer(stamp.id).is_none() && !cx.has_room_for_producer(leading) {
+        return Err(ErrorCode::NotEnoughReplicas);
+    }
     let failed_sends = &mut refusals.failed_sends;
     let due = || due_sequence(leading.log, stamp);
     let follows_unfit = is_early && failed_sends.follows_unfit(named.id, stamp, due());

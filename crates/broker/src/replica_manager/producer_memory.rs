@@ -1,0 +1,39 @@
+//! Keeps the producers of all replicas within `broker.producer_memory_bytes`.
+//!
+//! # Invariant
+//!
+//! No producer is forgotten for lack of memory, and none that is in a replica's table is refused.
+//! Over the budget, the largest table's idle producers go to disk, so whoever fills some partitions
+//! with producers costs the others nothing. If producers come faster than that, new ones wait.
+
+use hawser_replication::Log;
+
+use crate::replicas::Replicas;
+use crate::view::View;
+
+/// A table with fewer producers is not worth a page on disk.
+const LEAST_ARCHIVED_TABLE: usize = 256;
+
+/// Whether a leader may take a producer that its table does not have.
+pub fn has_room(view: &View, replicas: &Replicas, log: &Log) -> bool {
+    let small = view.config.settings.producer_memory_bytes / replicas.count() / 8;
+    !is_far_over_budget(view, replicas) || log.producer_state().memory_bytes() <= small
+}
+
+pub fn is_far_over_budget(view: &View, replicas: &Replicas) -> bool {
+    let budget = view.config.settings.producer_memory_bytes;
+    replicas.producer_bytes().saturating_sub(budget) > budget / 8
+}
+
+/// Halves the largest table if the budget is exceeded. Returns the CPU cost, as a save does.
+pub fn relieve(view: &View, replicas: &mut Replicas) -> usize {
+    let settings = &view.config.settings;
+    if replicas.producer_bytes() <= settings.producer_memory_bytes {
+        return 0;
+    }
+    let level = view.cluster.feature_level();
+    let largest = replicas.all().map(|it| (it.log.archivable_producers(level), it.id)).max();
+    let least = LEAST_ARCHIVED_TABLE.min(settings.page_producers);
+    let hosted = largest.filter(|it| it.0 >= least).and_then(|(_, id)| replicas.edit(id));
+    hosted.map_or(0, |it| it.replica.log.archive_idle_producers())
+}
