@@ -227,9 +227,9 @@ fn kafkajs_goes_on_after_it_has_given_up_on_a_record() -> Result<()> {
     };
     retry(&mut send)?;
 
-    nodes.pause(1)?;
+    nodes.controllers().chain(nodes.brokers()).try_for_each(|node| nodes.pause(node.id))?;
     ensure!(send().is_err(), "a paused broker has answered");
-    nodes.resume(1)?;
+    nodes.nodes().iter().try_for_each(|node| nodes.resume(node.id))?;
 
     retry(&mut send)?;
     let log = read_committed(&cluster, TOPIC, "%s\n")?;
