@@ -157,6 +157,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A reader sees the rest of a committed transaction of which a batch was given up](given-up-batch-tears-a-transaction.md)
 - [A late EndTxn of transactions v1 can end the next transaction, if it is its connection's first request](late-end-passes-for-a-timely-one.md)
 - [After a skip that lost records, a transaction can take the next one's outcome](skipped-marker-joins-two-transactions.md)
+- [A user of the same topic can hold up another's transaction until it times out](fellow-writer-holds-up-a-transaction.md)
 - [One broken link keeps a coordinator loading](broken-link-keeps-coordinator-loading.md)
 - [One broken link leaves transactions open, and visible in only some of their partitions](broken-link-leaves-transactions-open.md)
 - [A saturated disk fills with expired records](busy-disk-fills-with-expired-records.md)

@@ -12,6 +12,7 @@ macro_rules! expected_failures {
 }
 
 expected_failures! { expect_failure:
+    fellow_writer_holds_up_a_transaction
     hot_move_to_slower_disk_never_ends
     one_broken_link_stops_a_coordinator
     cut_off_leader_evicts_both_followers
