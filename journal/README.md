@@ -28,6 +28,7 @@ rot for corruption, round for group commit, and ledger for producer state.
 ## Faults
 
 - [Failure detection](failure-detection.md)
+- [Links that stay broken between running brokers](broken-links.md)
 - [Who may lead](who-may-lead.md)
 - [When the last replica is corrupt](last-replica.md)
 - [A second process with a live node's id](duplicate-ids.md)

@@ -17,3 +17,5 @@ We probe. A restart at the same address costs one round trip, the state machines
 
 Any node may turn a link away, but its idea of the address may be stale. So only the active controller's refusal ends a broker's
 process. A controller's address is in the configuration, so any other controller's refusal ends a second one.
+
+Since then, a process with other disks [no longer takes a silent broker's id at once](bugs/second-process-displaces-a-paused-broker.md).

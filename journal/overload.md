@@ -47,6 +47,7 @@ Letting the controller compare all disks was only reasoned about. It sees everyt
 - **That peers are slow steadily.** They catch up in waves, and a disk was convicted in the lull. Their slowness is now
   remembered with a half-life of three seconds. That makes it rarer, and does not end it. Of seeds 1 to 120, `every_disk_crawls` fails on 14 with a half-life
   of one second, and on 5 with two or three. With three, `a_disk_that_hangs_among_slow_ones_is_found` also misses its 2.5 s on one.
+  The failures that remained had [another cause](bugs/reservation-passed-for-a-hang.md).
 - **That an average would do for what a broker reports.** It lagged as an overload began, and in 2 seeds of 120 a disk was
   convicted meanwhile. It now rises at once, and 200 seeds pass.
 

@@ -88,14 +88,19 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [aiokafka was refused for good if the leader changed right after a batch that was too large](aiokafka-refused-after-change-of-leader.md)
 - [aiokafka was refused for good after a batch that was too large](aiokafka-refused-for-good.md)
 - [A backfill crawled through offsets that compaction had emptied](backfill-crawls-through-removed-offsets.md)
+- [One broken link kept a coordinator loading](broken-link-keeps-coordinator-loading.md)
+- [One broken link left transactions open, and visible in only some of their partitions](broken-link-leaves-transactions-open.md)
 - [A partition stayed without a leader if its move was called off during a comparison](called-off-move-leaves-no-leader.md)
 - [`hawser node --check` passed a node that could not start](check-passed-a-node-that-could-not-start.md)
+- [On a saturated disk, checkpoints starved repairs and moves](checkpoints-starve-a-repair.md)
 - [Two batches with one fingerprint crashed every broker](colliding-retry-kills-brokers.md)
 - [A replica that had every record was not elected](complete-replica-not-elected.md)
 - [A librdkafka consumer read nothing if its coordinator moved just after an assignment](consumer-stalls-when-coordinator-moves.md)
 - [Repeated changes of large configs grew a controller by gigabytes](config-changes-fill-controller.md)
+- [Consumers that replayed history almost stopped a repair](consumers-starve-a-repair.md)
 - [`hawser controller add` with a broker's id cut that broker off, even after it was called off](controller-with-a-brokers-id.md)
 - [A copy of a disk displaced the original, and a mistyped path became a disk](copy-of-a-disk-displaced-it.md)
+- [A leader that lost its links evicted both followers, and refused writes](cut-off-leader-evicts-its-followers.md)
 - [A controller that the brokers could not reach took over, and stayed](cut-off-standby-stays.md)
 - [A broker's restart or death could hang librdkafka's transactions and consumers](dead-broker-leaves-metadata-at-once.md)
 - [Many large DescribeConfigs held up all writes](describing-configs-holds-up-writes.md)
@@ -106,6 +111,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A full file system stopped a controller whose metadata grew, or that could not overwrite in place](full-copy-on-write-controller.md)
 - [A test of the benchmark failed now and then in a figure's last digit](generators-disagree-in-the-last-digit.md)
 - [One controller with a hung disk kept the other two from electing a leader](hung-controller-blocks-elections.md)
+- [A hung disk filled its broker's memory](hung-disk-fills-memory.md)
 - [A client could create an internal topic beyond the limits, which nobody could delete](internal-topic-escapes-the-limits.md)
 - [KafkaJS's commit failed if its coordinator left a broker and returned to it](kafkajs-commit-fails-when-coordinator-returns.md)
 - [KafkaJS was refused for good after one failed send](kafkajs-refused-for-good.md)
@@ -114,6 +120,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A marker that had outlived an unclean election could be lost from the leader alone](marker-lost-from-one-replica.md)
 - [A shortage of memory for two seconds failed sound disks for good](memory-shortage-failed-disks-for-good.md)
 - [Raised limits let the metadata outgrow one message](metadata-outgrows-a-message.md)
+- [A move to a disk that was slower than the partition's writes never ended](move-to-slower-disk-never-ends.md)
 - [One AlterReplicaLogDirs hung the controllers for minutes](moves-between-disks-hang-the-controllers.md)
 - [A new cluster served clients before it could spare a controller](new-cluster-cannot-spare-a-controller.md)
 - [No alert fired when the whole cluster was down](no-alert-for-a-dead-cluster.md)
@@ -125,9 +132,11 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Huge admin requests got brokers fenced, although they were refused](refused-admin-requests-fence-brokers.md)
 - [Small compressed writes stopped other producers, although they were refused](refused-batches-are-decompressed.md)
 - [Refused writes kept their whole frames in memory](refused-writes-pin-their-frames.md)
+- [A slow disk was called stalled while it reserved space for its journal](reservation-passed-for-a-hang.md)
 - [Restored controllers ignored the running brokers for good](restored-controllers-ignore-brokers.md)
 - [No salvage began if the highest id in the list was not a member](salvage-waits-for-a-non-member.md)
 - [The scrub missed a journal file that was lost together with its index](scrub-missed-a-lost-journal-file.md)
+- [A second process took the id of a broker that was only paused](second-process-displaces-a-paused-broker.md)
 - [Small answers that were never read escaped the memory budget](small-unread-answers.md)
 - [Requests that stalled halfway stopped all large writes](stalled-requests-stop-large-writes.md)
 - [The status offered a loss where removing a broker would have lost nothing](status-offers-a-needless-loss.md)
@@ -158,14 +167,9 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A late EndTxn of transactions v1 can end the next transaction, if it is its connection's first request](late-end-passes-for-a-timely-one.md)
 - [After a skip that lost records, a transaction can take the next one's outcome](skipped-marker-joins-two-transactions.md)
 - [A user of the same topic can hold up another's transaction until it times out](fellow-writer-holds-up-a-transaction.md)
-- [One broken link keeps a coordinator loading](broken-link-keeps-coordinator-loading.md)
-- [One broken link leaves transactions open, and visible in only some of their partitions](broken-link-leaves-transactions-open.md)
 - [A saturated disk fills with expired records](busy-disk-fills-with-expired-records.md)
-- [On a saturated disk, checkpoints starve repairs and moves](checkpoints-starve-a-repair.md)
 - [Client ids escape a coordinator's memory budget](client-ids-escape-the-budget.md)
-- [Consumers that replay history almost stop a repair](consumers-starve-a-repair.md)
 - [One heartbeat converts a classic group into gigabytes](converting-a-group-takes-gigabytes.md)
-- [A leader that loses its links evicts both followers, and refuses writes](cut-off-leader-evicts-its-followers.md)
 - [A dead group member stays while coordinators keep changing](dead-member-outlives-coordinator-changes.md)
 - [Two histories of the metadata that both changed topics cannot be joined](diverged-metadata.md)
 - [Emptied controllers found a second cluster if an emptied broker reaches them first](empty-broker-founds-a-second-cluster.md)
@@ -174,11 +178,9 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A full disk keeps deleted records that are under an eighth of its journal](full-disk-keeps-small-deletions.md)
 - [Long group ids make one scrape of `/metrics` take hundreds of megabytes](group-names-blow-up-metrics.md)
 - [A large static group that restarts exhausts its coordinator](group-records-without-back-pressure.md)
-- [A hung disk fills its broker's memory](hung-disk-fills-memory.md)
 - [A nearly empty coordinator refuses everybody as full](idle-coordinator-says-it-is-full.md)
 - [Millions of segments stall a healthy disk at every checkpoint](many-segments-stall-a-disk.md)
 - [Many wide transactions that time out together exhaust the brokers](markers-without-a-window.md)
-- [A move to a disk that is slower than the partition's writes never ends](move-to-slower-disk-never-ends.md)
 - [One user can fill a coordinator, and lock others out of their groups](one-user-fills-a-coordinator.md)
 - [A regular expression stops a broker for seconds, and stored ones stall each coordinator in turn](patterns-stall-a-broker.md)
 - [Each skip of offsets makes later backfills of its partition slower](skips-slow-later-backfills.md)

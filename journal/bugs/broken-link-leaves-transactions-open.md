@@ -1,11 +1,13 @@
-# One broken link leaves transactions open, and visible in only some of their partitions
+# One broken link left transactions open, and visible in only some of their partitions
 
-Open. A stall. The review's promises 2 and devices 7.
+Fixed. A stall. The review's promises 2 and devices 7.
 
-**How it showed.** On real processes, as the top of its script describes.
+**How it showed.** A transaction's coordinator could not reach the leader of one of its partitions. An acknowledged commit never reached that partition, nor did the abort of a transaction that had timed out, so readers of committed records stopped there.
 
-**Cause.** Markers go only over the direct link from the coordinator to the leader.
+**Cause.** Markers, and the check of a transaction's first write, went only over the direct link.
 
-**Fix.** None has been tried yet.
+**Fix.** While a [link is broken](../broken-links.md), every transaction message that is sent over it also goes through the active controller. Those messages were already harmless when repeated or late.
 
-**Tests.** [`broken_link_leaves_transactions_open`](../../testing/known-bugs/scripts/broken_link_leaves_transactions_open.py) is expected to fail.
+**Cost.** Two new messages, from feature level 3 on. The controller carries the transaction messages of a broken link. Each end takes about 3 s to find the link broken.
+
+**Tests.** `transactions_end_and_begin_although_their_coordinator_cannot_reach_the_leader`, seen to fail without the pings. The review's script was rerun, and holds.

@@ -1,11 +1,13 @@
-# On a saturated disk, checkpoints starve repairs and moves
+# On a saturated disk, checkpoints starved repairs and moves
 
-Open. A stall. The review's devices 3.
+Fixed. A stall. The review's devices 3.
 
-**How it showed.** On real processes, as the top of its script describes.
+**How it showed.** A repair onto a saturated disk with many idempotent producers stood still until the disk was full. So did the removal of files.
 
-**Cause.** A late checkpoint does not wait for the pacer, but is charged to the bandwidth that all needed work shares.
+**Cause.** A late checkpoint did not wait for the pacer, but was charged to the 16 MB/s that all needed work shared. It also went ahead of every other task.
 
-**Fix.** None has been tried yet.
+**Fix.** Each needed task has 16 MB/s of its own, and a late checkpoint takes turns with the others until writes are waiting for it (`storage/maintenance/turns.rs`).
 
-**Tests.** [`checkpoints_starve_a_repair`](../../testing/known-bugs/scripts/checkpoints_starve_a_repair.py) is expected to fail.
+**Cost.** On a saturated disk, several needed tasks together now take more than 16 MB/s from the writes.
+
+**Tests.** `late_checkpoints_without_end_leave_every_other_needed_task_its_share`, seen to fail when a late checkpoint always goes first. The review's script was rerun, and holds.

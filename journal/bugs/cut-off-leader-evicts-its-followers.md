@@ -1,11 +1,17 @@
-# A leader that loses its links evicts both followers, and refuses writes
+# A leader that lost its links evicted both followers, and refused writes
 
-Open. A stall. The review's promises 1.
+Fixed. A stall. The review's promises 1.
 
-**How it showed.** On real processes, as the top of its script describes.
+**How it showed.** A leader lost its link to one follower, and then to the other. Every write was refused for as long as the links stayed down, although the followers reached each other and the controllers.
 
-**Cause.** It resigns only if both are late at the same moment, and the controller does not replace a live leader that is under min ISR.
+**Cause.** It resigned only if both were late at the same moment. The controller knew nothing of links between brokers, and never replaced a live leader that was under min ISR.
 
-**Fix.** None has been tried yet.
+**Fix.** Brokers ping the brokers that they work with, and their heartbeats name those that have not answered for two stall timeouts ([why](../broken-links.md)). The controller replaces a leader that
+cannot reach enough replicas for min ISR with a holder that can. A doubtful holder is elected only after it has shown that it has all that the leader can have committed.
+During a move the controller also prefers a leader that reaches the new replicas. `hawser status` names the broken link.
 
-**Tests.** [`cut_off_leader_evicts_both_followers`](../../testing/known-bugs/scripts/cut_off_leader_evicts_both_followers.py) is expected to fail.
+**Cost.** Two pings a second for each pair of brokers and direction. Heartbeats and candidates have more fields. A partition whose doubtful holders lack something goes without a leader for one round trip at each attempt, and stays under min ISR.
+
+**Tests.** `a_leader_that_loses_one_link_after_the_other_is_replaced`, `a_cut_off_leader_gives_way_to_followers_that_have_crashed_and_lack_nothing`, `a_move_ends_although_the_leader_cannot_reach_the_new_replica`
+were all seen to fail without the pings. `every_client_goes_on_under_a_fault_that_never_ends` draws such faults at random. `a_cut_off_leader_does_not_give_way_to_followers_whose_disks_went_back` and
+`leadership_comes_to_rest_when_no_broker_reaches_another` guard the fix. The model check does not cover broken links. The review's script was rerun, and holds.

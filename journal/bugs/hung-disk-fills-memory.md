@@ -1,11 +1,13 @@
-# A hung disk fills its broker's memory
+# A hung disk filled its broker's memory
 
-Open. A crash. The review's replication 7.
+Fixed. A crash. The review's replication 7.
 
-**How it showed.** On real processes, as the top of its script describes.
+**How it showed.** A broker with 240 replicas on a hung disk grew to 1.5 GB in 20 s.
 
-**Cause.** Unsynced bytes are bounded for each replica, and not for the disk.
+**Cause.** Those replicas left the ISR but went on following. Unsynced bytes were bounded for each replica, and not for the disk.
 
-**Fix.** None has been tried yet.
+**Fix.** Once over 32 MiB of records wait for a disk, and the oldest has waited for a stall timeout, its followers outside the ISR ask for no more, as on a full disk. They ask again when either figure has halved.
 
-**Tests.** [`hung_disk_fills_brokers_memory`](../../testing/known-bugs/scripts/hung_disk_fills_brokers_memory.py) is expected to fail.
+**Cost.** Those followers may have to jump afterwards. A hung disk still holds what arrived for it in its first 1.2 s.
+
+**Tests.** `followers_on_a_hung_disk_stop_asking_for_records`, seen to fail without it. The review's script was rerun, and holds.

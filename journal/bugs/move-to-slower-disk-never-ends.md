@@ -1,11 +1,14 @@
-# A move to a disk that is slower than the partition's writes never ends
+# A move to a disk that was slower than the partition's writes never ended
 
-Open. A stall. The review's replication 8.
+Fixed. A stall. The review's replication 8.
 
-**How it showed.** On real processes, as the top of its script describes.
+**How it showed.** A partition that took 50 MB/s had not reached a disk that took 40 MB/s after 90 s.
 
-**Cause.** Nothing slows the producers for the new replica, so it jumps again and again, and each jump opens a new gap.
+**Cause.** Nothing slowed the producers for the new replica, so it jumped again and again, and each jump opened a new gap. Likewise, one that kept up but always trailed by over 300 ms never joined the ISR.
 
-**Fix.** None has been tried yet.
+**Fix.** Once a move's new replica has jumped three times, or has trailed for about ten seconds, commits wait until it has been sent the records (`replication/leader/newcomer.rs`). It then jumps no more, and joins the ISR as soon as it has no gap.
+Commits stop waiting if its broker or disk is unhealthy, or if it fsyncs nothing for four stall timeouts.
 
-**Tests.** [`hot_move_to_slower_disk_never_ends`](../../testing/known-bugs/scripts/hot_move_to_slower_disk_never_ends.py) is expected to fail.
+**Cost.** That partition's producers go at the new replica's pace during the move, as they would after it. If such a replica goes silent while its broker seems healthy, commits wait for up to 5 s.
+
+**Tests.** `a_move_to_a_broker_that_is_slower_than_the_producers_ends` and `a_move_ends_although_its_new_replica_always_trails`, both seen to fail without it. The review's script was rerun, and holds.

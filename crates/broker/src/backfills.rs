@@ -29,7 +29,6 @@ use crate::disks::Disks;
 use crate::env::Env;
 use crate::event::DiskSlot;
 use crate::replicas::Replicas;
-use crate::view::View;
 use fetching::{Job, Turn};
 use pacer::Direction;
 use rates::Rates;
@@ -122,7 +121,15 @@ impl Backfills {
         self.may_proceed = true;
     }
 
-    pub fn tick(&mut self, view: &View) {
+    pub fn take_delay(&mut self, request: &RangeRequest, now: Instant) {
+        if let Some(job) = self.jobs.get_mut(&request.target) {
+            job.take_delay(request, now);
+        }
+    }
+
+    pub fn tick(&mut self, env: &mut Env) {
+        let view = env.view;
+        self.server.tick(env);
         self.rates.pacer.tick(view.now());
         self.may_proceed = true;
         for (&replica_id, job) in &mut self.jobs {

@@ -21,6 +21,7 @@ use crate::env::Shared;
 use crate::event::{DiskEvent, Effect, Event};
 use crate::group_lag::{self, GroupOffsets};
 use crate::lifecycle::Phase;
+use crate::links::Links;
 use crate::metadata::{self, Affected};
 use crate::metadata_copy;
 use crate::metrics::BrokerMetrics;
@@ -36,6 +37,7 @@ pub struct Broker {
     coordinators: Coordinators,
     requests: Requests,
     access_watch: AccessWatch,
+    links: Links,
 }
 
 impl Broker {
@@ -46,6 +48,7 @@ impl Broker {
             coordinators: Coordinators::new(config.producer_id_key),
             requests: Requests::new(config.boot),
             access_watch: AccessWatch::default(),
+            links: Links::default(),
             shared: Shared::new(config, now),
         }
     }
@@ -75,6 +78,7 @@ impl Broker {
         self.settle();
         self.advance_phase();
         self.settle();
+        self.links.relay(&mut self.shared.env());
         self.report_to_controller();
         self.shared.out.flush(out);
         self.shared.view.clock.next_wake(self.shared.out.next_timer())
@@ -125,6 +129,7 @@ impl Broker {
             Message::Feed(feed) => replicas.take_feed(env, from, feed),
             Message::BacklogReport(report) => replicas.take_backlog_report(env.view, from, report),
             Message::RangeRequest(request) => replicas.take_range_request(env.view, from, request),
+            Message::RangeDelayed(request) => replicas.take_range_delay(env.view, &request),
             Message::RangeReply(reply) => replicas.take_range_reply(env.view, reply),
             Message::Transaction(message) => {
                 self.coordinators.receive(env, replicas, from, message)
@@ -133,7 +138,10 @@ impl Broker {
                 self.access_watch.take_report(env.view, env.out, from, theirs)
             }
             Message::Ping => env.out.send(from, Message::Pong),
-            Message::Pong => self.coordinators.end_ping(env.out, from),
+            Message::Pong => {
+                self.links.take_pong(env, from);
+                self.coordinators.end_ping(env.out, from)
+            }
             Message::ToController(_) | Message::Quorum(_) | Message::StatusQuery(_) => {
                 tracing::warn!(%from, "ignoring a message that is meant for a controller");
             }
@@ -175,7 +183,10 @@ impl Broker {
     fn tick(&mut self) {
         self.replicas.tick_disks(&mut self.shared.env());
         self.resume_waiters();
-        self.replicas.tick_peers(&mut self.shared.env());
+        let env = &mut self.shared.env();
+        self.replicas.tick_peers(env);
+        self.links.tick(env, |view| self.replicas.peers(view), self.replicas.overload_time());
+        self.shared.view.unreachable = self.links.unreachable();
         self.shared.controller.release_answers(&self.shared.view, &mut self.shared.out);
         self.resume_waiters();
         self.shared.controller.tick(&self.shared.view, &mut self.shared.out);
@@ -288,6 +299,9 @@ impl Broker {
             FromController::Answer { id, position, reply, .. } => {
                 controller.take_answer(view, out, id, (position, reply))
             }
+            FromController::Relayed { from, message, .. } => {
+                self.receive(from, Message::Transaction(*message))
+            }
             FromController::RequestMetadata => {
                 let copy = self.replicas.disks().metadata_beyond(&view.cluster).cloned();
                 let recalled =
@@ -350,8 +364,11 @@ impl Broker {
         let copy = disks.metadata_beyond(&env.view.cluster).and_then(|it| it.witness());
         let on_disks = (disks.witness_report(), copy);
         let mut report = env.controller.begin_report(env.view, on_disks, self.phase.is_stopping());
-        if let FromBroker::Heartbeat(heartbeat) = &mut report {
+        if let FromBroker::Register(registration) = &mut report {
+            registration.disks = disks.all().filter_map(|it| Some(it.found()?.disk)).collect();
+        } else if let FromBroker::Heartbeat(heartbeat) = &mut report {
             self.replicas.add_to_heartbeat(env.view, occasion, heartbeat);
+            heartbeat.unreachable = self.links.unreachable();
         }
         env.controller.send(env.view, env.out, report);
     }

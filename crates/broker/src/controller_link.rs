@@ -162,7 +162,7 @@ impl ControllerLink {
         is_periodic.then_some(Occasion::Periodic).or(requested)
     }
 
-    /// A registration, or else a heartbeat to which the disks and replicas have yet to be added.
+    /// A registration or a heartbeat, to which the disks and replicas have yet to be added.
     /// The pair is what the disks have seen, and the copy of the metadata that they can offer.
     pub fn begin_report(
         &mut self,
@@ -182,6 +182,7 @@ impl ControllerLink {
                 metadata_copy,
                 clock,
                 feature_levels: FeatureLevels::SUPPORTED,
+                disks: Vec::new(),
             }));
         };
         self.serial += 1;
@@ -199,6 +200,7 @@ impl ControllerLink {
             unreadable: Vec::new(),
             final_commits: Vec::new(),
             passed_over: Vec::new(),
+            unreachable: Vec::new(),
             proposals: Vec::new(),
             candidates: Vec::new(),
             replicas: Vec::new(),

@@ -29,7 +29,12 @@ pub struct Shared {
 impl Shared {
     pub fn new(config: Config, now: Now) -> Self {
         let out = Outbox::new(config.id);
-        let view = View { config, clock: Clock::new(now), cluster: Cluster::default() };
+        let view = View {
+            config,
+            clock: Clock::new(now),
+            cluster: Cluster::default(),
+            unreachable: Vec::new(),
+        };
         Self { view, out, controller: ControllerLink::default() }
     }
 

@@ -7,7 +7,7 @@
 //! | layer | modules | in Kafka |
 //! |---|---|---|
 //! | in front of the step | `admission` | `RequestChannel` |
-//! | the step | `broker`, `lifecycle`, `metadata`, `operator`, `group_lag` | `BrokerServer` |
+//! | the step | `broker`, `lifecycle`, `links`, `metadata`, `operator`, `group_lag` | `BrokerServer` |
 //! | client requests | `requests` | `KafkaApis`, and the purgatories |
 //! | groups and transactions | `coordinators`, `producer_ids` | the coordinator runtime |
 //! | the replica manager | `replica_manager` | `ReplicaManager` |
@@ -36,6 +36,7 @@ mod fixtures;
 mod generations;
 mod group_lag;
 mod lifecycle;
+mod links;
 mod log_start;
 mod metadata;
 mod metadata_copy;

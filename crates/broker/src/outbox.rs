@@ -50,6 +50,11 @@ impl Outbox {
         }
     }
 
+    /// The effects of the step so far.
+    pub fn effects(&self) -> &[Effect] {
+        &self.effects
+    }
+
     pub fn wake(&mut self, waiter: impl Into<Waiter>, outcome: Outcome) {
         self.just_woken.push((waiter.into(), outcome));
     }

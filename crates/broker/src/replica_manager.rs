@@ -227,6 +227,10 @@ impl ReplicaManager {
         self.backfills.take_request(from, request, view.now());
     }
 
+    pub fn take_range_delay(&mut self, view: &View, request: &RangeRequest) {
+        self.backfills.take_delay(request, view.now());
+    }
+
     pub fn take_range_reply(&mut self, view: &View, reply: RangeReply) {
         self.backfills.take_reply(&mut self.replicas, &mut self.disks, reply, view.now());
     }
@@ -292,6 +296,11 @@ impl ReplicaManager {
         let peers = || peers(view, &self.feeds, &self.pulls);
         let elapsed = self.overload_detector.advance(peers, timeout, view.now());
         self.disks.tick(env, elapsed);
+        for (slot, _) in self.disks.working().collect::<Vec<_>>() {
+            if self.disks.get_mut(slot).review_backlog(view) {
+                self.reconcile_each(env, self.replicas.on_disk(slot));
+            }
+        }
     }
 
     pub fn tick_peers(&mut self, env: &mut Env) {
@@ -304,8 +313,18 @@ impl ReplicaManager {
         }
         self.feeds.tick(&view.cluster, now);
         self.pulls.tick(&view.cluster, now);
-        self.backfills.tick(view);
+        self.backfills.tick(env);
         self.confirmations.recheck();
+    }
+
+    /// The other running brokers with which this one shares a partition.
+    pub fn peers(&self, view: &View) -> BTreeSet<NodeId> {
+        peers(view, &self.feeds, &self.pulls)
+    }
+
+    /// See [`OverloadDetector::time`].
+    pub fn overload_time(&self) -> Instant {
+        self.overload_detector.time()
     }
 
     /// Returns false if no confirmation had to be looked at.
@@ -345,7 +364,6 @@ impl ReplicaManager {
     }
 }
 
-/// The other running brokers with which this one shares a partition.
 fn peers(view: &View, feeds: &Feeds, pulls: &Pulls) -> BTreeSet<NodeId> {
     let linked = feeds.followers().chain(pulls.leaders());
     linked.filter(|&node| node != view.config.id && view.cluster.is_up(node)).collect()

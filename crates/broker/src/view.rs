@@ -13,6 +13,8 @@ pub struct View {
     pub config: Config,
     pub clock: Clock,
     pub cluster: Cluster,
+    /// The running brokers that do not answer this one's pings.
+    pub unreachable: Vec<NodeId>,
 }
 
 /// A partition that a client has named, as found in the metadata.

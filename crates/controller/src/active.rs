@@ -153,6 +153,11 @@ impl Active {
             FromBroker::Ask { id, request, .. } => {
                 self.answer(now, Ask { from, id, request }, quorum)
             }
+            FromBroker::Relay { to, message, .. } => {
+                let metadata_log_id = quorum.image().cluster.metadata_log_id();
+                let relayed = FromController::Relayed { from, message, metadata_log_id };
+                out.push(Effect::tell(to, relayed));
+            }
             FromBroker::Metadata(_) => {}
         }
     }

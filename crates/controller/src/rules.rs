@@ -12,14 +12,16 @@
 
 mod comparison;
 mod election;
+mod links;
 mod moves;
 mod proposal;
 
 use hawser_model::metadata::{Partition, Replica};
-use hawser_model::{LogPosition, ReplicaId};
+use hawser_model::{LogPosition, NodeId, ReplicaId};
 
 pub use comparison::{Comparison, Winner, compare};
 pub use election::{Reopening, reopen, review, skip_offsets, take_final_commit};
+pub use links::is_stranded;
 pub use moves::{advance_move, brokers_in_sync, end_move, retarget, target};
 pub use proposal::grant;
 
@@ -52,6 +54,11 @@ pub trait Environment {
     /// How many partitions the replica's broker leads. Among equally good candidates, the one with
     /// the fewest is elected.
     fn leader_count(&self, replica: &Replica) -> u32;
+
+    /// False if either broker has reported that it cannot reach the other.
+    fn are_linked(&self, _one: NodeId, _other: NodeId) -> bool {
+        true
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -62,6 +69,10 @@ pub struct Report {
     pub complete: bool,
     /// Whether its disk has all of its log.
     pub is_fsynced: bool,
+    /// The epoch and the end of its last batch, if those are known.
+    pub last_batch: Option<LogPosition>,
+    /// If it is trusted, no later batch than this has been committed.
+    pub commit_bound: Option<LogPosition>,
     /// Whether it has the batch that one of the partition's commit bounds names.
     pub reaches_commit_bound: bool,
 }

@@ -190,6 +190,7 @@ impl StateMachine {
         }
         self.disks.follow(pending, id, heartbeat);
         self.sessions.follow_state(pending, id, heartbeat.stopping);
+        pending.set_unreachable(id, &heartbeat.unreachable);
         heartbeat.proposals.iter().for_each(|it| replicas::consider_proposal(pending, id, it));
         old_disks::discredit_old_disks(pending, id, &heartbeat.candidates);
         heartbeat.candidates.iter().for_each(|it| replicas::consider_candidate(pending, id, it));

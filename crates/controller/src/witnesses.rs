@@ -39,7 +39,9 @@ pub fn of_sender(said: &FromBroker) -> Option<Witness> {
     let report = match said {
         FromBroker::Register(registration) => registration.witness_report,
         FromBroker::Heartbeat(heartbeat) => heartbeat.witness_report,
-        FromBroker::Ask { witness, .. } => return witness.as_deref().copied(),
+        FromBroker::Ask { witness, .. } | FromBroker::Relay { witness, .. } => {
+            return witness.as_deref().copied();
+        }
         FromBroker::Metadata(cluster) => return cluster.witness(),
     };
     if let WitnessReport::Seen(seen) = report { seen } else { None }

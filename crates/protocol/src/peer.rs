@@ -31,6 +31,8 @@ pub enum Message {
     BacklogReport(pull::BacklogReport),
     RangeRequest(backfill::RangeRequest),
     RangeReply(backfill::RangeReply),
+    /// The source is still reading the chunk for this request.
+    RangeDelayed(backfill::RangeRequest),
     Transaction(transaction::Message),
     /// Handled by the `node` crate itself, and not by the broker or controller state machine.
     StatusQuery(status_query::Message),
@@ -60,7 +62,7 @@ impl Message {
                 Channel::Live
             }
             Self::Ping | Self::Pong | Self::AccessVersion(_) => Channel::Live,
-            Self::RangeRequest(_) | Self::RangeReply(_) => Channel::Bulk,
+            Self::RangeRequest(_) | Self::RangeReply(_) | Self::RangeDelayed(_) => Channel::Bulk,
         }
     }
 
@@ -85,6 +87,7 @@ hawser_format::schema! {
         10 Ping,
         11 Pong,
         15 AccessVersion(version: AccessVersion) [since 3],
+        25 RangeDelayed(request: backfill::RangeRequest) [since 3],
     }
     enum Channel { 0 Control, 1 Live, 2 Bulk }
 }

@@ -10,7 +10,7 @@
 use std::ops::Range;
 
 use hawser_model::metadata::{Cluster, DiskState, Partition, Replica, ReplicaState};
-use hawser_model::{Offset, ReplicaId};
+use hawser_model::{NodeId, Offset, ReplicaId};
 use hawser_protocol::peer::backfill::Chunk;
 
 use crate::Log;
@@ -55,13 +55,14 @@ impl Backfill {
     }
 
     /// Chooses the replica that served the last chunk, or else an in-sync follower, which spares
-    /// the leader. Returns `None` when every candidate has failed; the next call tries them all
-    /// again.
+    /// the leader. Those on `unreachable` brokers come last. Returns `None` when every candidate has
+    /// failed; the next call tries them all again.
     pub fn next_source(
         &mut self,
         own: ReplicaId,
         partition: &Partition,
         cluster: &Cluster,
+        unreachable: &[NodeId],
     ) -> Option<Replica> {
         let can_serve = |replica: &&Replica| {
             cluster.is_up(replica.node)
@@ -71,7 +72,13 @@ impl Backfill {
         let best =
             partition.replicas.iter().filter(untried).filter(can_serve).min_by_key(|replica| {
                 let id = Some(replica.id);
-                (id != self.source, replica.state != ReplicaState::InSync, id == partition.leader)
+                let is_in_sync = replica.state == ReplicaState::InSync;
+                (
+                    unreachable.contains(&replica.node),
+                    id != self.source,
+                    !is_in_sync,
+                    id == partition.leader,
+                )
             });
         if best.is_none() {
             self.failed.clear();

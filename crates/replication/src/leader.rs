@@ -8,6 +8,7 @@
 
 mod isr;
 mod lag;
+mod newcomer;
 mod subscription;
 
 use bytes::Bytes;
@@ -19,6 +20,7 @@ use hawser_protocol::peer::pull::{Follow, Progress, Step};
 
 use crate::{Log, commit};
 use lag::Lag;
+use newcomer::Newcomer;
 pub use subscription::Pending;
 use subscription::{Subscription, common_end};
 
@@ -50,6 +52,8 @@ pub struct Peer {
     /// If the follower was removed from the ISR for lagging, the earliest time at which it may
     /// rejoin.
     barred_until: Option<Instant>,
+    /// `None` unless a move is adding this replica, which is healthy and not yet in the ISR.
+    newcomer: Option<Newcomer>,
 }
 
 impl Peer {
@@ -68,6 +72,13 @@ impl Peer {
     /// The end of the follower's fsynced log. `None` until it has adopted the leader's epoch.
     fn durable(&self) -> Option<Offset> {
         self.progress().filter(|progress| progress.adopted).map(|progress| progress.durable)
+    }
+
+    /// If producers are being slowed for this follower, the offset up to which it has been sent
+    /// records. One that lacks committed records must first catch up, or jump.
+    fn holds_commits_at(&self, log: &Log) -> Option<Offset> {
+        self.newcomer.as_ref().filter(|it| it.is_awaited())?;
+        self.subscription.as_ref()?.sent().filter(|&sent| sent >= log.committed())
     }
 
     fn is_in_sync(&self) -> bool {
@@ -129,6 +140,7 @@ impl Leader {
                     lag: Lag::default(),
                     joining: false,
                     barred_until: None,
+                    newcomer: None,
                 }),
             }
         }
@@ -206,7 +218,8 @@ impl Leader {
 
     pub fn advance_commit(&self, log: &mut Log) {
         if let Some(limit) = self.commit_limit(log) {
-            log.commit_as_leader(limit);
+            let held = self.peers.iter().filter_map(|peer| peer.holds_commits_at(log));
+            log.commit_as_leader(held.map(|at| at.max(self.epoch_start)).fold(limit, Offset::min));
         }
     }
 
@@ -314,7 +327,11 @@ impl Leader {
     ) -> Option<(Step, usize)> {
         let peer = self.peer_mut(replica_id)?;
         let electable = peer.is_electable();
-        peer.subscription.as_mut()?.step(log, electable, max_bytes)
+        let fed = peer.subscription.as_mut()?.step(log, electable, max_bytes)?;
+        if let (Some(newcomer), (Step::Jump { .. }, _)) = (&mut peer.newcomer, &fed) {
+            newcomer.note_jump();
+        }
+        Some(fed)
     }
 
     /// A page of the archive that a follower's jump waits for.

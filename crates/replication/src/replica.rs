@@ -15,6 +15,7 @@ pub struct LocalReplica {
     pub partition: PartitionId,
     pub log: Log,
     pub role: Role,
+    bound_from_leading: Option<LogPosition>,
 }
 
 #[derive(Debug)]
@@ -27,7 +28,7 @@ pub enum Role {
 
 impl LocalReplica {
     pub fn new(replica_id: ReplicaId, partition: PartitionId, log: Log) -> Self {
-        Self { id: replica_id, partition, log, role: Role::Idle }
+        Self { id: replica_id, partition, log, role: Role::Idle, bound_from_leading: None }
     }
 
     /// Takes the role and the log start offset that the partition's latest metadata calls for.
@@ -44,6 +45,11 @@ impl LocalReplica {
 
     fn take_role(&mut self, partition: &Partition, has_free_space: bool, now: Timestamp) {
         let epoch = partition.epoch;
+        if partition.leader.is_some_and(|leader| leader != self.id) {
+            self.bound_from_leading = None;
+        } else if self.leader().is_some_and(|it| it.knows_high_watermark(&self.log)) {
+            self.bound_from_leading = self.commit_bound();
+        }
         self.role = match (partition.leading_replica(), &mut self.role) {
             (_, Role::Leader(leader)) if leader.epoch() == epoch => {
                 return leader.confirm(partition);
@@ -64,6 +70,12 @@ impl LocalReplica {
     pub fn commit_bound(&self) -> Option<LogPosition> {
         let is_exact = self.leader().is_some_and(|leader| leader.knows_high_watermark(&self.log));
         self.log.batch_ending_at(if is_exact { self.log.committed() } else { self.log.end() })
+    }
+
+    /// For a partition without a leader: the last batch that was committed when this replica last led
+    /// it, unless it has followed another since. No other leader commits without a holder following.
+    pub fn bound_from_leading(&self) -> Option<LogPosition> {
+        self.bound_from_leading
     }
 
     /// Whether the disk has the batch that one of the partition's commit bounds names. Two logs that

@@ -283,6 +283,8 @@ pub enum Completion {
     /// Writes are waiting for maintenance, which has just made progress. This shows that the disk
     /// does not hang.
     CatchingUp,
+    /// The journal has reserved space, or begun a file, for a group commit that is still to come.
+    Prepared,
     /// The disk has run out of free space (true), or has enough again (false). Writes may wait
     /// meanwhile.
     Full(bool),

@@ -260,6 +260,9 @@ impl Commits {
     ) {
         (self.open, self.buffer) = (job.open, job.buffer);
         self.has_unsynced_outline |= matches!(job.kind, Kind::Commit(_) | Kind::Raise(_));
+        if !matches!(job.kind, Kind::Commit(_)) && !self.waiting.is_empty() {
+            out.push(Completion::Prepared);
+        }
         match job.kind {
             Kind::Reserve(_) => {}
             Kind::Raise(format) => {

@@ -16,7 +16,7 @@ use crate::command::{Change, Command, Completion, PAGES_SINCE};
 use crate::commits::{self, Commits, Request};
 use crate::files::Files;
 use crate::maintenance::{self, Context, Maintenance};
-use crate::pacer::{Pacer, Urgency};
+use crate::pacer::Pacer;
 use crate::policy::Policy;
 use crate::reads::{self, PageRead, Read, Reads, Search, Wanted};
 use crate::work_queue::WorkQueue;
@@ -155,8 +155,8 @@ impl Machine {
                 maintenance.finish(job, had_space, pacer, cx)
             }),
             Job::Read(job) => {
-                if let Some(cost) = self.reads.finish(*job, &mut self.catalog, out) {
-                    self.pacer.charge(cost, Urgency::Optional { is_behind: false }, began.instant);
+                if let Some(cost) = self.reads.finish(*job, took, &mut self.catalog, out) {
+                    self.pacer.charge(cost, began.instant);
                 }
             }
         }

@@ -4,7 +4,7 @@
 //! # Invariant
 //!
 //! One job runs at a time, and only these jobs remove files or write segments. The tasks that are
-//! needed take turns, so none starves another, and stay within what the [`Pacer`] allows, but for a
+//! needed take [`Turns`], so none starves another, and stay within what the [`Pacer`] allows, but for a
 //! late checkpoint and small fills. A job that runs out of free space leaves things as they were, and its task rests until the next tick.
 
 mod checkpointer;
@@ -16,6 +16,7 @@ mod removal;
 mod retention;
 mod scrub;
 mod sorter;
+mod turns;
 
 use std::io;
 use std::mem::take;
@@ -31,6 +32,7 @@ use self::retention::Retainer;
 use self::scrub::Scrub;
 pub use self::scrub::{Bookmark, SegmentCheck};
 use self::sorter::{FILES_PER_PASS, Sorter};
+use self::turns::{Pacing, Turns};
 use crate::catalog::Catalog;
 use crate::checkpoint::CheckpointFiles;
 use crate::command::Completion;
@@ -56,8 +58,7 @@ pub struct Maintenance {
     next_tick: Instant,
     /// When a task that the pacer has held back may go on.
     held_until: Option<Instant>,
-    /// The task whose turn it is comes first.
-    turns: Vec<Task>,
+    turns: Turns<Task>,
     /// The tasks that have run out of free space since the last tick.
     resting: Vec<Task>,
     was_tick_last: bool,
@@ -75,7 +76,7 @@ pub struct Maintenance {
 
 pub struct Job {
     work: Work,
-    urgency: Urgency,
+    uses_share: bool,
     cost: Cost,
 }
 
@@ -106,14 +107,14 @@ impl Maintenance {
         Self {
             next_tick: now,
             held_until: None,
-            turns: vec![
+            turns: Turns::new([
                 Task::Checkpoint,
                 Task::Remove,
                 Task::Fill,
                 Task::Compact,
                 Task::Scrub,
                 Task::Sort,
-            ],
+            ]),
             resting: Vec::new(),
             was_tick_last: false,
             space: Space { total_bytes: 0, free_bytes: 0 },
@@ -160,7 +161,7 @@ impl Maintenance {
             let outline =
                 take(&mut cx.commits.has_unsynced_outline).then(|| cx.catalog.head().file);
             let work = Work::Tick { space: self.space, has_index: false, outline };
-            Job { work, urgency: Urgency::Needed, cost: Cost::default() }
+            Job { work, uses_share: false, cost: Cost::default() }
         };
         job.or_else(|| is_tick_due.then(tick))
     }
@@ -169,30 +170,31 @@ impl Maintenance {
         self.held_until = None;
         loop {
             self.drop_spares(cx);
-            let ready = self.turns.iter().filter_map(|&task| Some((task, self.urgency(task, cx)?)));
-            let is_unpaced = |task| match task {
-                // Writes will soon wait for a checkpoint that has fallen behind.
-                Task::Checkpoint => cx.commits.files_since_checkpoint(cx.catalog) > 1,
-                Task::Fill => self.fills.is_small(),
-                _ => false,
+            let need = |task| Some((self.urgency(task, cx)?, self.pacing(task, cx)));
+            let (task, urgency) = match self.turns.choose(need, pacer, cx.now.instant) {
+                Ok(chosen) => chosen,
+                Err(held_until) => {
+                    self.held_until = held_until;
+                    return None;
+                }
             };
-            let (task, urgency) = ready.min_by_key(|&(task, urgency)| match is_unpaced(task) {
-                true => (false, task != Task::Checkpoint),
-                false => (true, urgency != Urgency::Needed),
-            })?;
-            let turn = pacer.turn_of(urgency, cx.now.instant);
-            if turn > cx.now.instant && !is_unpaced(task) {
-                self.held_until = Some(turn);
-                return None;
-            }
-            // A small fill takes nothing from the least rate of the other tasks.
-            let is_extra = task == Task::Fill && is_unpaced(task);
-            let urgency = if is_extra { Urgency::Optional { is_behind: true } } else { urgency };
-            // The task goes to the back of the queue.
-            self.turns.sort_by_key(|&other| other == task);
+            let uses_share = urgency == Urgency::Needed && self.pacing(task, cx) == Pacing::Paced;
+            self.turns.note_turn(task);
             if let Some(work) = self.plan(task, cx) {
-                return Some(Job { work, urgency, cost: Cost::default() });
+                return Some(Job { work, uses_share, cost: Cost::default() });
             }
+        }
+    }
+
+    fn pacing(&self, task: Task, cx: &Context) -> Pacing {
+        match task {
+            Task::Checkpoint if cx.commits.waits_for_checkpoint(cx.catalog) => Pacing::Urgent,
+            // Writes will soon wait for a checkpoint that has fallen behind.
+            Task::Checkpoint if cx.commits.files_since_checkpoint(cx.catalog) > 1 => {
+                Pacing::Unpaced
+            }
+            Task::Fill if self.fills.is_small() => Pacing::Unpaced,
+            _ => Pacing::Paced,
         }
     }
 
@@ -236,7 +238,10 @@ impl Maintenance {
 
     /// `had_space` is false if the job ran out of free space.
     pub fn finish(&mut self, job: Job, had_space: bool, pacer: &mut Pacer, cx: &mut Context) {
-        pacer.charge(job.cost, job.urgency, cx.now.instant);
+        pacer.charge(job.cost, cx.now.instant);
+        if job.uses_share {
+            self.turns.last_share().charge(job.cost, cx.now.instant);
+        }
         let mut rest = |task| self.resting.extend((!had_space).then_some(task));
         match job.work {
             Work::Tick { space, has_index, .. } => return self.tick(space, has_index, pacer, cx),

@@ -12,7 +12,7 @@
 //! # Invariant
 //!
 //! Nothing is held back on a device that has never stalled. A write never waits longer than
-//! [`LONGEST_SPACING`] for the pacer, and work that is [needed](Urgency::Needed) always gets
+//! [`LONGEST_SPACING`] for the pacer, and each task that is [needed](Urgency::Needed) always gets
 //! [`LEAST_NEEDED_BYTES_PER_S`].
 
 #[cfg(test)]
@@ -90,8 +90,13 @@ pub struct Pacer {
     hungry_intervals: u32,
     /// The time by which the spare bandwidth allows all the background work so far.
     paid_until: Instant,
-    /// The same for the needed work alone, at its least rate.
-    needed_paid_until: Instant,
+}
+
+/// The least rate of one task, which no other can use up.
+#[derive(Default)]
+pub struct Share {
+    /// The time by which that rate allows the task's work so far.
+    paid_until: Instant,
 }
 
 #[derive(Default)]
@@ -121,6 +126,23 @@ impl Cost {
     pub fn of_read(read_bytes: u64) -> Self {
         Self { read_bytes, ..Self::default() }
     }
+
+    fn bytes_with_operations(self) -> u64 {
+        self.written_bytes + self.operations * OPERATION_BYTES
+    }
+
+    /// When this is paid for at the given rate, after the debt that lasts `until`.
+    fn paid_by(self, until: Instant, bytes_per_s: f64, began_at: Instant) -> Instant {
+        let bytes = self.bytes_with_operations() + self.read_bytes;
+        let time = Duration::from_secs_f64(bytes as f64 / bytes_per_s);
+        (until.max(began_at) + time).min(began_at + MOST_DEBT)
+    }
+}
+
+impl Share {
+    pub fn charge(&mut self, cost: Cost, began_at: Instant) {
+        self.paid_until = cost.paid_by(self.paid_until, LEAST_NEEDED_BYTES_PER_S, began_at);
+    }
 }
 
 impl Pacer {
@@ -139,7 +161,6 @@ impl Pacer {
             carried_bytes_per_s: 0.0,
             hungry_intervals: 0,
             paid_until: now,
-            needed_paid_until: now,
         }
     }
 
@@ -164,29 +185,26 @@ impl Pacer {
     }
 
     /// When background work of this urgency may begin.
-    pub fn turn_of(&mut self, urgency: Urgency, now: Instant) -> Instant {
+    pub fn turn_of(&mut self, urgency: Urgency, share: &Share, now: Instant) -> Instant {
         self.adjust(now);
         let may_probe = urgency != Urgency::Optional { is_behind: false };
         self.interval.is_hungry |= may_probe && self.paid_until > now;
         match urgency {
-            Urgency::Needed => self.paid_until.min(self.needed_paid_until),
+            Urgency::Needed => self.paid_until.min(share.paid_until),
             Urgency::Optional { .. } => self.paid_until,
         }
     }
 
-    pub fn charge(&mut self, cost: Cost, urgency: Urgency, began_at: Instant) {
-        let written_bytes = cost.written_bytes + cost.operations * OPERATION_BYTES;
-        self.interval.written_bytes += written_bytes;
+    pub fn charge(&mut self, cost: Cost, began_at: Instant) {
+        self.interval.written_bytes += cost.bytes_with_operations();
         self.interval.read_bytes += cost.read_bytes;
-        let pay = |until: Instant, bytes_per_s: f64| {
-            let time =
-                Duration::from_secs_f64((written_bytes + cost.read_bytes) as f64 / bytes_per_s);
-            (until.max(began_at) + time).min(began_at + MOST_DEBT)
-        };
-        self.paid_until = pay(self.paid_until, self.spare_bytes_per_s());
-        if urgency == Urgency::Needed {
-            self.needed_paid_until = pay(self.needed_paid_until, LEAST_NEEDED_BYTES_PER_S);
-        }
+        self.paid_until = cost.paid_by(self.paid_until, self.spare_bytes_per_s(), began_at);
+    }
+
+    /// The pacer of a device that has nothing to spare.
+    #[cfg(test)]
+    pub fn saturated(now: Instant) -> Self {
+        Self { ceiling_bytes_per_s: 0.0, ..Self::new(now) }
     }
 
     /// How much a background job should write at once: from one to eight times `least`.

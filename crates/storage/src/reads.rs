@@ -2,8 +2,9 @@
 //!
 //! # Invariant
 //!
-//! A client's read waits for at most one piece of a search, however many searches there are. A read
-//! whose batches moved while it ran is done again, and never answered from the old place.
+//! A client's read waits for at most one piece of a search, however many searches there are. While
+//! clients and backfill both have reads waiting, each gets half of the time. A read whose batches
+//! moved while it ran is done again, and never answered from the old place.
 
 mod page;
 mod search;
@@ -11,6 +12,7 @@ mod search;
 use std::collections::VecDeque;
 use std::io;
 use std::ops::Range;
+use std::time::Duration;
 
 use hawser_model::{Map, Offset, ReplicaId};
 use hawser_protocol::batch::{Batch, BatchHeader};
@@ -26,8 +28,8 @@ use crate::fs::Access;
 use crate::pacer::Cost;
 use crate::walk::{Cursor, Walk};
 
-/// Guarantees backfill a minimum share of the reads, however busy clients are.
-const CLIENT_READS_PER_BULK_READ: u32 = 16;
+/// What a read counts as at least, however little the clock has moved.
+const QUICKEST_READ: Duration = Duration::from_micros(10);
 const MOST_CURSORS: usize = 16_384;
 const BYTES_PER_READ_OF_HEADERS: u64 = 4 << 20;
 
@@ -35,7 +37,9 @@ const BYTES_PER_READ_OF_HEADERS: u64 = 4 << 20;
 pub struct Reads {
     client_reads: VecDeque<Read>,
     bulk_reads: VecDeque<Read>,
-    client_reads_in_a_row: u32,
+    /// The time that clients' reads have taken while bulk reads waited, and the other way round.
+    client_time: Duration,
+    bulk_time: Duration,
     pages: VecDeque<PageRead>,
     searches: Searches,
     /// How many reads go before the next piece of a search: those that were waiting when the last
@@ -124,12 +128,10 @@ impl Reads {
     }
 
     fn next_read(&mut self) -> Option<Read> {
-        let is_bulks_turn = self.client_reads_in_a_row >= CLIENT_READS_PER_BULK_READ;
+        let is_bulks_turn = self.bulk_time < self.client_time;
         if self.client_reads.is_empty() || is_bulks_turn && !self.bulk_reads.is_empty() {
-            self.client_reads_in_a_row = 0;
             return self.bulk_reads.pop_front();
         }
-        self.client_reads_in_a_row = self.client_reads_in_a_row.saturating_add(1);
         self.client_reads.pop_front()
     }
 
@@ -137,6 +139,7 @@ impl Reads {
     pub fn finish(
         &mut self,
         job: Job,
+        took: Duration,
         catalog: &mut Catalog,
         out: &mut Vec<Completion>,
     ) -> Option<Cost> {
@@ -152,6 +155,13 @@ impl Reads {
                 return None;
             }
         };
+        let (own_time, others) = match read.is_for_client() {
+            true => (&mut self.client_time, &self.bulk_reads),
+            false => (&mut self.bulk_time, &self.client_reads),
+        };
+        if !others.is_empty() {
+            *own_time += took.max(QUICKEST_READ);
+        }
         walk.report_corruption(catalog);
         if self.cursors.len() >= MOST_CURSORS {
             self.cursors.clear();

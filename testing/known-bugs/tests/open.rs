@@ -13,15 +13,10 @@ macro_rules! expected_failures {
 
 expected_failures! { expect_failure:
     fellow_writer_holds_up_a_transaction
-    hot_move_to_slower_disk_never_ends
-    one_broken_link_stops_a_coordinator
-    cut_off_leader_evicts_both_followers
-    broken_link_leaves_transactions_open
     dead_member_outlives_coordinator_changes
     full_disk_stays_full_after_delete
     full_disk_keeps_deleted_tenth
     full_disk_stops_retention_for_an_hour
-    hung_disk_fills_brokers_memory
     one_pattern_freezes_broker
     pattern_stalls_broker
     stored_patterns_stall_every_coordinator
@@ -38,7 +33,5 @@ expected_failures! { expect_failure:
 }
 
 expected_failures! { expect_failure_on_capped_devices:
-    checkpoints_starve_a_repair
-    replaying_consumers_stop_a_repair
     busy_disk_fills_with_expired_records
 }

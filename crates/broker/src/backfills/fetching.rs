@@ -21,6 +21,7 @@ use crate::replicas::Replicas;
 use crate::view::View;
 
 const RETRY_AFTER: Duration = Duration::from_millis(250);
+/// A source that is still reading a chunk says so well within this time.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The backfill of one replica. A method that returns true has made the job ready for its next
@@ -43,6 +44,8 @@ enum Stage {
         node: NodeId,
         request: RangeRequest,
         at: Instant,
+        /// When the source last said that it is still reading, or else `at`.
+        heard_at: Instant,
     },
     /// Waits until the previous chunk is stored. Holds the reply with the next chunk, or `None` if
     /// the next chunk has not been requested yet.
@@ -95,8 +98,8 @@ impl Job {
     pub fn tick(&mut self, view: &View) -> bool {
         match &self.stage {
             Stage::Paused { until } if *until <= view.now() => {}
-            Stage::Asked { node, request, at }
-                if view.now() - *at > REPLY_TIMEOUT || !view.cluster.is_up(*node) =>
+            Stage::Asked { node, request, heard_at, .. }
+                if view.now() - *heard_at > REPLY_TIMEOUT || !view.cluster.is_up(*node) =>
             {
                 self.plan.failed_by(request.source);
             }
@@ -134,7 +137,8 @@ impl Job {
             return Turn::Waiting;
         };
         let partition = &topic.partitions[id.index as usize];
-        let source = self.plan.next_source(self.replica_id, partition, &view.cluster);
+        let source =
+            self.plan.next_source(self.replica_id, partition, &view.cluster, &view.unreachable);
         if source.is_none()
             && let Some(chunk) = self.write_off_gap(view, replicas, range.start)
         {
@@ -184,9 +188,18 @@ impl Job {
         let max_bytes = throttle::chunk_bytes(&caps, paced_bytes);
         rates.meters.spend(&caps, own, max_bytes, now);
         let request = RangeRequest { source: source.id, target, range, max_bytes };
-        self.stage = Stage::Asked { node: source.node, request: request.clone(), at: now };
+        self.stage =
+            Stage::Asked { node: source.node, request: request.clone(), at: now, heard_at: now };
         env.out.send(source.node, Message::RangeRequest(request));
         Turn::ChunkUnderWay
+    }
+
+    pub fn take_delay(&mut self, delayed: &RangeRequest, now: Instant) {
+        if let Stage::Asked { request, heard_at, .. } = &mut self.stage
+            && request == delayed
+        {
+            *heard_at = now;
+        }
     }
 
     pub fn take_reply(

@@ -4,6 +4,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use hawser_format::FeatureLevel;
 use hawser_model::{CompactionMarks, Instant, NodeId};
 use hawser_protocol::peer::Message;
 use hawser_protocol::peer::backfill::{Chunk, Provenance, RangeReply, RangeRequest};
@@ -14,6 +15,7 @@ use slab::Slab;
 use super::pacer::Direction;
 use super::rates::Rates;
 use super::throttle;
+use crate::clock::Every;
 use crate::disks::{Disks, Query};
 use crate::env::Env;
 use crate::outbox::Outbox;
@@ -24,12 +26,15 @@ use crate::waiter::ReplicaTask;
 const READS_AT_ONCE: usize = 8;
 /// A request that has been queued for this long is refused, and its sender tries another replica.
 const LONGEST_QUEUE: Duration = Duration::from_secs(2);
+const REPORT_DELAYS_EVERY: Duration = Duration::from_secs(1);
+const DELAYS_REPORTED_SINCE: FeatureLevel = FeatureLevel::new(3);
 
 #[derive(Default)]
 pub struct Server {
     queue: VecDeque<Asked>,
     /// The requests whose chunks are being read, each with the log's marks from before the read.
     reading: Slab<(Asked, CompactionMarks)>,
+    reporting_delays: Every,
 }
 
 struct Asked {
@@ -42,6 +47,22 @@ struct Asked {
 impl Server {
     pub fn enqueue(&mut self, by: NodeId, request: RangeRequest, since: Instant) {
         self.queue.push_back(Asked { by, request, since });
+    }
+
+    /// Tells those whose chunks are slow to read that they should go on waiting. Otherwise they would
+    /// ask again, and the read would be in vain.
+    pub fn tick(&mut self, env: &mut Env) {
+        let now = env.view.now();
+        if !self.reporting_delays.is_due(REPORT_DELAYS_EVERY, now)
+            || env.view.cluster.feature_level() < DELAYS_REPORTED_SINCE
+        {
+            return;
+        }
+        for (_, (asked, _)) in &self.reading {
+            if now - asked.since >= REPORT_DELAYS_EVERY {
+                env.out.send(asked.by, Message::RangeDelayed(asked.request.clone()));
+            }
+        }
     }
 
     /// Begins as many reads as the limits allow. Returns true if any could not be begun.

@@ -27,6 +27,8 @@ const TIMEOUTS_PER_READ: u32 = 2;
 /// completing writes is given this many timeouts, after which the read must be hung and not merely
 /// slow.
 const TIMEOUTS_PER_READ_WHILE_WRITING: u32 = 10;
+/// A disk with fewer bytes of records than this to fsync is never swamped, however long it takes.
+const HARMLESS_UNSYNCED_BYTES: usize = 32 << 20;
 
 #[derive(Default)]
 pub struct Disk {
@@ -44,6 +46,7 @@ pub struct Disk {
     /// the controller if the disk fails.
     final_commits: Vec<FinalCommit>,
     is_full: bool,
+    is_swamped: bool,
     position: u64,
     total_bytes: u64,
     free_bytes: u64,
@@ -101,6 +104,20 @@ impl Disk {
 
     pub fn is_full(&self) -> bool {
         self.is_full
+    }
+
+    /// Whether so many records have waited so long for the disk that its followers outside the ISR
+    /// must ask for no more. Commits do not wait for those, so nothing else would slow them down.
+    pub fn is_swamped(&self) -> bool {
+        self.is_swamped
+    }
+
+    /// Returns true if the disk has become swamped, or has stopped being so.
+    pub fn review_backlog(&mut self, view: &View) -> bool {
+        let divisor = if self.is_swamped { 2 } else { 1 };
+        let is_swamped = self.writes.unsynced_bytes() > HARMLESS_UNSYNCED_BYTES / divisor as usize
+            && self.writes.backlog(view.now()) > view.config.settings.stall_timeout / divisor;
+        std::mem::replace(&mut self.is_swamped, is_swamped) != is_swamped
     }
 
     /// Whether the disk works and is not stalled. A full disk counts, since it still serves reads.
@@ -237,6 +254,7 @@ impl Disk {
             }
             Completion::Searching => self.reads.note_progress(),
             Completion::Durable { position, .. } => self.position = position,
+            Completion::Prepared => self.health.prepared(),
             Completion::CatchingUp => {
                 let now = env.view.now();
                 self.health.finished(0, self.writes.backlog(now), now);

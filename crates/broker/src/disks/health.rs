@@ -52,6 +52,12 @@ impl Health {
         self.debt = self.debt.saturating_sub(self.allowance + for_bytes);
     }
 
+    /// Records a step toward a group commit. It is work done, but its time is still part of that
+    /// commit's, since followers' lag includes it.
+    pub fn prepared(&mut self) {
+        self.debt = self.debt.saturating_sub(self.allowance);
+    }
+
     /// How long the disk has had writes to fsync without completing anything.
     pub fn silence(&self, backlog: Duration, now: Instant) -> Duration {
         backlog.min(now - self.last_finish)

@@ -24,6 +24,8 @@ pub struct Writes {
     staged: Vec<Change>,
     staged_replicas: Vec<ReplicaId>,
     awaiting_fsync: VecDeque<Write>,
+    /// The bytes of records in `awaiting_fsync`.
+    unsynced_bytes: usize,
     fsync_waits: WaitHistogram,
     is_closed: bool,
     /// The feature level that the disk was last given.
@@ -51,6 +53,10 @@ impl Writes {
 
     fn next_ticket(&self) -> Ticket {
         Ticket(self.last_ticket.0 + 1)
+    }
+
+    pub fn unsynced_bytes(&self) -> usize {
+        self.unsynced_bytes
     }
 
     pub fn are_fsynced(&self) -> bool {
@@ -95,6 +101,7 @@ impl Writes {
         let (ticket, replicas) = (self.next_ticket(), std::mem::take(&mut self.staged_replicas));
         let record_bytes = self.staged.iter().map(record_bytes).sum();
         self.last_ticket = ticket;
+        self.unsynced_bytes += record_bytes;
         self.awaiting_fsync.push_back(Write { ticket, since: now, record_bytes, replicas });
         Some((ticket, std::mem::take(&mut self.staged)))
     }
@@ -114,6 +121,7 @@ impl Writes {
             bytes += write.record_bytes;
             write.replicas.into_iter().for_each(&mut fsynced);
         }
+        self.unsynced_bytes -= bytes;
         bytes
     }
 }

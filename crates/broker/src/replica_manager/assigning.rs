@@ -141,7 +141,10 @@ impl ReplicaManager {
         // messages that were meant for the old role.
         let followed = hosted.replica.following();
         let now = view.clock.cluster_now();
-        hosted.replica.assign(partition, !self.disks.get(hosted.slot).is_full(), now.latest);
+        let disk = self.disks.get(hosted.slot);
+        let is_in_sync = partition.in_sync().any(|replica| replica.id == replica_id);
+        let takes_records = !disk.is_full() && (is_in_sync || !disk.is_swamped());
+        hosted.replica.assign(partition, takes_records, now.latest);
         if let Some((leader, log)) = hosted.replica.as_leader() {
             leader.abort_truncated_transactions(log, now);
         }

@@ -114,6 +114,7 @@ impl ReplicaManager {
             | Completion::ReadPage { .. }
             | Completion::Searching
             | Completion::CatchingUp
+            | Completion::Prepared
             | Completion::Scrubbing(_) => {}
         }
     }

@@ -95,6 +95,8 @@ impl ReplicaManager {
             gaps: reported_gaps(&replica.log),
             producer_state_condition: replica.log.producer_state_condition(),
             reaches_commit_bound: replica.reaches_commit_bound(partition),
+            last_batch: replica.log.batch_ending_at(replica.log.end()),
+            commit_bound: replica.bound_from_leading().or(replica.commit_bound()),
             is_fsynced: replica.log.on_disk().end == replica.log.end(),
         })
     }

@@ -238,6 +238,7 @@ impl Rig {
                 clock,
                 feature_levels: FeatureLevels::SUPPORTED,
                 metadata_copy: None,
+                disks: Vec::new(),
             };
             return FromBroker::Register(Box::new(registration));
         };
@@ -264,6 +265,7 @@ impl Rig {
             final_commits: Vec::new(),
             controller_disk: None,
             passed_over: Vec::new(),
+            unreachable: Vec::new(),
             proposals,
             candidates: Vec::new(),
             replicas: replicas.collect(),

@@ -6,6 +6,7 @@ use hawser_model::metadata::{CommitBound, OffsetSkip, Partition, Replica, Replic
 use hawser_model::{LogPosition, Offset, ReplicaId};
 use hawser_protocol::peer::control::FinalCommit;
 
+use super::links::{blocks_move, is_stranded, unless_stranded};
 use super::{Comparison, Environment, Health, compare, set_leader};
 
 /// What is known of a replica whose disk has just been opened.
@@ -23,10 +24,10 @@ pub enum Reopening {
 
 /// Brings the leader and the ISR into line with the health of the replicas.
 ///
-/// An unhealthy follower leaves the ISR, but stays eligible to lead.
+/// A follower that is unhealthy, or that its leader cannot reach, leaves the ISR, but stays eligible to lead.
 pub fn review(partition: &mut Partition, environment: &impl Environment) {
     match choose_trusted(partition, environment).ok_or_else(|| compare(partition, environment)) {
-        Ok(leader) => set_leader(partition, Some(leader)),
+        Ok(best) => set_leader(partition, unless_stranded(partition, best, environment)),
         Err(Comparison::Winner(winner)) => {
             set_leader(partition, Some(winner.id));
             if !winner.is_proven {
@@ -35,11 +36,13 @@ pub fn review(partition: &mut Partition, environment: &impl Environment) {
         }
         Err(_) => set_leader(partition, None),
     }
+    let leader = partition.leading_replica().map(|leader| leader.node);
     for replica in &mut partition.replicas {
+        let is_reached = leader.is_some_and(|leader| environment.are_linked(leader, replica.node));
         if Some(replica.id) == partition.leader {
             replica.state = ReplicaState::InSync;
         } else if replica.state == ReplicaState::InSync
-            && environment.health(replica) < Health::Healthy
+            && (environment.health(replica) < Health::Healthy || !is_reached)
         {
             replica.state = ReplicaState::Eligible;
         }
@@ -54,7 +57,12 @@ fn choose_trusted(partition: &Partition, environment: &impl Environment) -> Opti
     // Among equal candidates, `min_by_key` takes the first, which is the most preferred.
     let best = partition.replicas.iter().filter(can_lead).min_by_key(|replica| {
         let is_leader = partition.leader == Some(replica.id);
-        let claim = (environment.health(replica), is_leader, replica.state == ReplicaState::InSync);
+        let reach = (
+            !is_stranded(partition, replica, environment),
+            !blocks_move(partition, replica, environment),
+        );
+        let is_in_sync = replica.state == ReplicaState::InSync;
+        let claim = (environment.health(replica), reach, is_leader, is_in_sync);
         (Reverse(claim), environment.leader_count(replica))
     });
     best.map(|replica| replica.id)

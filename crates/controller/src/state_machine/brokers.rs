@@ -9,7 +9,7 @@
 use std::time::Duration;
 
 use hawser_model::metadata::{Broker, BrokerState, Cluster, DiskState, Position};
-use hawser_model::{Instant, Map, NodeId, Nonce};
+use hawser_model::{FeatureLevel, Instant, Map, NodeId, Nonce};
 use hawser_protocol::peer::control::{Heartbeat, Registration};
 
 use super::features::refusal_of;
@@ -68,6 +68,19 @@ impl Sessions {
                     true => Admission::Refused(why),
                     false => Admission::Postponed,
                 };
+            }
+            Some(known)
+                if is_stranger_to(known, registration)
+                    && self.contacts[&id].may_be_running(now, pending.settings().repair_grace) =>
+            {
+                if self.contact(id).note_rival(now, registration.boot) == now {
+                    tracing::warn!(
+                        broker = %id, address = %registration.peer,
+                        "a process with other disks wants the id of a broker that is only silent. \
+                         It gets it after controller.repair_grace, or `hawser remove-broker`"
+                    );
+                }
+                return Admission::Postponed;
             }
             Some(known) if registration.replaces != Some(known.boot) => {
                 return Admission::Challenged(known.boot);
@@ -131,6 +144,7 @@ impl Sessions {
     }
 
     pub fn peer_down(&mut self, pending: &mut PendingImage, id: NodeId) {
+        self.contacts.entry(id).and_modify(Contact::note_end);
         let state = pending.cluster().broker(id).map(|broker| broker.state);
         if let Some(state) = state.filter(|&state| state != BrokerState::Fenced) {
             pending.open_event(EventText::broker_ended(id, state));
@@ -167,6 +181,15 @@ impl Sessions {
     fn contact(&mut self, id: NodeId) -> &mut Contact {
         self.contacts.get_mut(&id).expect("the broker is registered")
     }
+}
+
+/// Whether the process has neither the broker's address nor any of its disks. A build of feature
+/// level 2 does not say which disks it has.
+fn is_stranger_to(known: &Broker, registration: &Registration) -> bool {
+    known.peer != registration.peer
+        && registration.feature_levels.newest >= FeatureLevel::new(3)
+        && !known.disks.is_empty()
+        && !registration.disks.iter().any(|disk| known.disks.contains_key(disk))
 }
 
 fn new_contact(pending: &PendingImage) -> Contact {

@@ -17,14 +17,22 @@ pub fn elect_preferred_leaders(pending: &mut PendingImage) {
     }
     let mut returns = Map::<NodeId, u32>::default();
     let is_due = |&(&id, &since): &(&PartitionId, &_)| {
-        pending.now() - since >= pending.settings().leader_rebalance_delay && {
-            let count = returns.entry(pending.partition(id).replicas[0].node).or_default();
-            *count += 1;
-            *count <= RETURNS_PER_BROKER_PER_PASS
-        }
+        pending.now() - since >= pending.settings().leader_rebalance_delay
+            && !is_preferred_stranded(pending, id)
+            && {
+                let count = returns.entry(pending.partition(id).replicas[0].node).or_default();
+                *count += 1;
+                *count <= RETURNS_PER_BROKER_PER_PASS
+            }
     };
     let due: Vec<_> = pending.displaced().iter().filter(is_due).map(|(&id, _)| id).collect();
     due.into_iter().for_each(|id| elect_preferred(pending, id));
+}
+
+/// Whether broken links would keep the partition under min ISR if its preferred replica led.
+pub fn is_preferred_stranded(pending: &PendingImage, id: PartitionId) -> bool {
+    let partition = pending.partition(id);
+    rules::is_stranded(partition, &rules::target(partition)[0], &pending.view(id))
 }
 
 /// Makes the preferred replica the leader. It must be in the ISR.

@@ -32,6 +32,8 @@ pub struct Contact {
     probation: Duration,
     /// Another process that claims the same id, and since when.
     rival: Option<(Nonce, Instant)>,
+    /// Whether its address has refused a connection since its last heartbeat.
+    has_ended: bool,
 }
 
 impl Contact {
@@ -48,6 +50,7 @@ impl Contact {
             fenced_at: None,
             probation: FIRST_PROBATION,
             rival: None,
+            has_ended: false,
         }
     }
 
@@ -59,6 +62,7 @@ impl Contact {
     }
 
     pub fn hear(&mut self, now: Instant, unanswered_for: Duration) {
+        self.has_ended = false;
         // A broker that was paused has had no answer only because it sent no heartbeat.
         let excused = now - std::mem::replace(&mut self.spoke_at, now) + self.least_timeout / 4;
         if unanswered_for >= excused.max(self.least_timeout / 2) {
@@ -105,9 +109,23 @@ impl Contact {
     /// Whether the registered process has gone on sending heartbeats for a whole timeout since
     /// another process, `boot`, first claimed its id.
     pub fn outlasts_rival(&mut self, now: Instant, boot: Nonce) -> bool {
-        let known = self.rival.filter(|&(rival, _)| rival == boot);
-        let (_, since) = *self.rival.insert(known.unwrap_or((boot, now)));
+        let since = self.note_rival(now, boot);
         self.heard_at - since > self.longest_timeout()
+    }
+
+    /// Returns when the process `boot` first claimed this broker's id.
+    pub fn note_rival(&mut self, now: Instant, boot: Nonce) -> Instant {
+        let known = self.rival.filter(|&(rival, _)| rival == boot);
+        self.rival.insert(known.unwrap_or((boot, now))).1
+    }
+
+    pub fn note_end(&mut self) {
+        self.has_ended = true;
+    }
+
+    /// Whether the process may be only paused or cut off, and has been so for less than `grace`.
+    pub fn may_be_running(&self, now: Instant, grace: Duration) -> bool {
+        !self.has_ended && self.silence(now) < grace
     }
 
     fn usual_gap(&self, now: Instant) -> Duration {

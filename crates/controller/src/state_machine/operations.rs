@@ -17,7 +17,7 @@ use super::disks::Disks;
 use super::drain::{drain, known_places, remove_broker, remove_disk, undrain};
 use super::features::raise_feature_level;
 use super::index::place;
-use super::leadership::elect_preferred;
+use super::leadership::{elect_preferred, is_preferred_stranded};
 use super::mover::{Mover, Queue, cancel_move, plan_of, target_places};
 use super::outcome::{Outcome, reject, remark};
 use super::pending::PendingImage;
@@ -164,6 +164,10 @@ fn prefer(pending: &mut PendingImage, id: PartitionId) -> Outcome<Plan> {
     }
     if preferred.state != ReplicaState::InSync {
         return reject(ErrorCode::PreferredLeaderNotAvailable, format!("{who} is not in sync"));
+    }
+    if is_preferred_stranded(pending, id) {
+        let why = format!("{who} cannot reach enough of the other replicas");
+        return reject(ErrorCode::PreferredLeaderNotAvailable, why);
     }
     elect_preferred(pending, id);
     Ok(remark(format!("{who} takes over")))

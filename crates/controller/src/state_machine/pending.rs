@@ -48,6 +48,8 @@ pub struct PendingImage {
     displaced: BTreeMap<PartitionId, Instant>,
     /// Each disk's total and free space, as last reported.
     spaces: Map<Place, Space>,
+    /// The running brokers that each broker cannot reach, as last reported. No list is empty.
+    unreachable: BTreeMap<NodeId, Vec<NodeId>>,
     confirmed_times: ConfirmedTimes,
 }
 
@@ -85,6 +87,7 @@ impl PendingImage {
             elections: BTreeMap::new(),
             displaced: BTreeMap::new(),
             spaces: Map::default(),
+            unreachable: BTreeMap::new(),
             confirmed_times: ConfirmedTimes::default(),
         };
         for (id, partition) in image.cluster.partitions() {
@@ -262,6 +265,22 @@ impl PendingImage {
 
     pub fn set_space(&mut self, place: Place, space: Space) {
         self.spaces.insert(place, space);
+    }
+
+    /// Takes a broker's word for which others it cannot reach.
+    pub fn set_unreachable(&mut self, broker: NodeId, others: &[NodeId]) {
+        let earlier = match others {
+            [] => self.unreachable.remove(&broker),
+            _ => self.unreachable.insert(broker, others.to_vec()),
+        };
+        if earlier.unwrap_or_default() != others {
+            self.review_broker(broker);
+        }
+    }
+
+    pub fn are_linked(&self, one: NodeId, other: NodeId) -> bool {
+        let misses = |from, to| self.unreachable.get(&from).is_some_and(|it| it.contains(&to));
+        !misses(one, other) && !misses(other, one)
     }
 
     /// See [`Racks::refresh`].
@@ -465,9 +484,25 @@ impl Environment for View<'_> {
     }
 
     fn report(&self, replica: &Replica) -> Option<Report> {
-        let &Candidate { position, committed, complete, is_fsynced, reaches_commit_bound, .. } =
-            self.candidate(replica)?;
-        Some(Report { position, committed, complete, is_fsynced, reaches_commit_bound })
+        let &Candidate {
+            position,
+            committed,
+            complete,
+            is_fsynced,
+            last_batch,
+            commit_bound,
+            reaches_commit_bound,
+            ..
+        } = self.candidate(replica)?;
+        Some(Report {
+            position,
+            committed,
+            complete,
+            is_fsynced,
+            last_batch,
+            commit_bound,
+            reaches_commit_bound,
+        })
     }
 
     fn has_comparison_wait_expired(&self) -> bool {
@@ -479,5 +514,9 @@ impl Environment for View<'_> {
 
     fn leader_count(&self, replica: &Replica) -> u32 {
         self.pending.index.broker(replica.node).leaders
+    }
+
+    fn are_linked(&self, one: NodeId, other: NodeId) -> bool {
+        self.pending.are_linked(one, other)
     }
 }

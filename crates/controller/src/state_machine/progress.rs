@@ -128,10 +128,22 @@ impl ReplicaProgress {
                 && pending.health(place(replica)) == Health::Healthy;
             let starved =
                 || format!("no replica can supply what broker {} still lacks", replica.node);
-            lacks_source.then(starved).or_else(|| self.fault(pending, replica))
+            let fault = lacks_source.then(starved).or_else(|| self.fault(pending, replica));
+            fault.or_else(|| broken_link(pending, partition, replica))
         };
         let target = rules::target(partition);
         let awaited = target.iter().filter(|replica| replica.state != ReplicaState::InSync);
         Some(awaited.map(stall_reason).collect::<Option<Vec<_>>>()?.join("; "))
     }
+}
+
+/// Says so if a running replica and its leader cannot reach each other.
+pub fn broken_link(
+    pending: &PendingImage,
+    partition: &Partition,
+    replica: &Replica,
+) -> Option<String> {
+    let (node, leader) = (replica.node, partition.leading_replica()?.node);
+    (!pending.are_linked(node, leader))
+        .then(|| format!("broker {node} and its leader, broker {leader}, cannot reach each other"))
 }

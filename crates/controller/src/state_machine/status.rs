@@ -15,7 +15,7 @@ use super::mover::{describe_move, staying_brokers, target_places};
 use super::offline::awaited_for_election;
 use super::pending::PendingImage;
 use super::placement::listed_disks;
-use super::progress::ReplicaProgress;
+use super::progress::{ReplicaProgress, broken_link};
 use super::repair::{Repair, RepairAction, places_of};
 use super::spread::is_as_requested;
 use super::unclean::{describe_gaps, gaps_that_no_replica_can_fill, unclean_election_command};
@@ -171,7 +171,8 @@ impl StatusSources<'_> {
     /// What will bring a replica, or its replacement, into sync.
     fn awaited_for_replica(&self, id: PartitionId, replica: &Replica) -> String {
         let Some(fault) = self.progress.fault(self.pending, replica) else {
-            return format!("the replica on broker {} to catch up", replica.node);
+            return broken_link(self.pending, self.pending.partition(id), replica)
+                .unwrap_or_else(|| format!("the replica on broker {} to catch up", replica.node));
         };
         let nowhere = "its replica has nowhere to go; add or undrain a disk or broker";
         match self.repair.action(self.pending, place(replica)) {

@@ -54,6 +54,7 @@ fn registration() -> Registration {
         clock: Default::default(),
         feature_levels: FeatureLevels::SUPPORTED,
         metadata_copy: None,
+        disks: Vec::new(),
     }
 }
 
@@ -113,6 +114,30 @@ fn a_dead_process_cannot_displace_its_successor_by_answering_a_challenge_that_wa
     register(&mut pending, &delayed);
 
     assert_eq!(pending.broker(NodeId::new(1)).boot, fourth.boot);
+}
+
+#[test]
+fn a_process_with_other_disks_takes_a_silent_brokers_id_only_after_the_grace_period() {
+    let (id, peer) = (NodeId::new(1), Address { host: "elsewhere".to_owned(), port: 9093 });
+    let (boot, replaces) = (Nonce::new(2), Some(Nonce::new(1)));
+    let grace = Settings::default().repair_grace;
+    for (disk, silence, has_ended, expected) in [
+        (2, grace / 2, false, Admission::Postponed),
+        (2, grace, false, Admission::Accepted),
+        (2, grace / 2, true, Admission::Accepted),
+        (1, grace / 2, false, Admission::Accepted),
+    ] {
+        let (mut pending, _) = cluster();
+        let mut sessions = Sessions::new(&pending);
+        pending.advance(pending.now() + silence);
+        sessions.fence_timed_out_brokers(&mut pending);
+        if has_ended {
+            sessions.peer_down(&mut pending, id);
+        }
+        let (peer, disks) = (peer.clone(), vec![DiskId::new(disk)]);
+        let second = Registration { boot, replaces, peer, disks, ..registration() };
+        assert_eq!(sessions.register(&mut pending, id, &second), expected);
+    }
 }
 
 const NEXT: FeatureLevel = FeatureLevel::new(FeatureLevel::NEWEST.get() + 1);

@@ -348,6 +348,7 @@ fn a_second_process_cannot_take_the_id_of_a_running_broker() {
         clock: Default::default(),
         feature_levels: hawser_model::FeatureLevels::SUPPORTED,
         metadata_copy: None,
+        disks: Vec::new(),
     });
 
     for _ in 0..3 {

@@ -10,10 +10,11 @@ use std::time::Duration;
 use hawser_model::metadata::{Address, Change, Cluster, Controller, DiskState, Position, Witness};
 use hawser_model::{
     AgeAdjustments, BrokerEpoch, DiskId, FeatureLevels, Instant, Interruption, LeaderEpoch,
-    LogPosition, MetadataLogId, Nonce, Offset, PartitionEpoch, PartitionId, ReplicaId, Timestamp,
+    LogPosition, MetadataLogId, NodeId, Nonce, Offset, PartitionEpoch, PartitionId, ReplicaId,
+    Timestamp,
 };
 
-use super::admin;
+use super::{admin, transaction};
 
 #[derive(Clone, Debug)]
 pub enum FromBroker {
@@ -30,6 +31,12 @@ pub enum FromBroker {
     },
     /// The latest metadata in the broker's memory or on its disks, in answer to [`FromController::RequestMetadata`].
     Metadata(Arc<Cluster>),
+    /// A message for a broker that the sender cannot reach. `witness` is as in [`Self::Ask`].
+    Relay {
+        to: NodeId,
+        message: Box<transaction::Message>,
+        witness: Option<Box<Witness>>,
+    },
 }
 
 #[derive(Clone, Debug)]
@@ -59,6 +66,12 @@ pub enum FromController {
     },
     /// The controllers have lost metadata that this broker still has, and ask it to send all of it.
     RequestMetadata,
+    /// What a broker has sent in a [`FromBroker::Relay`].
+    Relayed {
+        from: NodeId,
+        message: Box<transaction::Message>,
+        metadata_log_id: Option<MetadataLogId>,
+    },
 }
 
 impl FromController {
@@ -68,6 +81,7 @@ impl FromController {
         match self {
             Self::Alive { metadata_log_id, .. }
             | Self::Changes { metadata_log_id, .. }
+            | Self::Relayed { metadata_log_id, .. }
             | Self::Answer { metadata_log_id, .. } => *metadata_log_id,
             Self::Snapshot(cluster) => cluster.metadata_log_id(),
             _ => None,
@@ -99,6 +113,8 @@ pub struct Registration {
     pub feature_levels: FeatureLevels,
     /// The latest copy of the metadata on the broker's disks.
     pub metadata_copy: Option<Witness>,
+    /// The disks that it has opened so far.
+    pub disks: Vec<DiskId>,
 }
 
 /// A reading of a broker's clocks, which asks the controller for the time.
@@ -184,6 +200,8 @@ pub struct Heartbeat {
     /// The partitions that have dropped a replica which this broker keeps, because it has committed
     /// records that their leaders lack.
     pub passed_over: Vec<PartitionId>,
+    /// The running brokers that do not answer this one's pings.
+    pub unreachable: Vec<NodeId>,
     /// A copy of the metadata on one of the `opened_disks`, if the broker's own does not include it.
     pub metadata_copy: Option<Witness>,
     /// The path of the disk on which this node's controller keeps its store, if it has one.
@@ -287,6 +305,10 @@ pub struct Candidate {
     pub reaches_commit_bound: bool,
     /// The replica's disk has all up to `position`.
     pub is_fsynced: bool,
+    /// The epoch and the end of the log's last batch, if those are known.
+    pub last_batch: Option<LogPosition>,
+    /// The last batch that can have been committed, if the replica is a holder that has lost nothing.
+    pub commit_bound: Option<LogPosition>,
 }
 
 pub const MOST_REPORTED_GAPS: usize = 1000;
@@ -335,6 +357,9 @@ hawser_format::schema! {
             5 witness: Option<Box<Witness>> [since 3, ignorable],
         },
         3 Metadata(cluster: Arc<Cluster>),
+        20 Relay {
+            0 to: NodeId, 1 message: Box<transaction::Message>, 2 witness: Option<Box<Witness>>,
+        } [since 3],
     }
     enum FromController {
         0 Standby,
@@ -355,12 +380,17 @@ hawser_format::schema! {
             5 metadata_log_id: Option<MetadataLogId> [since 3, ignorable],
         },
         8 RequestMetadata,
+        20 Relayed {
+            0 from: NodeId, 1 message: Box<transaction::Message>,
+            2 metadata_log_id: Option<MetadataLogId>,
+        } [since 3],
     }
     fixed AskId { boot: Nonce, serial: u64 }
     struct Registration {
         0 boot: Nonce, 1 replaces: Option<Nonce>, 2 rack: Option<String>, 3 kafka: Address,
         4 peer: Address, 5 witness_report: WitnessReport, 6 clock: ClockReading,
         7 feature_levels: FeatureLevels, 8 metadata_copy: Option<Witness> [since 3, ignorable],
+        20 disks: Vec<DiskId> [since 3, ignorable],
     }
     struct ClockReading {
         0 wall: Timestamp, 1 boot: Nonce, 2 taken_at: Instant,
@@ -384,6 +414,7 @@ hawser_format::schema! {
         12 candidates: Vec<Candidate>, 13 replicas: Vec<ReplicaReport>,
         14 metadata_copy: Option<Witness> [since 3, ignorable],
         17 passed_over: Vec<PartitionId> [since 3, ignorable],
+        20 unreachable: Vec<NodeId> [since 3, ignorable],
         30 controller_disk: Option<String> [since 3, ignorable],
     }
     struct OpenedDisk {
@@ -411,6 +442,8 @@ hawser_format::schema! {
         3 position: LogPosition, 4 committed: LogPosition, 5 complete: bool,
         6 gaps: Vec<Range<Offset>>, 7 producer_state_condition: ProducerStateCondition,
         8 reaches_commit_bound: bool [since 3, ignorable], 9 is_fsynced: bool [since 3, ignorable],
+        20 last_batch: Option<LogPosition> [since 3, ignorable],
+        21 commit_bound: Option<LogPosition> [since 3, ignorable],
     }
     enum ProducerStateCondition { 0 Intact, 1 Rebuilding, 2 Rebuilt { 0 hidden_transactions: u64 } }
     struct ReplicaReport {

@@ -75,7 +75,8 @@ pub struct Follow {
     pub epochs: Vec<(LeaderEpoch, Offset)>,
     /// The follower's saved producer state is corrupt, so it can only start again from a snapshot.
     pub needs_snapshot: bool,
-    /// If the follower's disk has no free space, the leader sends it no new records.
+    /// If the follower's disk has no free space, or its queue of writes has no room, the leader sends
+    /// it no new records.
     pub has_free_space: bool,
     /// The follower has lost a page of its archive of producers. It needs a snapshot too, but its log
     /// is compared as usual, since it may still be a holder.

@@ -38,7 +38,7 @@ impl Leader {
         timeout: Duration,
         now: Instant,
     ) -> Option<&Proposal> {
-        self.measure(log, timeout, now);
+        self.measure(log, cluster, timeout, now);
         if self.proposal.is_some() || self.deposed {
             return None;
         }
@@ -46,9 +46,10 @@ impl Leader {
         for peer in &mut self.peers {
             peer.barred_until.take_if(|until| needed || *until <= now);
             let near = timeout / NEAR_SHARE;
-            peer.joining = peer.may_join(cluster)
-                && peer.lag.current(now) < near
+            let is_near = peer.lag.current(now) < near
                 && (peer.is_caught_up(log) || peer.lag.last().is_some_and(|last| last < near));
+            peer.joining =
+                peer.may_join(cluster) && (is_near || peer.holds_commits_at(log).is_some());
         }
         let has_late = self.peers.iter().any(|peer| peer.is_in_sync() && !peer.stays(timeout, now));
         let releases =
@@ -89,12 +90,24 @@ impl Leader {
         log.committed() < log.end() || self.peers.iter().any(|peer| peer.barred_until.is_some())
     }
 
-    fn measure(&mut self, log: &Log, timeout: Duration, now: Instant) {
+    fn measure(&mut self, log: &Log, cluster: &Cluster, timeout: Duration, now: Instant) {
         let own = self.own_durable(log);
         // An electable follower counts as lagging only while records are waiting to be committed.
         let pace = own.filter(|&own| own > log.committed());
         for peer in &mut self.peers {
-            peer.lag.observe(peer.durable(), if peer.is_electable() { pace } else { own }, now);
+            let durable = peer.durable();
+            let lag = peer.lag.observe(durable, if peer.is_electable() { pace } else { own }, now);
+            let is_new = self.confirmed.moving.as_ref().is_some_and(|moving| {
+                let id = &peer.replica.id;
+                moving.target.contains(id) && !moving.original.contains(id)
+            });
+            if is_new && !peer.is_in_sync() && cluster.is_healthy(&peer.replica) {
+                let newcomer = peer.newcomer.get_or_insert_default();
+                lag.inspect(|&lag| newcomer.note_lag(lag, timeout / NEAR_SHARE, timeout));
+                newcomer.review(durable, log.end(), timeout, now);
+            } else {
+                peer.newcomer = None;
+            }
         }
         let mut awaited = self.peers.iter().filter(|peer| peer.is_electable());
         self.stuck = self.proposal.is_some() && awaited.any(|p| p.lag.is_late(2 * timeout, now));

@@ -19,15 +19,22 @@ pub struct Lag {
 }
 
 impl Lag {
-    pub fn observe(&mut self, own: Option<Offset>, leaders: Option<Offset>, now: Instant) {
-        if let Some((_, since)) = self.owed.take_if(|(owed, _)| own >= Some(*owed)) {
-            self.last = Some(now - since);
-        }
+    /// Returns the lag if this has ended a measurement.
+    pub fn observe(
+        &mut self,
+        own: Option<Offset>,
+        leaders: Option<Offset>,
+        now: Instant,
+    ) -> Option<Duration> {
+        let paid = self.owed.take_if(|(owed, _)| own >= Some(*owed));
+        let measured = paid.map(|(_, since)| now - since);
+        self.last = measured.or(self.last);
         if own >= leaders {
             self.owed = None;
         } else if self.owed.is_none() {
             self.owed = leaders.map(|offset| (offset, now));
         }
+        measured
     }
 
     pub fn current(&self, now: Instant) -> Duration {

@@ -119,6 +119,12 @@ impl Subscription {
         self.progress_request == ProgressRequest::Answered
     }
 
+    /// The end of what the follower has or has been sent, unless it needs a snapshot or was refused.
+    pub fn sent(&self) -> Option<Offset> {
+        matches!(self.stage, Stage::Streaming | Stage::Accepting { needs_snapshot: false })
+            .then_some(self.next)
+    }
+
     pub fn is_streaming(&self) -> bool {
         matches!(self.stage, Stage::Streaming)
     }

@@ -65,7 +65,7 @@ fn run_with_hiccups(
     is_hiccup: impl Fn(u32) -> bool,
 ) -> Outcome {
     let (mut now, mut bucket) = (Instant::default(), device);
-    let mut pacer = Pacer::new(now);
+    let (mut pacer, mut share) = (Pacer::new(now), Share::default());
     let (mut commit, mut piece) = (None::<(Transfer, Vec<Instant>)>, None::<Transfer>);
     let (mut arrived, mut arrived_bytes) = (Vec::new(), 0.0);
     let (mut waits, mut background_bytes) = (Vec::new(), 0);
@@ -79,7 +79,8 @@ fn run_with_hiccups(
         }
         let is_running = !is_hiccup(step / (STEPS_PER_S / 1000));
         if let Some(done) = piece.take_if(|it| is_running && it.draw_on(&mut bucket)) {
-            pacer.charge(Cost::of_write(done.bytes), background, done.began_at);
+            pacer.charge(Cost::of_write(done.bytes), done.began_at);
+            share.charge(Cost::of_write(done.bytes), done.began_at);
             background_bytes += done.bytes;
         }
         if let Some((done, writes)) =
@@ -96,7 +97,7 @@ fn run_with_hiccups(
             commit = Some((Transfer::begin((arrived_bytes * share) as u64, now), writes));
             arrived_bytes *= 1.0 - share;
         }
-        if piece.is_none() && now >= pacer.turn_of(background, now) {
+        if piece.is_none() && now >= pacer.turn_of(background, &share, now) {
             piece = Some(Transfer::begin(pacer.piece_bytes(1 << 20), now));
         }
     }
@@ -150,7 +151,7 @@ fn after_a_pause_of_the_device(background_mb_per_s: u64) -> Pacer {
     let (mut now, ms) = (Instant::default(), Duration::from_millis);
     let mut pacer = Pacer::new(now);
     for _ in 0..200 {
-        pacer.charge(Cost::of_write(background_mb_per_s * 10_000), Urgency::Needed, now);
+        pacer.charge(Cost::of_write(background_mb_per_s * 10_000), now);
         pacer.note_commit(now, ms(1), 600_000);
         now = now + ms(10);
     }

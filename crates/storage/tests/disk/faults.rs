@@ -47,7 +47,10 @@ fn a_failed_write_or_fsync_retires_the_disk_and_is_never_retried() {
         rig.append(40..41);
         rig.pass(A_MOMENT);
 
-        assert!(matches!(rig.heard[..], [Completion::Failed { .. }]), "{:?}", rig.heard);
+        let since_failure = match &rig.heard[..] {
+            [Completion::Prepared, rest @ ..] | rest => rest,
+        };
+        assert!(matches!(since_failure, [Completion::Failed { .. }]), "{:?}", rig.heard);
         assert_eq!(rig.memory.operations(), operations);
         assert!(!rig.restart().lossy);
         assert_eq!(rig.read(0..20), Ok(batches(0..20)));

@@ -118,3 +118,19 @@ fn a_search_by_time_finds_the_first_match_in_offset_order() {
         }
     }
 }
+
+#[test]
+fn backfill_gets_half_of_the_time_for_reads_while_clients_want_it_all() {
+    let mut rig = with_misleading_times(".segment");
+    rig.memory.set_time_per_operation(OPERATION);
+    for id in 0..200 {
+        let priority = if id < 100 { Priority::Client } else { Priority::Bulk };
+        let (id, range) = (ReadId(id), offsets(0..1));
+        rig.submit(Command::Read { id, replica_id: REPLICA, range, max_bytes: 1, priority });
+    }
+
+    (0..100).for_each(|_| _ = rig.work(WorkQueue::Reads));
+    let is_bulk = |it: &&Completion| matches!(it, Completion::Read { id: ReadId(100..), .. });
+    let for_backfill = rig.heard.iter().filter(is_bulk).count();
+    assert!((40..=60).contains(&for_backfill), "{for_backfill} of 100 reads");
+}

@@ -271,7 +271,15 @@ fn report(check: &Check, disk: Disk, metadata: &Metadata) -> Report {
     let (position, committed) = (position.unpack(), LogPosition::default());
     let mut bounds = metadata.commit_bounds.into_iter().flatten();
     let reaches_commit_bound = bounds.any(|bound| disk.log.has_record_ending_at(bound));
-    Report { position, committed, complete: true, is_fsynced: true, reaches_commit_bound }
+    Report {
+        position,
+        committed,
+        complete: true,
+        is_fsynced: true,
+        last_batch: None,
+        commit_bound: None,
+        reaches_commit_bound,
+    }
 }
 
 fn final_commit(check: &Check, broker: Broker, replica: ModelReplica) -> FinalCommit {

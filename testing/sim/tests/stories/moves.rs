@@ -1,8 +1,12 @@
 //! Moves end, whatever dies on the way, and cost neither records nor in-sync replicas.
 
+use std::collections::VecDeque;
+
 use hawser_protocol::peer::admin::{Place, Request};
+use hawser_protocol::peer::pull::{Feed, Step};
 use hawser_sim::LongMove;
 use hawser_sim::clients::TopicPlan;
+use hawser_storage::WorkQueue;
 
 use crate::stage::*;
 
@@ -241,6 +245,92 @@ fn a_large_busy_replica_arrives_even_with_a_fifth_of_the_bandwidth_to_spare() {
         assert_eq!((report.fewest_in_sync, report.refused_writes), (3, 0));
         assert!(report.most_under_way_bytes <= 16 * MB);
     }
+}
+
+#[test]
+fn a_move_to_a_broker_that_is_slower_than_the_producers_ends() {
+    const MB: u64 = 1_000_000;
+    let plan = LongMove {
+        history_bytes: 5000 * MB,
+        live_bytes_per_s: 50 * MB,
+        disk_bytes_per_s: 1000 * MB,
+        target_link_bytes_per_s: 40 * MB,
+    };
+    assert_eq!(plan.run().fewest_in_sync, 3);
+}
+
+#[test]
+fn a_move_ends_although_its_new_replica_always_trails() {
+    let (mut sim, scans, _) = three_replicas_in(Setup { brokers: 4, ..Setup::default() });
+    let is_from_d = |packet: &Packet| packet.from == D && is_pull(packet);
+    let (mut on_their_way, mut held) =
+        (VecDeque::from_iter((0..10).map(|_| vec![])), sim.hold(is_from_d));
+    reassign(&mut sim, scans, [A, B, D]);
+
+    // D's progress takes half a second to reach the leader, which is written to all the while.
+    for round in 0..1000 {
+        sim.send(A, &Parcel::plain(scans, &round.to_string()));
+        sim.run_for(millis(50));
+        on_their_way.push_back(sim.take_held(held));
+        on_their_way.pop_front().into_iter().flatten().for_each(|packet| sim.deliver(packet));
+        if sim.partition(scans).moving.is_none() {
+            return sim.audit();
+        }
+        held = sim.hold(is_from_d);
+    }
+    panic!("the new replica never joins the ISR");
+}
+
+#[test]
+fn a_backfill_does_not_ask_again_for_a_chunk_that_is_still_being_read() {
+    let (mut sim, scans, _, _) = ready_to_move();
+    for node in [A, B, C] {
+        let disk = sim.disk_holding(scans, node);
+        sim.drive(disk).pace = Pace::WorkQueueHung(WorkQueue::Reads);
+    }
+    let is_request = |packet: &Packet| matches!(packet.message, Some(Message::RangeRequest(_)));
+    let first = sim.hold(is_request);
+    reassign(&mut sim, scans, [A, B, D]);
+    sim.run_until(|sim| !sim.held(first).is_empty());
+    sim.clear(first);
+
+    // Writes go on, so the source's disk counts as slow and not as hung.
+    let later = sim.hold(is_request);
+    for round in 0..8 {
+        sim.write(&Parcel::plain(scans, &round.to_string()));
+        sim.run_for(seconds(1));
+    }
+    assert!(sim.held(later).is_empty());
+}
+
+#[test]
+fn followers_on_a_hung_disk_stop_asking_for_records() {
+    let mut sim =
+        Sim::with(Setup { disks_per_broker: 1, storage: Default::default(), ..Setup::default() });
+    let partitions = [(); 12].map(|()| sim.create_partition([A, B, C]));
+    let disk = sim.disk_holding(partitions[0], C);
+    sim.drive(disk).pace = Pace::Hung;
+    let write_half_a_megabyte_each = |sim: &mut Sim| {
+        for id in partitions {
+            sim.write(&Parcel::plain(id, &format!("{:?}{}", sim.now(), ".".repeat(500_000))));
+        }
+        sim.run_for(millis(100));
+    };
+    (0..8).for_each(|_| write_half_a_megabyte_each(&mut sim));
+
+    let feeds = sim.hold(|packet| packet.to == C && is_feed(packet));
+    write_half_a_megabyte_each(&mut sim);
+    let has_records = |packet: &Packet| {
+        let Some(Message::Feed(Feed::Items { items, .. })) = &packet.message else { return false };
+        items
+            .iter()
+            .any(|it| matches!(&it.step, Step::Append { batches, .. } if !batches.is_empty()))
+    };
+    assert!(!sim.held(feeds).iter().any(has_records));
+
+    sim.drive(disk).pace = Pace::Normal;
+    sim.clear_all();
+    sim.audit();
 }
 
 #[test]

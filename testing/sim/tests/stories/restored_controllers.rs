@@ -320,7 +320,11 @@ fn a_topic_is_served_again_although_restored_controllers_have_created_another_me
     sim.run_for(seconds(10));
     sim.create_partition([C, D]);
 
+    // A broker that registers before its disks have opened is let in, and only the disks are refused.
+    let unheard = sim.lose(|packet| [A, B].contains(&packet.from));
     start_all(&mut sim);
+    sim.run_for(seconds(1));
+    sim.clear(unheard);
     sim.run_for(seconds(60));
 
     assert_eq!(sim.consume(billing), ["scan"]);

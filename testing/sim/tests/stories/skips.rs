@@ -255,7 +255,12 @@ fn an_unclean_election_aborts_what_is_open_though_its_leader_crashes_and_skips_a
 #[test]
 #[should_panic(expected = "an offset was used twice")]
 fn damage_to_the_last_write_before_a_power_loss_gives_its_offset_to_no_other_record() {
-    let mut sim = Sim::with(never_sorting(Setup::default()));
+    // What the power loss spares of the writes that were not fsynced is a matter of chance.
+    (0..8).for_each(|number| damage_the_last_write(Sim::story_seed() + number));
+}
+
+fn damage_the_last_write(seed: u64) {
+    let mut sim = Sim::with_seed(never_sorting(Setup::default()), seed);
     let scans = sim.create_partition([A]);
     let disk = sim.disk_holding(scans, A);
     sim.write(&Parcel::plain(scans, "kept"));

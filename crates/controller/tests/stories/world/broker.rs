@@ -121,6 +121,7 @@ impl Broker {
                 clock,
                 feature_levels: FeatureLevels::SUPPORTED,
                 metadata_copy: None,
+                disks: self.disks.iter().map(|disk| disk.id).collect(),
             };
             return (to, FromBroker::Register(Box::new(registration)));
         };
@@ -138,6 +139,7 @@ impl Broker {
             final_commits: Vec::new(),
             controller_disk: None,
             passed_over: Vec::new(),
+            unreachable: Vec::new(),
             proposals: Vec::new(),
             candidates: Vec::new(),
             replicas: Vec::new(),
@@ -216,6 +218,8 @@ impl Broker {
                         complete,
                         reaches_commit_bound: false,
                         is_fsynced: true,
+                        last_batch: None,
+                        commit_bound: None,
                     });
                 }
             }

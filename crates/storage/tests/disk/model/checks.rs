@@ -127,6 +127,7 @@ impl World {
             Completion::Full(_) => assert!(self.trouble == Trouble::Full),
             Completion::Failed { reason } => assert!(self.fs.has_died(), "{reason}"),
             Completion::Expired { .. } | Completion::Usage { .. } | Completion::CatchingUp => {}
+            Completion::Prepared => {}
             Completion::Searching | Completion::Scrubbing(_) | Completion::SaveDue { .. } => {}
             Completion::ReadHeaders { id, result } => self.check_headers(id, result),
             Completion::Compacted { .. } => self.compactions -= 1,

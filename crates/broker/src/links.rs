@@ -1,0 +1,106 @@
+//! Finds the running brokers that this one cannot reach, and sends transaction messages around them.
+//!
+//! A broker pings each broker that it replicates with, or has sent a transaction message or a
+//! request for backfill. Its heartbeats name those that do not answer, so that the controller can
+//! choose leaders and ISRs that do without the broken links.
+//!
+//! # Invariant
+//!
+//! A wrong verdict costs a failover or a duplicate message, and never a record. While a link is
+//! broken, each transaction message that is sent over it also goes through the active controller,
+//! which every running broker reaches.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use hawser_format::FeatureLevel;
+use hawser_model::{BrokerEpoch, Instant, NodeId};
+use hawser_protocol::peer::Message;
+use hawser_protocol::peer::control::FromBroker;
+
+use crate::clock::Every;
+use crate::env::Env;
+use crate::event::Effect;
+use crate::view::View;
+
+const PING_INTERVAL: Duration = Duration::from_millis(500);
+/// A broker that is paused or cut off altogether is fenced well before its links count as broken.
+const STALL_TIMEOUTS_UNTIL_BROKEN: u32 = 2;
+const RELAY_SINCE: FeatureLevel = FeatureLevel::new(3);
+
+#[derive(Default)]
+pub struct Links {
+    links: BTreeMap<NodeId, Link>,
+    pinging: Every,
+}
+
+#[derive(Default)]
+struct Link {
+    /// When the oldest unanswered ping was sent, and to which process.
+    unanswered: Option<(Instant, BrokerEpoch)>,
+    is_broken: bool,
+}
+
+impl Links {
+    pub fn unreachable(&self) -> Vec<NodeId> {
+        self.links.iter().filter(|(_, link)| link.is_broken).map(|(&node, _)| node).collect()
+    }
+
+    pub fn take_pong(&mut self, env: &mut Env, from: NodeId) {
+        if self.links.get_mut(&from).is_some_and(|link| std::mem::take(link).is_broken) {
+            tracing::info!(broker = %from, "a broker can be reached again");
+            env.controller.request_heartbeat();
+        }
+    }
+
+    /// `peers` gives the brokers that this one replicates with. `time` is that of the [overload
+    /// detector](crate::overload_detector), since pings queue behind records.
+    pub fn tick(
+        &mut self,
+        env: &mut Env,
+        peers: impl FnOnce(&View) -> BTreeSet<NodeId>,
+        time: Instant,
+    ) {
+        if !self.pinging.is_due(PING_INTERVAL, env.view.now()) {
+            return;
+        }
+        peers(env.view).into_iter().for_each(|node| _ = self.links.entry(node).or_default());
+        let timeout = STALL_TIMEOUTS_UNTIL_BROKEN * env.view.config.settings.stall_timeout;
+        self.links.retain(|&node, link| {
+            let Some(broker) = env.view.cluster.broker(node).filter(|it| it.is_up()) else {
+                return false;
+            };
+            link.unanswered.take_if(|(_, epoch)| *epoch != broker.broker_epoch);
+            let (since, _) = *link.unanswered.get_or_insert((time, broker.broker_epoch));
+            let was_broken = std::mem::replace(&mut link.is_broken, time - since >= timeout);
+            if link.is_broken && !was_broken {
+                tracing::warn!(broker = %node, "a running broker cannot be reached from this one");
+                env.controller.request_heartbeat();
+            }
+            env.out.send(node, Message::Ping);
+            true
+        });
+    }
+
+    /// Notes the links that the step has used, and has the controller pass on the transaction messages
+    /// that met a broken one.
+    pub fn relay(&mut self, env: &mut Env) {
+        let may_relay = env.view.cluster.feature_level() >= RELAY_SINCE;
+        let mut stranded = Vec::new();
+        for effect in env.out.effects() {
+            let Effect::Send { to, message } = effect else { continue };
+            match message {
+                Message::Transaction(message) => {
+                    let is_due = self.links.entry(*to).or_default().is_broken && may_relay;
+                    stranded.extend(is_due.then(|| (*to, Box::new(message.clone()))));
+                }
+                Message::RangeRequest(_) => _ = self.links.entry(*to).or_default(),
+                _ => {}
+            }
+        }
+        for (to, message) in stranded {
+            let witness = env.view.cluster.witness().map(Box::new);
+            env.controller.send(env.view, env.out, FromBroker::Relay { to, message, witness });
+        }
+    }
+}

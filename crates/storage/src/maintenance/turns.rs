@@ -1,0 +1,87 @@
+//! Chooses which of the background tasks that have work goes next.
+//!
+//! # Invariant
+//!
+//! Each task that is needed has a [`Share`] of the device, to which only its own jobs are charged.
+//! The tasks that may go take turns, so none starves another, however much work it has. The one
+//! exception is a task for which writes have stopped, which therefore gets no new work.
+
+use hawser_model::Instant;
+
+use crate::pacer::{Pacer, Share, Urgency};
+
+/// Which tasks the pacer does not hold back.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Pacing {
+    Paced,
+    Unpaced,
+    /// Unpaced, and ahead of the others, since writes are waiting for it.
+    Urgent,
+}
+
+pub struct Turns<Task> {
+    /// The task that has waited longest comes first.
+    queue: Vec<(Task, Share)>,
+}
+
+impl<Task: Copy + PartialEq> Turns<Task> {
+    pub fn new(tasks: impl IntoIterator<Item = Task>) -> Self {
+        Self { queue: tasks.into_iter().map(|task| (task, Share::default())).collect() }
+    }
+
+    /// `need` gives `None` for a task that has no work. The error says when one that has may go.
+    pub fn choose(
+        &self,
+        need: impl Fn(Task) -> Option<(Urgency, Pacing)>,
+        pacer: &mut Pacer,
+        now: Instant,
+    ) -> Result<(Task, Urgency), Option<Instant>> {
+        let ready = self.queue.iter().filter_map(|(task, share)| {
+            let (urgency, pacing) = need(*task)?;
+            let turn = pacer.turn_of(urgency, share, now).max(now);
+            let turn = if pacing == Pacing::Paced { turn } else { now };
+            Some(((turn, pacing != Pacing::Urgent, urgency != Urgency::Needed), *task, urgency))
+        });
+        match ready.min_by_key(|it| it.0) {
+            Some(((turn, ..), task, urgency)) if turn <= now => Ok((task, urgency)),
+            held => Err(held.map(|((turn, ..), ..)| turn)),
+        }
+    }
+
+    /// Sends the task to the back of the queue.
+    pub fn note_turn(&mut self, task: Task) {
+        self.queue.sort_by_key(|(other, _)| *other == task);
+    }
+
+    /// The share of the task that had the last turn.
+    pub fn last_share(&mut self) -> &mut Share {
+        &mut self.queue.last_mut().expect("there are tasks").1
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+    use crate::pacer::Cost;
+
+    #[test]
+    fn late_checkpoints_without_end_leave_every_other_needed_task_its_share() {
+        let mut now = Instant::default();
+        let (mut pacer, mut turns) = (Pacer::saturated(now), Turns::new([0, 1, 2]));
+        let need =
+            |task: usize| Some((Urgency::Needed, [Pacing::Unpaced, Pacing::Paced][task.min(1)]));
+        let mut megabytes = [0; 3];
+        for _ in 0..1000 {
+            let (task, _) = turns.choose(need, &mut pacer, now).unwrap();
+            let cost = Cost::of_read(1_000_000);
+            turns.note_turn(task);
+            pacer.charge(cost, now);
+            turns.last_share().charge(cost, now);
+            megabytes[task] += 1;
+            now = now + Duration::from_millis(10);
+        }
+        assert!(megabytes.iter().all(|&in_ten_seconds| in_ten_seconds >= 120), "{megabytes:?}");
+    }
+}

@@ -1,0 +1,128 @@
+//! Links between running brokers break for good. Wherever two replicas reach each other, work goes on.
+
+use hawser_model::metadata::Topic;
+use hawser_protocol::batch::Outcome::Commit;
+use hawser_protocol::peer::transaction::Protocol;
+
+use crate::groups::{commit_offset, coordinate, setup};
+use crate::stage::*;
+use crate::transactions::truck;
+
+fn cut(sim: &mut Sim, one: NodeId, other: NodeId) {
+    let is_between_brokers = |message: &Message| message.channel() != Channel::Control;
+    sim.lose(move |packet| {
+        [(one, other), (other, one)].contains(&(packet.from, packet.to))
+            && packet.message.as_ref().is_some_and(is_between_brokers)
+    });
+}
+
+fn mend_and_audit(mut sim: Sim) {
+    sim.clear_all();
+    sim.audit();
+}
+
+#[test]
+fn a_leader_that_loses_one_link_after_the_other_is_replaced() {
+    let (mut sim, scans, mut truck) = three_replicas();
+    cut(&mut sim, A, B);
+    sim.write(&truck.pack("on A and C"));
+    cut(&mut sim, A, C);
+
+    assert_eq!(sim.write(&truck.pack("on B and C")), 1);
+    assert_eq!(sim.leader(scans), Some(C));
+    let awaited = status(&mut sim, B).under_replicated.remove(0).waiting_for;
+    assert_eq!(awaited, ["broker 1 and its leader, broker 3, cannot reach each other"]);
+    mend_and_audit(sim);
+}
+
+#[test]
+fn a_cut_off_leader_gives_way_to_followers_that_have_crashed_and_lack_nothing() {
+    let (mut sim, scans, mut truck) = three_replicas();
+    sim.write(&truck.pack("kept"));
+    for node in [B, C] {
+        cut(&mut sim, A, node);
+        sim.kill(node, Crash);
+    }
+    start_all(&mut sim);
+
+    assert_eq!(sim.write(&truck.pack("next")), 1);
+    assert_eq!(sim.consume(scans), ["kept", "next"]);
+    mend_and_audit(sim);
+}
+
+#[test]
+fn a_cut_off_leader_does_not_give_way_to_followers_whose_disks_went_back() {
+    let (mut sim, scans, mut truck) = three_replicas();
+    let disks = [B, C].map(|node| sim.disk_holding(scans, node));
+    let images = disks.map(|disk| sim.back_up(disk));
+    sim.write(&truck.pack("kept"));
+    for (place, node) in [B, C].into_iter().enumerate() {
+        cut(&mut sim, A, node);
+        sim.kill(node, Crash);
+        sim.restore_image(disks[place], &images[place]);
+    }
+    start_all(&mut sim);
+    sim.run_for(seconds(10));
+
+    let epoch = sim.partition(scans).epoch;
+    sim.run_for(seconds(10));
+    assert_eq!((sim.leader(scans), sim.partition(scans).epoch), (Some(A), epoch));
+    assert_eq!(sim.consume(scans), ["kept"]);
+    mend_and_audit(sim);
+}
+
+#[test]
+fn leadership_comes_to_rest_when_no_broker_reaches_another() {
+    let (mut sim, scans, _) = three_replicas();
+    [(A, B), (A, C), (B, C)].into_iter().for_each(|(one, other)| cut(&mut sim, one, other));
+    sim.run_for(seconds(10));
+
+    let version = sim.partition(scans).version;
+    sim.run_for(seconds(30));
+    assert_eq!(sim.partition(scans).version, version);
+    mend_and_audit(sim);
+}
+
+#[test]
+fn a_coordinator_loads_without_a_follower_that_it_cannot_reach() {
+    let (mut sim, scans, _) = three_replicas_in(setup());
+    let offsets = coordinate(&mut sim, Topic::GROUPS);
+    let [old, one, other] = brokers_of(&sim, offsets)[..] else { panic!("three replicas") };
+    cut(&mut sim, one, other);
+    sim.stop(old);
+    sim.run_until(|sim| !sim.is_running(old));
+    sim.start(old);
+    sim.run_for(seconds(10));
+
+    let coordinator = sim.leader(offsets).unwrap();
+    assert_eq!(commit_offset(&mut sim, coordinator, scans, 7), Ok(()));
+    mend_and_audit(sim);
+}
+
+#[test]
+fn transactions_end_and_begin_although_their_coordinator_cannot_reach_the_leader() {
+    let (mut sim, mut truck) = truck(Protocol::V2);
+    truck.write(&mut sim, "before").unwrap();
+    let [coordinator, leader] = [truck.log, truck.scans].map(|id| sim.leader(id).unwrap());
+    cut(&mut sim, coordinator, leader);
+    _ = truck.end(&mut sim, Commit);
+    sim.run_for(seconds(10));
+    assert_eq!(truck.bounds(&mut sim), [2, 2]);
+
+    assert_eq!(truck.write(&mut sim, "after"), Ok(2));
+    assert_eq!(truck.end(&mut sim, Commit), Ok(()));
+    assert_eq!(truck.bounds(&mut sim), [4, 4]);
+    mend_and_audit(sim);
+}
+
+#[test]
+fn a_move_ends_although_the_leader_cannot_reach_the_new_replica() {
+    let (mut sim, scans, mut truck) = three_replicas_in(short_memory(4));
+    write_history(&mut sim, &mut truck, 10);
+    cut(&mut sim, A, D);
+    reassign(&mut sim, scans, [A, B, D]);
+
+    sim.run_until(|sim| brokers_of(sim, scans) == [A, B, D]);
+    assert_eq!(sim.write(&truck.pack("moved")), 10);
+    mend_and_audit(sim);
+}
