@@ -184,3 +184,4 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [One user can fill a coordinator, and lock others out of their groups](one-user-fills-a-coordinator.md)
 - [A regular expression stops a broker for seconds, and stored ones stall each coordinator in turn](patterns-stall-a-broker.md)
 - [Each skip of offsets makes later backfills of its partition slower](skips-slow-later-backfills.md)
+- [A link that drops many packets gets a running broker fenced](lossy-link-fences-a-broker.md)

@@ -12,6 +12,7 @@ macro_rules! expected_failures {
 }
 
 expected_failures! { expect_failure:
+    lossy_link_fences_a_broker
     fellow_writer_holds_up_a_transaction
     dead_member_outlives_coordinator_changes
     full_disk_stays_full_after_delete

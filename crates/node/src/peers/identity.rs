@@ -110,7 +110,7 @@ impl Peers {
     }
 
     async fn probe(&self, node: NodeId, address: &Address) -> Result<Hello> {
-        let (mut stream, level) = self.dial(node, Channel::Control, address, PROBE_TIMEOUT).await?;
+        let (mut stream, level) = self.dial(node, address, PROBE_TIMEOUT).await?;
         let probe = Hello { is_probe: true, ..self.hello(node, Channel::Control) };
         say(&mut stream, &probe, level).await?;
         read_hello(&mut stream, &mut BytesMut::new()).await.context("no answer")

@@ -100,7 +100,7 @@ impl Link {
     async fn connect(&mut self) -> io::Result<(Box<dyn Stream>, FeatureLevel)> {
         let address = self.address.borrow_and_update().clone();
         let limit_ms = CONNECT_TIMEOUTS_MS[self.failures % CONNECT_TIMEOUTS_MS.len()];
-        self.peers.dial(self.to, self.channel, &address, Duration::from_millis(limit_ms)).await
+        self.peers.dial(self.to, &address, Duration::from_millis(limit_ms)).await
     }
 
     fn note_unreachable(&mut self, error: &io::Error) {
@@ -163,24 +163,12 @@ impl Link {
     }
 }
 
-/// Helps a connection's heartbeats across a link that records saturate. A lost packet is sent again
-/// at even intervals, where doubling them would let three losses outlast a broker's session. Queues
-/// that honour the type of service also let these packets overtake. A kernel may lack either option.
-fn hasten(stream: &TcpStream) {
-    const LOW_DELAY: u32 = 0x10;
-    let socket = SockRef::from(stream);
-    _ = socket.set_tcp_thin_linear_timeouts(true);
-    _ = socket.set_tos_v4(LOW_DELAY);
-    _ = socket.set_tclass_v6(LOW_DELAY);
-}
-
 impl Peers {
     /// Connects within `limit`, exchanges whatever proofs the configuration asks for, and agrees
     /// on a feature level.
     pub(super) async fn dial(
         &self,
         to: NodeId,
-        channel: Channel,
         Address { host, port }: &Address,
         limit: Duration,
     ) -> io::Result<(Box<dyn Stream>, FeatureLevel)> {
@@ -194,9 +182,6 @@ impl Peers {
         }
         stream.set_nodelay(true)?;
         SockRef::from(&stream).set_tcp_user_timeout(Some(SILENCE_TIMEOUT))?;
-        if channel == Channel::Control {
-            hasten(&stream);
-        }
         let stream = Socket::new(stream);
         let mut stream: Box<dyn Stream> = match &self.tls {
             Some(tls) => Box::new(tls.connect_to_peer(host, stream).await?),
@@ -221,18 +206,5 @@ impl Peers {
             }
         });
         found.await.map_err(io::Error::other)?
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[tokio::test]
-    async fn a_lost_heartbeat_is_sent_again_without_backing_off() {
-        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let stream = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
-        hasten(&stream);
-        assert!(SockRef::from(&stream).tcp_thin_linear_timeouts().unwrap());
     }
 }

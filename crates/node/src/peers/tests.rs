@@ -210,8 +210,7 @@ async fn a_peer_with_no_feature_level_in_common_is_sent_nothing_and_both_ranges_
         stream.write_all(&greeting.encode()).await.unwrap();
         tokio::io::copy(&mut stream, &mut tokio::io::sink()).await.unwrap()
     };
-    let (dialled, received) =
-        tokio::join!(a.peers.dial(B, Channel::Control, &address, TEST_TIMEOUT), later_build);
+    let (dialled, received) = tokio::join!(a.peers.dial(B, &address, TEST_TIMEOUT), later_build);
     let error = dialled.err().unwrap().to_string();
     let ours = FeatureLevels::SUPPORTED;
     assert!(
