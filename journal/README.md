@@ -54,6 +54,7 @@ rot for corruption, round for group commit, and ledger for producer state.
 
 - [Coordinators run ahead of their logs](coordinators.md)
 - [The coordinators write Kafka's records](coordinator-records.md)
+- [How much a coordinator does in one step](coordinator-workload.md)
 - [How long a group waits when its coordinator dies](coordinator-failover.md)
 - [Markers that may be late, lost or repeated](transaction-markers.md)
 - [Telling a late request from the next transaction's](late-requests.md)

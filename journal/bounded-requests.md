@@ -33,7 +33,7 @@ waited, and the controller queued the image again every 2.4 s. One large message
 
 **Patterns are compiled to DFAs.** The library that was used before takes time in proportion to the pattern for each byte of each
 name. A budget for that worst case would have refused ordinary patterns on large clusters. Now matching takes one step for each
-byte, and compiling is bounded: `scans.*` took 0.2 ms, and the worst of nine hostile patterns 16 ms.
+byte, and compiling is bounded by counting its steps. A limit on the DFA's size [did not bound its time](bugs/patterns-stall-a-broker.md).
 
 ## Measured
 

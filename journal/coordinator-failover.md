@@ -38,5 +38,4 @@ is held until the metadata says so, and is then answered with the successor. Jav
 - **A silent coordinator** is replaced in 1.1 to 1.3 s, and groups that commit in the background read on without a pause. But a client that waits for its
   commit learns nothing from a paused process: librdkafka's consumer-protocol member took 5.5 to 5.7 s, and the others were still waiting when the pause
   ended after 10 s. Only their own request timeouts can end that wait.
-- **Every new coordinator starts the members' sessions again.** So a dead member is not removed, and its partitions are not read, for as long as coordinators
-  change more often than its session timeout. This is from reading the code, and was not measured.
+- **Every new coordinator starts the members' sessions again,** less the time for which its predecessors [have waited in vain](bugs/dead-member-outlives-coordinator-changes.md).

@@ -93,16 +93,19 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A partition stayed without a leader if its move was called off during a comparison](called-off-move-leaves-no-leader.md)
 - [`hawser node --check` passed a node that could not start](check-passed-a-node-that-could-not-start.md)
 - [On a saturated disk, checkpoints starved repairs and moves](checkpoints-starve-a-repair.md)
+- [Client ids escaped a coordinator's memory budget](client-ids-escape-the-budget.md)
 - [Two batches with one fingerprint crashed every broker](colliding-retry-kills-brokers.md)
 - [A replica that had every record was not elected](complete-replica-not-elected.md)
 - [A librdkafka consumer read nothing if its coordinator moved just after an assignment](consumer-stalls-when-coordinator-moves.md)
 - [Repeated changes of large configs grew a controller by gigabytes](config-changes-fill-controller.md)
 - [Consumers that replayed history almost stopped a repair](consumers-starve-a-repair.md)
 - [`hawser controller add` with a broker's id cut that broker off, even after it was called off](controller-with-a-brokers-id.md)
+- [One heartbeat converted a classic group into gigabytes](converting-a-group-takes-gigabytes.md)
 - [A copy of a disk displaced the original, and a mistyped path became a disk](copy-of-a-disk-displaced-it.md)
 - [A leader that lost its links evicted both followers, and refused writes](cut-off-leader-evicts-its-followers.md)
 - [A controller that the brokers could not reach took over, and stayed](cut-off-standby-stays.md)
 - [A broker's restart or death could hang librdkafka's transactions and consumers](dead-broker-leaves-metadata-at-once.md)
+- [A dead group member stayed while coordinators kept changing](dead-member-outlives-coordinator-changes.md)
 - [Many large DescribeConfigs held up all writes](describing-configs-holds-up-writes.md)
 - [A journal file of size zero crashed its broker at every start](empty-journal-file-crashed-the-broker.md)
 - [A client that feigned a saturated link kept new producers out](feigned-jam.md)
@@ -110,20 +113,26 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [After a salvage a leader ignored one broker for good](follower-with-a-lower-epoch-is-ignored.md)
 - [A full file system stopped a controller whose metadata grew, or that could not overwrite in place](full-copy-on-write-controller.md)
 - [A test of the benchmark failed now and then in a figure's last digit](generators-disagree-in-the-last-digit.md)
+- [Long group ids made one scrape of `/metrics` take hundreds of megabytes](group-names-blow-up-metrics.md)
+- [A large static group that restarted exhausted its coordinator](group-records-without-back-pressure.md)
 - [One controller with a hung disk kept the other two from electing a leader](hung-controller-blocks-elections.md)
 - [A hung disk filled its broker's memory](hung-disk-fills-memory.md)
+- [A nearly empty coordinator refused everybody as full](idle-coordinator-says-it-is-full.md)
 - [A client could create an internal topic beyond the limits, which nobody could delete](internal-topic-escapes-the-limits.md)
 - [KafkaJS's commit failed if its coordinator left a broker and returned to it](kafkajs-commit-fails-when-coordinator-returns.md)
 - [KafkaJS was refused for good after one failed send](kafkajs-refused-for-good.md)
 - [A large batch was never delivered in a busy fetch session](large-batch-starves-in-session.md)
 - [A record that its topic allowed got no answer if it was over `clients.max_request_bytes`](large-record-is-never-answered.md)
 - [A marker that had outlived an unclean election could be lost from the leader alone](marker-lost-from-one-replica.md)
+- [Many wide transactions that timed out together exhausted the brokers](markers-without-a-window.md)
 - [A shortage of memory for two seconds failed sound disks for good](memory-shortage-failed-disks-for-good.md)
 - [Raised limits let the metadata outgrow one message](metadata-outgrows-a-message.md)
 - [A move to a disk that was slower than the partition's writes never ended](move-to-slower-disk-never-ends.md)
 - [One AlterReplicaLogDirs hung the controllers for minutes](moves-between-disks-hang-the-controllers.md)
 - [A new cluster served clients before it could spare a controller](new-cluster-cannot-spare-a-controller.md)
 - [No alert fired when the whole cluster was down](no-alert-for-a-dead-cluster.md)
+- [One user could fill a coordinator, and lock others out of their groups](one-user-fills-a-coordinator.md)
+- [A regular expression stopped a broker for seconds, and stored ones stalled each coordinator in turn](patterns-stall-a-broker.md)
 - [After a pause, a broker answered no Metadata for twice as long](pause-silences-metadata.md)
 - [A plain power loss during a move made offsets leap](plain-crash-during-a-move-skips-offsets.md)
 - [One client filled every broker's memory with producers](producers-fill-memory.md)
@@ -168,20 +177,11 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [After a skip that lost records, a transaction can take the next one's outcome](skipped-marker-joins-two-transactions.md)
 - [A user of the same topic can hold up another's transaction until it times out](fellow-writer-holds-up-a-transaction.md)
 - [A saturated disk fills with expired records](busy-disk-fills-with-expired-records.md)
-- [Client ids escape a coordinator's memory budget](client-ids-escape-the-budget.md)
-- [One heartbeat converts a classic group into gigabytes](converting-a-group-takes-gigabytes.md)
-- [A dead group member stays while coordinators keep changing](dead-member-outlives-coordinator-changes.md)
 - [Two histories of the metadata that both changed topics cannot be joined](diverged-metadata.md)
 - [Emptied controllers found a second cluster if an emptied broker reaches them first](empty-broker-founds-a-second-cluster.md)
 - [A full disk puts retention off by an hour](full-disk-delays-retention.md)
 - [Deleting a topic does not free a disk that has no space left at all](full-disk-has-no-room-to-sort.md)
 - [A full disk keeps deleted records that are under an eighth of its journal](full-disk-keeps-small-deletions.md)
-- [Long group ids make one scrape of `/metrics` take hundreds of megabytes](group-names-blow-up-metrics.md)
-- [A large static group that restarts exhausts its coordinator](group-records-without-back-pressure.md)
-- [A nearly empty coordinator refuses everybody as full](idle-coordinator-says-it-is-full.md)
 - [Millions of segments stall a healthy disk at every checkpoint](many-segments-stall-a-disk.md)
-- [Many wide transactions that time out together exhaust the brokers](markers-without-a-window.md)
-- [One user can fill a coordinator, and lock others out of their groups](one-user-fills-a-coordinator.md)
-- [A regular expression stops a broker for seconds, and stored ones stall each coordinator in turn](patterns-stall-a-broker.md)
 - [Each skip of offsets makes later backfills of its partition slower](skips-slow-later-backfills.md)
 - [A link that drops many packets gets a running broker fenced](lossy-link-fences-a-broker.md)

@@ -1,11 +1,13 @@
-# Client ids escape a coordinator's memory budget
+# Client ids escaped a coordinator's memory budget
 
-Open. A crash. The review's coordinators 9.
+Fixed. A crash. The review's coordinators 9.
 
-**How it showed.** On real processes, as the top of its script describes.
+**How it showed.** Members joined under a short client id and then sent a long one. The group held 122 MiB, where 64 is the limit.
 
-**Cause.** A later heartbeat is charged only for its subscription.
+**Cause.** A later heartbeat was charged only for its subscription.
 
-**Fix.** None has been tried yet.
+**Fix.** Every request is charged for what its member would grow by.
 
-**Tests.** [`client_ids_escape_the_memory_budget`](../../testing/known-bugs/scripts/client_ids_escape_the_memory_budget.py) is expected to fail.
+**Cost.** None.
+
+**Tests.** `a_later_heartbeat_is_charged_for_its_client_id`. Seen to fail with the fix switched off. The review's scripts for this bug, which failed before, pass.

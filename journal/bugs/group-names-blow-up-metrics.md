@@ -1,11 +1,13 @@
-# Long group ids make one scrape of `/metrics` take hundreds of megabytes
+# Long group ids made one scrape of `/metrics` take hundreds of megabytes
 
-Open. A crash. The review's shell 10.
+Fixed. A crash. The review's shell 10.
 
-**How it showed.** On real processes, as the top of its script describes.
+**How it showed.** 800 groups with ids of 32,000 control characters made a scrape of 717 MB.
 
-**Cause.** Each series has the whole id, escaped.
+**Cause.** Each series had the whole id, escaped, and nothing bounded their number.
 
-**Fix.** None has been tried yet.
+**Fix.** An id of over 255 bytes is cut, and ends in a hash. The groups' series take at most 48 MiB. The largest groups are left out first, and `hawser_groups_left_out` counts them.
 
-**Tests.** [`group_names_blow_up_metrics`](../../testing/known-bugs/scripts/group_names_blow_up_metrics.py) is expected to fail.
+**Cost.** A broker with more than about 60,000 groups does not show the lag of all.
+
+**Tests.** `long_ids_are_shortened_and_stay_distinct` and `a_flood_of_groups_neither_swells_a_scrape_nor_hides_an_ordinary_group`. They were not run without the fix. The review's script, which failed before, passes.

@@ -1,11 +1,14 @@
-# A nearly empty coordinator refuses everybody as full
+# A nearly empty coordinator refused everybody as full
 
-Open. A stall. The review's coordinators 5.
+Fixed. A stall. The review's coordinators 5.
 
-**How it showed.** On real processes, as the top of its script describes.
+**How it showed.** One member repeated its SyncGroup, with assignments that were ignored. Other groups could then neither join nor commit.
 
-**Cause.** Each request's bytes are added to its group's account, whether or not they are kept.
+**Cause.** Each request's bytes were added to its group's account, whether or not they were kept. A transactional commit was charged in full.
 
-**Fix.** None has been tried yet.
+**Fix.** A request is charged only for what its group would grow by, and a group is measured again before its account can be an eighth too high. The first open transaction that moves an offset is charged only for
+the growth of its metadata.
 
-**Tests.** [`idle_coordinator_says_it_is_full`](../../testing/known-bugs/scripts/idle_coordinator_says_it_is_full.py) is expected to fail.
+**Cost.** While transactions are open, offsets can take twice what the budget admits.
+
+**Tests.** `requests_that_leave_nothing_behind_take_no_memory` and `a_transaction_can_move_an_offset_however_full_its_coordinator_is`. Seen to fail with the fix switched off. The review's scripts for this bug, which failed before, pass.

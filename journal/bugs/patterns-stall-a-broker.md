@@ -1,11 +1,15 @@
-# A regular expression stops a broker for seconds, and stored ones stall each coordinator in turn
+# A regular expression stopped a broker for seconds, and stored ones stalled each coordinator in turn
 
-Open. A stall. The review's shell 2 and coordinators 1.
+Fixed. A stall. The review's shell 2 and coordinators 1.
 
-**How it showed.** On real processes, as the top of its script describes.
+**How it showed.** One ListTransactions with a pattern of 530 bytes took 5 s of a broker's thread. Patterns that groups had stored stalled each new coordinator until it was fenced, with no client there.
 
-**Cause.** The limits on a pattern bound its automaton's size, and not the time to build it. That happens on the broker's thread, before any right is checked.
+**Cause.** The limits bounded a pattern's automaton, and not the time to build it. Every heartbeat with a pattern, and every change of topics, built it again. All groups whose timers were due were handled in one step.
 
-**Fix.** None has been tried yet.
+**Fix.** The DFA is built by our own subset construction, which counts its steps and gives up after about 30 ms' worth. A group keeps its compiled patterns, and is charged for them.
+Compiling, matching, assigning and timers all count toward the [coordinators' workload](../coordinator-workload.md) for one step, and what does not fit waits for the next.
 
-**Tests.** [`one_pattern_freezes_broker`](../../testing/known-bugs/scripts/one_pattern_freezes_broker.py) and [`pattern_stalls_broker`](../../testing/known-bugs/scripts/pattern_stalls_broker.py) and [`stored_patterns_stall_every_coordinator`](../../testing/known-bugs/scripts/stored_patterns_stall_every_coordinator.py) are expected to fail.
+**Cost.** The flag `u` is refused. A stored pattern that is now too complex matches nothing, and the log says so; its member's next full heartbeat is refused. A complex pattern is answered
+`COORDINATOR_LOAD_IN_PROGRESS` while the step is full.
+
+**Tests.** `compiling_takes_a_bounded_number_of_steps_or_is_refused` and `stored_patterns_are_compiled_a_few_in_each_step_and_then_kept`. Seen to fail with the fix switched off. The review's scripts for this bug, which failed before, pass.

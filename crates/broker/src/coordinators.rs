@@ -16,9 +16,10 @@ mod pings;
 mod replay;
 mod shard;
 mod topics;
+mod workloads;
 
 use hawser_coordinator::transactions::{Call, Source};
-use hawser_coordinator::{Context, Groups, Reply, Ticket, Transactions};
+use hawser_coordinator::{Context, Groups, Name, Reply, Ticket, Transactions, Workload};
 use hawser_model::{NodeId, PartitionId, ProducerId};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::transaction::{AddPartitions, Marker, Message, Protocol};
@@ -44,6 +45,7 @@ use shard::{Host, Shards};
 pub use topics::{
     Kind, check_size_if_internal, coordinating_partition, coordinator_of, partitions_led,
 };
+use workloads::StepWork;
 
 pub struct Coordinators {
     shards: AllShards,
@@ -55,6 +57,7 @@ pub struct Coordinators {
     callers: Callers,
     orphans: Orphans,
     pings: Pings,
+    work: StepWork,
     needs_review: bool,
     last_ticket: u64,
 }
@@ -97,6 +100,7 @@ impl Coordinators {
             callers: Callers::default(),
             orphans,
             pings,
+            work: StepWork::default(),
             needs_review: false,
             last_ticket: 0,
         }
@@ -127,6 +131,14 @@ impl Coordinators {
     /// See [`Pings::end`].
     pub fn end_ping(&mut self, out: &mut Outbox, node: NodeId) {
         self.pings.end(out, node);
+    }
+
+    /// Does work for a request that is for no one shard.
+    pub fn work<T>(&mut self, env: &Env, act: impl FnOnce(&mut Workload) -> T) -> T {
+        let mut workload = self.work.begin(env.view.now(), false, 0);
+        let result = act(&mut workload);
+        self.work.end(workload);
+        result
     }
 
     /// Runs `act` on the shard of one partition. Unless that fails, `caller` waits for
@@ -185,7 +197,7 @@ impl Coordinators {
         &mut self,
         env: &mut Env,
         replicas: &mut ReplicaManager,
-        id: &str,
+        (id, user): (&str, Option<Name>),
         (mut source, call): (Option<Source>, Call),
         waiter: Waiter,
     ) {
@@ -199,6 +211,7 @@ impl Coordinators {
             }
         }
         self.call_deferred(env, replicas, id, waiter, |it: &mut Transactions, context, ticket| {
+            context.user = user;
             it.call(context, id, ticket, source, call);
         });
     }
@@ -254,7 +267,13 @@ impl Coordinators {
                     Protocol::V2 => Call::Add { producer, partitions },
                 };
                 let task = CoordinatorTask::AnswerAdd { to: from, id };
-                self.call_transactions(env, replicas, &transactional_id, (None, call), task.into());
+                self.call_transactions(
+                    env,
+                    replicas,
+                    (&transactional_id, None),
+                    (None, call),
+                    task.into(),
+                );
             }
             Message::PartitionsAdded(id, result) => {
                 self.partition_adds.take_answer(env, id, result)
@@ -345,7 +364,7 @@ impl Coordinators {
     }
 
     fn split<'a>(&'a mut self, replicas: &'a mut ReplicaManager) -> (&'a mut AllShards, Host<'a>) {
-        let Self { shards, outputs, producer_ids, .. } = self;
-        (shards, Host { replicas, outputs, producer_ids })
+        let Self { shards, outputs, producer_ids, work, .. } = self;
+        (shards, Host { replicas, outputs, producer_ids, work })
     }
 }

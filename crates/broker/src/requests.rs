@@ -13,6 +13,7 @@ mod fetch;
 mod find_coordinator;
 mod group_admin;
 mod list_offsets;
+mod listing;
 mod membership;
 mod metadata;
 mod offset_commit;
@@ -138,6 +139,7 @@ impl Requests {
             OffsetCommit(it) => it.resume(cx, outcome).map(OffsetCommit),
             OffsetFetch(it) => it.resume(cx, place, outcome).map(OffsetFetch),
             Transaction(it) => it.resume(cx, outcome).map(Transaction),
+            Listing(it) => it.resume(cx, outcome).map(Listing),
             DeleteRecords(it) => it.resume(cx, place, outcome).map(DeleteRecords),
             Admin(it) => it.resume(cx, place, outcome).map(Admin),
             Held(mut response) => {
@@ -236,7 +238,7 @@ fn handle(
         }
         OffsetFetch(it) => offset_fetch::handle(cx, &rights, version, it).map(Waiting::OffsetFetch),
         OffsetDelete(it) => respond(group_admin::delete_offsets(cx, &rights, it)),
-        ListGroups(it) => respond(group_admin::list(cx, &rights, it)),
+        ListGroups(it) => listing::groups(cx, rights, it).map(Waiting::Listing),
         DescribeGroups(it) => respond(group_admin::describe(cx, &rights, version, it)),
         ConsumerGroupDescribe(it) => respond(group_admin::describe_consumers(cx, &rights, it)),
         DeleteGroups(it) => respond(group_admin::delete(cx, &rights, it)),
@@ -253,7 +255,7 @@ fn handle(
             .map(Waiting::OffsetCommit),
         EndTxn(it) => transactions::end(cx, source, &rights, version, it).map(Waiting::Transaction),
         WriteTxnMarkers(it) => respond(write_txn_markers::handle(cx, &rights, it)),
-        ListTransactions(it) => respond(transaction_admin::list(cx, &rights, it)),
+        ListTransactions(it) => listing::transactions(cx, rights, it).map(Waiting::Listing),
         DescribeTransactions(it) => respond(transaction_admin::describe(cx, &rights, it)),
         DescribeProducers(it) => respond(describe_producers::handle(cx, &rights, it)),
 

@@ -38,10 +38,9 @@ impl Alarms {
         self.by_time.first().map(|(time, _)| *time)
     }
 
-    pub fn take_due(&mut self, now: Instant) -> Vec<Name> {
-        let due = self.by_time.iter().take_while(|(time, _)| *time <= now);
-        let owners: Vec<_> = due.map(|(_, owner)| owner.clone()).collect();
-        owners.iter().for_each(|owner| self.cancel(owner));
-        owners
+    pub fn pop_due(&mut self, now: Instant) -> Option<Name> {
+        let (_, owner) = self.by_time.first().filter(|(time, _)| *time <= now)?.clone();
+        self.cancel(&owner);
+        Some(owner)
     }
 }

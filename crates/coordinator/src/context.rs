@@ -6,7 +6,7 @@ use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::messages::{JoinGroupResponse, SyncGroupResponse};
 use hawser_protocol::peer::transaction::Delivery;
 
-use crate::{Entry, Settings};
+use crate::{Entry, Name, Settings, Workload};
 
 pub struct Context<'a> {
     pub now: ClusterNow,
@@ -16,6 +16,17 @@ pub struct Context<'a> {
     pub cluster: &'a Cluster,
     pub new_producer_id: &'a mut dyn FnMut() -> ProducerId,
     pub out: &'a mut Output,
+    pub workload: &'a mut Workload,
+    /// The user to whose share of the memory budget a commit or a transactional id is charged. `None`
+    /// if ACLs do not apply to the client.
+    pub user: Option<Name>,
+}
+
+impl Context<'_> {
+    pub(crate) fn write(&mut self, entry: Entry) {
+        self.workload.spend_on(&entry);
+        self.out.entries.push(entry);
+    }
 }
 
 /// Replies and deliveries must wait until these entries, and all before them, are committed.

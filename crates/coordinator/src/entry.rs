@@ -20,10 +20,18 @@ pub enum Entry {
 }
 
 impl Entry {
-    /// The total size of the entry's keys and values, in bytes.
+    /// The total size of the entry's keys, values and extras, in bytes.
     pub fn bytes(&self) -> usize {
-        let (Self::Records(records) | Self::Transactional(_, records)) = self else { return 0 };
-        records.iter().map(|it| it.key.len() + it.value.as_ref().map_or(0, Bytes::len)).sum()
+        let parts =
+            self.records().iter().flat_map(|it| it.value.iter().chain(&it.extras).chain([&it.key]));
+        parts.map(Bytes::len).sum()
+    }
+
+    pub(crate) fn records(&self) -> &[Record] {
+        match self {
+            Self::Records(records) | Self::Transactional(_, records) => records,
+            Self::Marker(_) => &[],
+        }
     }
 
     pub fn to_batch(&self, time: Timestamp) -> Submitted {

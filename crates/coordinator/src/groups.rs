@@ -4,7 +4,8 @@
 //! # Invariant
 //!
 //! Replaying the log restores every offset, and every member that was ever told a generation or an
-//! epoch, with its assignment. Only the timers start again. So a new coordinator carries on where
+//! epoch, with its assignment. Only the timers start again, less
+//! the time for which a member is known to have been silent. So a new coordinator carries on where
 //! the old one stopped, and forces no rebalance.
 
 mod admin;
@@ -18,7 +19,9 @@ mod key;
 mod membership;
 mod memory_size;
 mod offsets;
+mod owner;
 mod scope;
+mod silence;
 mod unsubscribed;
 
 pub use admin::Progress;
@@ -37,12 +40,10 @@ use hawser_protocol::kafka::messages::{
     JoinGroupRequest, SyncGroupRequest,
 };
 
-use self::group::{Group, MOST_MEMBER_BYTES};
+use self::group::Group;
 use self::key::{Item, TopicPartition};
-use self::membership::Membership;
-use self::scope::Scope;
-use crate::alarms::Alarms;
-use crate::memory_budget::{self, Charge, MemoryBudget};
+use self::scope::{Scope, Shared};
+use crate::workload::PAUSE;
 use crate::{Context, Entry, Machine, Name, Record, Reply, Ticket, Unreadable};
 
 #[derive(Debug, Default)]
@@ -50,9 +51,7 @@ pub struct Groups {
     groups: BTreeMap<Name, Group>,
     /// For each open transaction, the groups and partitions in which it has pending offsets.
     pending: BTreeMap<ProducerId, BTreeSet<(Name, TopicPartition)>>,
-    alarms: Alarms,
-    member_ids_issued: u32,
-    memory_budget: MemoryBudget,
+    shared: Shared,
 }
 
 impl Groups {
@@ -65,23 +64,19 @@ impl Groups {
         request: &JoinGroupRequest,
     ) {
         let id = &request.group_id;
-        let charge = memory_size::of_join(&client, request);
-        let result = self.check_memory(context, id, charge).and_then(|()| {
-            let join = classic::Join::new(ticket, client, version, request, context.settings)?;
+        let join = classic::Join::new(ticket, client, version, request, context.settings);
+        let result = join.and_then(|join| {
             check_group_id(id)?;
-            self.with_members(context, id, charge.bytes, |members, scope| members.join(scope, join))
+            self.with_group(context, id, |group, scope| group.join(scope, join))
         });
         context.out.replies.extend(result.err().map(|code| (ticket, Reply::Refused(code))));
     }
 
     pub fn sync(&mut self, context: &mut Context, ticket: Ticket, request: &SyncGroupRequest) {
-        let (id, charge) = (&request.group_id, memory_size::of_sync(request));
-        let result =
-            check_group_id(id).and(self.check_memory(context, id, charge)).and_then(|()| {
-                self.with_members(context, id, charge.bytes, |it, scope| {
-                    it.sync(scope, ticket, request)
-                })
-            });
+        let id = &request.group_id;
+        let result = check_group_id(id).and_then(|()| {
+            self.with_group(context, id, |it, scope| it.sync(scope, ticket, request))
+        });
         context.out.replies.extend(result.err().map(|code| (ticket, Reply::Refused(code))));
     }
 
@@ -91,7 +86,7 @@ impl Groups {
         request: &HeartbeatRequest,
     ) -> Result<(), ErrorCode> {
         check_group_id(&request.group_id)?;
-        self.with_members(context, &request.group_id, 0, |it, scope| it.heartbeat(scope, request))
+        self.with_group(context, &request.group_id, |it, scope| it.heartbeat(scope, request))
     }
 
     /// Removes members, each named by its member id, its instance id, or both.
@@ -102,7 +97,7 @@ impl Groups {
         leavers: &[(&str, Option<&str>)],
     ) -> Result<Vec<Result<(), ErrorCode>>, ErrorCode> {
         check_group_id(group)?;
-        self.with_members(context, group, 0, |members, scope| Ok(members.leave(scope, leavers)))
+        Ok(self.with_group(context, group, |it, scope| it.leave(scope, leavers)))
     }
 
     pub fn consumer_heartbeat(
@@ -112,40 +107,10 @@ impl Groups {
         version: i16,
         request: &ConsumerGroupHeartbeatRequest,
     ) -> Result<ConsumerGroupHeartbeatResponse, Rejection> {
-        let charge = memory_size::of_heartbeat(&client, request);
         let heartbeat = consumer::Heartbeat::new(client, version, request, context.cluster)?;
-        let checked = self.check_memory(context, &request.group_id, charge);
-        checked.map_err(|code| Rejection::new(code, memory_budget::ADVICE))?;
-        self.with_members(context, &request.group_id, charge.bytes, |members, scope| {
-            members.consumer_heartbeat(scope, heartbeat)
+        self.with_group(context, &request.group_id, |it, scope| {
+            it.consumer_heartbeat(scope, heartbeat)
         })
-    }
-
-    /// Refuses a member's request if it does not fit its group or the memory budget.
-    fn check_memory(
-        &mut self,
-        context: &Context,
-        id: &str,
-        charge: Charge,
-    ) -> Result<(), ErrorCode> {
-        let (own, fits_group) = match self.groups.get(id) {
-            _ if charge.bytes == 0 => return Ok(()),
-            Some(group) => (0, group.can_grow_by(id, charge.bytes)),
-            None => (memory_size::empty_group_bytes(id), charge.bytes <= MOST_MEMBER_BYTES),
-        };
-        let whole = Charge { bytes: own + charge.bytes, ..charge };
-        let fits = fits_group && self.memory_budget.admits(context, id, whole);
-        fits.then_some(()).ok_or(ErrorCode::GroupMaxSizeReached)
-    }
-
-    fn with_members<T, E>(
-        &mut self,
-        context: &mut Context,
-        id: &str,
-        bytes: usize,
-        act: impl FnOnce(&mut Membership, &mut Scope) -> Result<T, E>,
-    ) -> Result<T, E> {
-        self.with_group(context, id, |group, scope| group.with_members(bytes, |it| act(it, scope)))
     }
 
     /// Runs `act` on a group. A group that does not exist is created blank, and is kept only if
@@ -158,13 +123,13 @@ impl Groups {
     ) -> T {
         let id = self.groups.get_key_value(id).map_or_else(|| id.into(), |(id, _)| id.clone());
         let group = self.groups.entry(id.clone()).or_default();
-        let mut scope = Scope::new(context, &id, &mut self.alarms, &mut self.member_ids_issued);
+        let mut scope = Scope::new(context, &id, &mut self.shared, group.work());
         let result = act(group, &mut scope);
-        group.settle(&mut scope, &mut self.memory_budget);
+        group.settle(&mut scope);
         scope.finish();
         if group.is_blank() {
             self.groups.remove(&id);
-            self.alarms.cancel(&id);
+            self.shared.alarms.cancel(&id);
         }
         result
     }
@@ -211,13 +176,18 @@ impl Machine for Groups {
     }
 
     fn wake(&mut self, context: &mut Context) {
-        for id in self.alarms.take_due(context.now.instant) {
-            self.with_group(context, &id, Group::wake);
+        while context.workload.admits_timer()
+            && let Some(id) = self.shared.alarms.pop_due(context.now.instant)
+        {
+            match context.workload.admits(self.groups.get(&id).map_or(0, Group::work)) {
+                true => self.with_group(context, &id, Group::wake),
+                false => self.shared.alarms.ring_by(&id, context.now.instant + PAUSE),
+            }
         }
     }
 
     fn next_wake(&self) -> Option<Instant> {
-        self.alarms.next()
+        self.shared.alarms.next()
     }
 }
 

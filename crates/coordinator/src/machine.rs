@@ -15,7 +15,7 @@ pub trait Machine: Default {
     /// Starts the timers, once the whole log is replayed.
     fn resume(&mut self, context: &mut Context);
 
-    /// Handles the timers that have expired.
+    /// Handles the timers that have expired, as many as the workload admits.
     fn wake(&mut self, context: &mut Context);
 
     fn next_wake(&self) -> Option<Instant>;

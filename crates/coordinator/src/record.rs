@@ -77,7 +77,11 @@ impl Record {
     }
 
     pub(crate) fn with_extras(self, extras: &impl Format) -> Self {
-        Self { extras: Some(hawser_format::encode(extras, FeatureLevel::OLDEST)), ..self }
+        self.with_extras_at(FeatureLevel::OLDEST, extras)
+    }
+
+    pub(crate) fn with_extras_at(self, level: FeatureLevel, extras: &impl Format) -> Self {
+        Self { extras: Some(hawser_format::encode(extras, level)), ..self }
     }
 
     /// Gives the record a value without fields, for a type whose key says all that there is to say.

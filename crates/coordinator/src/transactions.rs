@@ -10,6 +10,7 @@
 
 mod admin;
 mod late_calls;
+mod marker_window;
 mod record;
 mod state;
 mod transaction;
@@ -51,7 +52,10 @@ impl Transactions {
         let caller = Caller { ticket, source };
         let reply = match (check(context, id, &call), self.ids.get_mut(id)) {
             (Err(code), _) => Reply::Refused(code),
-            (Ok(()), Some(known)) => return known.call(context, &mut self.shared, caller, call),
+            (Ok(()), Some(known)) => {
+                known.call(context, &mut self.shared, caller, call);
+                return self.send_markers(context);
+            }
             (Ok(()), None) => self.create(context, id, source, &call),
         };
         context.out.replies.push((ticket, reply));
@@ -68,7 +72,11 @@ impl Transactions {
             return Reply::Refused(ErrorCode::InvalidProducerIdMapping);
         };
         let charge = Charge { bytes: memory_size(id), is_new: true };
-        if !self.shared.memory_budget.admits(context, id, charge) {
+        if !context.workload.admits(charge.bytes) {
+            return Reply::Refused(ErrorCode::CoordinatorLoadInProgress);
+        }
+        let moment = (context.settings, context.now.instant);
+        if !self.shared.memory_budget.admits(moment, (id, context.user.as_ref()), charge) {
             return Reply::Refused(ErrorCode::PolicyViolation);
         }
         let id = Name::from(id);
@@ -96,6 +104,15 @@ impl Transactions {
     pub fn delivered(&mut self, context: &mut Context, receipt: &Delivery) {
         if let Some(transaction) = self.ids.get_mut(&receipt.transactional_id) {
             transaction.delivered(context, &mut self.shared, receipt);
+        }
+        self.send_markers(context);
+    }
+
+    /// Ends each event: sends as many markers as the window has room for.
+    fn send_markers(&mut self, context: &mut Context) {
+        while let Some(id) = self.shared.window.pop() {
+            let transaction = self.ids.get_mut(&id).expect("only an idle id expires");
+            transaction.send_markers(context, &mut self.shared);
         }
     }
 }
@@ -140,15 +157,19 @@ impl Machine for Transactions {
                 false => transaction.resume(context, &mut self.shared),
             }
         }
+        self.send_markers(context);
     }
 
     fn wake(&mut self, context: &mut Context) {
-        for id in self.shared.alarms.take_due(context.now.instant) {
+        while context.workload.admits_timer()
+            && let Some(id) = self.shared.alarms.pop_due(context.now.instant)
+        {
             let transaction = self.ids.get_mut(&id).expect("an id that expires sets no alarm");
             if transaction.wake(context, &mut self.shared) {
                 self.ids.remove(&id);
             }
         }
+        self.send_markers(context);
     }
 
     fn next_wake(&self) -> Option<Instant> {

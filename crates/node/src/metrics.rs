@@ -130,7 +130,7 @@ impl Metrics {
             registry.register_collector(Box::new(broker::Reading(broker_metrics)));
         }
         if let Some(lags) = lags {
-            registry.register_collector(Box::new(groups::Reading(lags)));
+            registry.register_collector(Box::new(groups::Reading::of(lags)));
         }
         if let Some(overview) = overview {
             registry.register_collector(Box::new(cluster::Reading(overview)));

@@ -40,6 +40,8 @@ fn take_over<M: Machine>(input: &[u8]) -> Option<()> {
         cluster: &Cluster::default(),
         new_producer_id: &mut || ProducerId::new(1),
         out: &mut Output::default(),
+        workload: &mut Default::default(),
+        user: None,
     };
     machine.resume(&mut context);
     for _ in 0..3 {

@@ -29,10 +29,19 @@ use crate::waiter::{CoordinatorTask, InDoubt, Outcome, Waiter};
 /// How long a marker waits to commit. The coordinator resends the marker long before this.
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// Markers that come while this many wait to commit are not acknowledged, and so are sent again. They
+/// share the disks and links with all writes, which they must not delay for long.
+const MOST_UNDECIDED: usize = 4096;
+/// A narrow delivery has more room, so that a flood of wide ones does not keep it out.
+const MOST_UNDECIDED_FOR_NARROW: usize = 2 * MOST_UNDECIDED;
+const NARROW_PARTITIONS: usize = 8;
+
 #[derive(Default)]
 pub struct Markers {
     /// The deliveries that this broker has received and not yet acknowledged.
     received: Slab<Received>,
+    /// The markers in `received` that wait to commit.
+    undecided: usize,
     pub late_writes: LateWrites,
 }
 
@@ -66,8 +75,12 @@ impl Markers {
         replicas: &mut ReplicaManager,
         groups: &mut Shards<Groups>,
         from: NodeId,
-        delivery: Delivery,
+        mut delivery: Delivery,
     ) {
+        let is_narrow = delivery.partitions.len() <= NARROW_PARTITIONS;
+        let most = if is_narrow { MOST_UNDECIDED_FOR_NARROW } else { MOST_UNDECIDED };
+        delivery.partitions.truncate(most.saturating_sub(self.undecided));
+        self.undecided += delivery.partitions.len();
         let (key, marker, undecided) =
             (self.received.vacant_key(), delivery.marker, delivery.partitions.len());
         for (place, &partition) in delivery.partitions.iter().enumerate() {
@@ -98,6 +111,7 @@ impl Markers {
     pub fn note(&mut self, out: &mut Outbox, key: usize, place: usize, outcome: Outcome) {
         self.received[key].is_committed[place] = matches!(outcome, Outcome::Committed(Ok(())));
         self.received[key].undecided -= 1;
+        self.undecided -= 1;
         self.acknowledge_if_decided(out, key);
     }
 
@@ -142,4 +156,40 @@ impl Markers {
 
 fn leading<'a>(view: &View, replicas: &'a ReplicaManager, id: PartitionId) -> Option<Leading<'a>> {
     replicas.replicas().leading(view.config.id, view.cluster.partition(id)?).ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use hawser_model::ProducerIdentity;
+
+    use super::*;
+    use crate::fixtures::{OWN, SCANS, manager, shared};
+
+    #[test]
+    fn a_leader_lets_only_so_many_markers_wait_and_keeps_room_for_narrow_transactions() {
+        let mut shared = shared();
+        let (mut manager, mut markers) = (manager(&mut shared), Markers::default());
+        let mut deliver = |id, count| {
+            let producer = ProducerIdentity::from_wire(id, 0).unwrap();
+            let marker =
+                Marker { producer, serial: Default::default(), outcome: batch::Outcome::Abort };
+            let delivery = Delivery {
+                transactional_id: "truck".into(),
+                marker,
+                partitions: vec![SCANS; count],
+            };
+            markers.take_delivery(
+                &mut shared.env(),
+                &mut manager,
+                &mut Shards::default(),
+                OWN,
+                delivery,
+            );
+            markers.received.iter().map(|(_, it)| it.undecided).sum::<usize>()
+        };
+
+        let waiting = [deliver(1, 3000), deliver(2, 3000), deliver(3, 3000), deliver(4, 2)];
+
+        assert_eq!(waiting, [3000, MOST_UNDECIDED, MOST_UNDECIDED, MOST_UNDECIDED + 2]);
+    }
 }

@@ -10,7 +10,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use hawser_coordinator::{Context, Entry, Output, Reply, Ticket};
+use hawser_coordinator::{Context, Entry, Output, Reply, Ticket, Workload};
 use hawser_model::metadata::Partition;
 use hawser_model::{Instant, Offset, ReplicaId};
 use hawser_protocol::batch::{Batch, up_to_bytes};
@@ -21,6 +21,7 @@ use hawser_storage::Priority;
 use super::outputs::{Held, Outputs};
 use super::replay::replay;
 use super::topics::{Creation, Kind, partition_at, partitions_led};
+use super::workloads::{StepWork, Uncommitted};
 use crate::disks::Query;
 use crate::env::Env;
 use crate::outbox::Timer;
@@ -33,6 +34,7 @@ use crate::waiter::{CoordinatorTask, Outcome, RequestItem, ShardId, ShardTask, W
 const LOAD_CHUNK_BYTES: u32 = 1 << 20;
 /// Ends the step between two chunks, so that a long load does not delay the broker's other work.
 const PAUSE_BETWEEN_CHUNKS: Duration = Duration::from_millis(1);
+const PAUSE_BETWEEN_WAKES: Duration = Duration::from_millis(2);
 const RETRY_PAUSE: Duration = Duration::from_millis(10);
 
 /// This broker's shards of one kind: those for groups, or those for transactions.
@@ -54,6 +56,7 @@ pub struct Shard<M> {
     /// The deferred requests that the coordinator has yet to reply to.
     tickets: BTreeMap<Ticket, Waiter>,
     wake_timer: Option<Timer>,
+    uncommitted: Uncommitted,
 }
 
 /// What a shard needs in order to run: its log, somewhere to hold its output, and producer ids.
@@ -61,6 +64,7 @@ pub struct Host<'a> {
     pub replicas: &'a mut ReplicaManager,
     pub outputs: &'a mut Outputs,
     pub producer_ids: &'a mut ProducerIds,
+    pub work: &'a mut StepWork,
 }
 
 /// Whether a request needs to write to its coordinator's partition.
@@ -131,8 +135,15 @@ impl<M: Kind> Shards<M> {
                 && !self.shards.contains_key(&index)
             {
                 let ((machine, tickets), purged) = (Default::default(), log.marks().purged);
-                let shard =
-                    Shard { id, is_loaded: false, purged, machine, tickets, wake_timer: None };
+                let shard = Shard {
+                    id,
+                    is_loaded: false,
+                    purged,
+                    machine,
+                    tickets,
+                    wake_timer: None,
+                    uncommitted: Uncommitted::default(),
+                };
                 self.shards.entry(index).or_insert(shard).load(env, host, Offset::ZERO);
             }
         }
@@ -159,7 +170,7 @@ impl<M: Kind> Shards<M> {
             (ShardTask::Load(_, next), _) => shard.load(env, host, next),
             _ => {
                 shard.wake_timer = None;
-                shard.run(env, host, None, M::wake);
+                shard.wake(env, host);
             }
         }
     }
@@ -193,6 +204,33 @@ impl<M: Kind> Shard<M> {
         caller: Option<RequestItem>,
         act: impl FnOnce(&mut M, &mut Context) -> T,
     ) -> T {
+        let workload = self.workload(env, host, false);
+        self.run_with(env, host, workload, caller, act)
+    }
+
+    /// Handles as many expired timers as the step has time for. A shard that got no time goes ahead
+    /// of the others in the next step.
+    fn wake(&mut self, env: &mut Env, host: &mut Host) {
+        let workload = self.workload(env, host, true);
+        match workload.admits_timer() {
+            true => self.run_with(env, host, workload, None, M::wake),
+            false => self.set_wake_timer(env, PAUSE_BETWEEN_WAKES / 2),
+        }
+    }
+
+    fn workload(&mut self, env: &Env, host: &mut Host, is_for_timers: bool) -> Workload {
+        let committed = self.leading(host.replicas).map_or(Offset::ZERO, |it| it.log.committed());
+        host.work.begin(env.view.now(), is_for_timers, self.uncommitted.bytes_beyond(committed))
+    }
+
+    fn run_with<T>(
+        &mut self,
+        env: &mut Env,
+        host: &mut Host,
+        mut workload: Workload,
+        caller: Option<RequestItem>,
+        act: impl FnOnce(&mut M, &mut Context) -> T,
+    ) -> T {
         let leading = self.leading(host.replicas).filter(|_| self.is_loaded);
         let mut end = leading.expect("only a loaded shard runs, and only while it leads").log.end();
         let partition = partition_at::<M>(env.view, self.id.index).expect("it leads the partition");
@@ -205,13 +243,17 @@ impl<M: Kind> Shard<M> {
             cluster: &view.cluster,
             new_producer_id: &mut || host.producer_ids.issue(broker_epoch, &view.cluster),
             out: &mut out,
+            workload: &mut workload,
+            user: None,
         };
         let result = act(&mut self.machine, &mut context);
-        self.set_wake_timer(env);
+        host.work.end(workload);
+        self.set_wake_timer(env, PAUSE_BETWEEN_WAKES);
 
         let Output { entries, replies, deliveries } = out;
         for entry in &entries {
             end = append(view, host.replicas, replica_id, entry);
+            self.uncommitted.add(end, entry.bytes());
         }
         if !replies.is_empty() || !deliveries.is_empty() || caller.is_some() {
             let claim = |(ticket, reply)| {
@@ -274,8 +316,11 @@ impl<M: Kind> Shard<M> {
         batches.iter().all(|it| replay(&mut self.machine, self.id.index, transactions, skipped, it))
     }
 
-    fn set_wake_timer(&mut self, env: &mut Env) {
-        if let Some(due) = self.machine.next_wake()
+    /// A timer that has expired already waits for `pause`, so that it is not handled in this step.
+    fn set_wake_timer(&mut self, env: &mut Env, pause: Duration) {
+        let now = env.view.now();
+        if let Some(due) =
+            self.machine.next_wake().map(|due| if due > now { due } else { now + pause })
             && self.wake_timer.is_none_or(|timer| timer.due > due)
         {
             let timer =

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use hawser_access::{Operation, Rights};
 use hawser_coordinator::transactions::{Call, Source};
-use hawser_coordinator::{Context as ShardContext, Ticket};
+use hawser_coordinator::{Context as ShardContext, Name, Ticket, Workload};
 use hawser_model::metadata::Partition;
 use hawser_model::{
     LeaderEpoch, NodeId, Offset, PartitionId, ProducerId, ProducerIdentity, ReplicaId, Timestamp,
@@ -222,6 +222,11 @@ impl Context<'_> {
         self.coordinators.await_pong(&mut self.env, node, waiter);
     }
 
+    /// Does work that counts toward what the coordinators may do in one step.
+    pub fn coordinator_work<T>(&mut self, act: impl FnOnce(&mut Workload) -> T) -> T {
+        self.coordinators.work(&self.env, act)
+    }
+
     /// Runs `act` on the coordinator of `key`, a group id or a transactional id, and waits until
     /// its result is safe to send.
     pub fn call_coordinator<M: Coordinator, T>(
@@ -235,19 +240,7 @@ impl Context<'_> {
         self.call_shard(place, (index, intent), act)?
     }
 
-    /// Runs `act` on each of this broker's shards of one kind, and joins the results.
-    pub fn call_all_coordinators<M: Coordinator, T>(
-        &mut self,
-        mut act: impl FnMut(&mut M, &mut ShardContext) -> Vec<T>,
-    ) -> Result<Vec<T>, ErrorCode> {
-        let led = coordinators::partitions_led::<M>(self.view);
-        let parts: Vec<_> =
-            led.map(|index| self.call_shard(0, (index, Intent::Read), &mut act)).collect();
-        let all: Result<Vec<_>, _> = parts.into_iter().collect();
-        Ok(all?.into_iter().flatten().collect())
-    }
-
-    fn call_shard<M: Coordinator, T>(
+    pub fn call_shard<M: Coordinator, T>(
         &mut self,
         place: usize,
         shard: (u32, Intent),
@@ -268,12 +261,12 @@ impl Context<'_> {
         self.coordinators.call_deferred(&mut self.env, self.replicas, key, waiter, act);
     }
 
-    pub fn call_transactions(&mut self, id: &str, source: Source, call: Call) {
+    pub fn call_transactions(&mut self, user: Option<Name>, id: &str, source: Source, call: Call) {
         let waiter = self.begin_wait(0).into();
         self.coordinators.call_transactions(
             &mut self.env,
             self.replicas,
-            id,
+            (id, user),
             (Some(source), call),
             waiter,
         );

@@ -1,18 +1,17 @@
-//! ListGroups, DescribeGroups, ConsumerGroupDescribe, DeleteGroups and OffsetDelete.
+//! DescribeGroups, ConsumerGroupDescribe, DeleteGroups and OffsetDelete.
 
 use hawser_access::Operation::{Delete, Describe, Read};
 use hawser_access::{Resource, Rights};
 use hawser_coordinator::{Context as ShardContext, Entry, Groups};
 use hawser_protocol::kafka::messages::delete_groups_response::DeletableGroupResult;
-use hawser_protocol::kafka::messages::list_groups_response::ListedGroup;
 use hawser_protocol::kafka::messages::offset_delete_response::{
     OffsetDeleteResponsePartition, OffsetDeleteResponseTopic,
 };
 use hawser_protocol::kafka::messages::{
     ConsumerGroupDescribeRequest, ConsumerGroupDescribeResponse, DeleteGroupsRequest,
     DeleteGroupsResponse, DescribeGroupsRequest, DescribeGroupsResponse, GroupId,
-    ListGroupsRequest, ListGroupsResponse, OffsetDeleteRequest, OffsetDeleteResponse,
-    consumer_group_describe_response as consumer, describe_groups_response as classic,
+    OffsetDeleteRequest, OffsetDeleteResponse, consumer_group_describe_response as consumer,
+    describe_groups_response as classic,
 };
 use hawser_protocol::kafka::{ErrorCode, StrBytes, TopicRef};
 
@@ -26,37 +25,17 @@ const NOT_FOUND_VERSION: i16 = 6;
 /// tombstones.
 const TOMBSTONE_BATCHES: usize = 16;
 
-pub fn list(cx: &mut Context, rights: &Rights, request: ListGroupsRequest) -> ListGroupsResponse {
-    let passes = |filter: &[StrBytes], value: &str| {
-        filter.is_empty() || filter.iter().any(|wanted| wanted.trim().eq_ignore_ascii_case(value))
-    };
-    let sees_all = rights.allows(Describe, Resource::Cluster);
-    listed(cx.call_all_coordinators(|groups: &mut Groups, _| {
-        let wanted = groups.list().filter(|group| {
-            passes(&request.states_filter, &group.group_state)
-                && passes(&request.types_filter, &group.group_type)
-                && (sees_all || rights.allows(Describe, Resource::Group(&group.group_id)))
-        });
-        wanted.collect()
-    }))
-}
-
-pub fn listed(groups: Result<Vec<ListedGroup>, ErrorCode>) -> ListGroupsResponse {
-    // This is the only error after which every client retries on the same broker.
-    let groups = groups.or(Err(ErrorCode::CoordinatorLoadInProgress));
-    let response = ListGroupsResponse::default().with_error_code(code_of(&groups));
-    response.with_groups(groups.unwrap_or_default())
-}
-
 pub fn describe(
     cx: &mut Context,
     rights: &Rights,
     version: i16,
     request: DescribeGroupsRequest,
 ) -> DescribeGroupsResponse {
-    let results = for_each_group(cx, rights, request.groups, Intent::Read, |groups, _, group| {
-        groups.describe_classic(group).ok_or(ErrorCode::GroupIdNotFound)
-    });
+    let results =
+        for_each_group(cx, rights, request.groups, Intent::Read, |groups, context, group| {
+            groups.admit_description(context.workload, group)?;
+            groups.describe_classic(group).ok_or(ErrorCode::GroupIdNotFound)
+        });
     let groups = results.into_iter().map(|(group, described)| {
         let missing = classic::DescribedGroup::default();
         let operations =
@@ -88,6 +67,7 @@ pub fn describe_consumers(
     request: ConsumerGroupDescribeRequest,
 ) -> ConsumerGroupDescribeResponse {
     let describe = |groups: &mut Groups, context: &mut ShardContext, group: &str| {
+        groups.admit_description(context.workload, group)?;
         let described = groups.describe_consumer(group, context.cluster);
         let mut described = described.ok_or(ErrorCode::GroupIdNotFound)?;
         for member in &mut described.members {

@@ -17,7 +17,7 @@ use hawser_protocol::kafka::messages::{
 use hawser_protocol::kafka::{ErrorCode, Header, StrBytes};
 
 use super::context::{Context, Progress, respond};
-use super::wire::{self, code_of, text};
+use super::wire::{self, code_of, text, user_of};
 use crate::coordinators::Intent;
 use crate::waiter::Outcome;
 
@@ -199,6 +199,6 @@ pub fn refuse_heartbeat(code: i16, message: Option<StrBytes>) -> ConsumerGroupHe
 }
 
 fn client(rights: &Rights, host: IpAddr, header: &Header) -> Client {
-    let user = rights.user_and_host().map(|(user, _)| user.clone());
+    let user = user_of(rights);
     Client { id: header.client_id.as_deref().unwrap_or_default().into(), host, user }
 }

@@ -23,7 +23,7 @@ use hawser_protocol::kafka::{ErrorCode, Response, StrBytes, TopicRef};
 use hawser_protocol::peer::transaction::Protocol;
 
 use super::context::{Context, Progress, respond};
-use super::wire::code_of;
+use super::wire::{code_of, user_of};
 use crate::coordinators::{Contents, Intent, LateCommits, Writer, coordinating_partition};
 use crate::view::View;
 use crate::waiter::Outcome;
@@ -51,6 +51,7 @@ pub struct OffsetCommit {
 #[derive(Debug)]
 struct Joining {
     request: TxnOffsetCommitRequest,
+    rights: Rights,
     version: i16,
     source: Source,
     producer: ProducerIdentity,
@@ -137,13 +138,18 @@ pub fn handle(
         by: Committer::Client { version },
         offsets: offsets.valid,
     };
-    let stored = offsets.permitted.and_then(|()| store_unless_late(cx, source, commit));
+    let stored = offsets.permitted.and_then(|()| store_unless_late(cx, rights, source, commit));
     cx.complete(OffsetCommit { response, stored, joining: None }, OffsetCommit::into_response)
 }
 
 /// This broker knows nothing of the connections on which a client committed at other coordinators.
 /// So a connection that is older than its election may advance offsets, but not set one back.
-fn store_unless_late(cx: &mut Context, source: Source, commit: Commit) -> Result<(), ErrorCode> {
+fn store_unless_late(
+    cx: &mut Context,
+    rights: &Rights,
+    source: Source,
+    commit: Commit,
+) -> Result<(), ErrorCode> {
     let committers = LateCommits::committers(&commit);
     if cx.late_commits().may_be_late(&committers, source) {
         return Err(MAY_BE_LATE);
@@ -155,6 +161,7 @@ fn store_unless_late(cx: &mut Context, source: Source, commit: Commit) -> Result
         if predates_election && groups.would_go_back(context, &commit) {
             return Err(MAY_BE_LATE);
         }
+        context.user = user_of(rights);
         groups.commit(context, commit)
     })?;
     cx.late_commits().note(&committers, source);
@@ -192,7 +199,15 @@ pub fn in_transaction(
         let is_trusted = rights.are_unlimited();
         let writer = Writer { transactional_id, producer, protocol, is_trusted };
         cx.add_to_transaction(0, writer, partition);
-        Ok(Joining { request, version, source, producer, partition, offsets: offsets.valid })
+        Ok(Joining {
+            request,
+            rights: rights.clone(),
+            version,
+            source,
+            producer,
+            partition,
+            offsets: offsets.valid,
+        })
     });
     let stored = joining.as_ref().map(drop).map_err(|&code| code);
     cx.complete(
@@ -205,7 +220,8 @@ impl OffsetCommit {
     pub fn resume(mut self, cx: &mut Context, outcome: Outcome) -> Progress<Self> {
         self.stored = match (self.joining.take(), outcome) {
             (Some(joining), Outcome::Admitted(admission)) => {
-                let Joining { request, version, source, producer, partition, offsets } = joining;
+                let Joining { request, rights, version, source, producer, partition, offsets } =
+                    joining;
                 let write = (source, contents(&request.group_id, &offsets));
                 let admission =
                     admission.and_then(|()| cx.refuse_if_late(partition, producer, write));
@@ -220,7 +236,9 @@ impl OffsetCommit {
                     by: Committer::Transaction(producer),
                     offsets,
                 };
-                admission.map_err(|code| refusal(code, version)).and_then(|()| store(cx, commit))
+                admission
+                    .map_err(|code| refusal(code, version))
+                    .and_then(|()| store(cx, &rights, commit))
             }
             (None, Outcome::Released(safety)) => safety.and(self.stored),
             (_, other) => unreachable!("a commit of offsets does not wait for {other:?}"),
@@ -257,8 +275,9 @@ fn contents(group: &str, offsets: &[(PartitionId, Committed)]) -> Contents {
     Contents::Offsets { hash: each.fold(0, u64::wrapping_add) }
 }
 
-fn store(cx: &mut Context, commit: Commit) -> Result<(), ErrorCode> {
+fn store(cx: &mut Context, rights: &Rights, commit: Commit) -> Result<(), ErrorCode> {
     cx.call_coordinator(0, commit.group, Intent::Write, |groups: &mut Groups, context| {
+        context.user = user_of(rights);
         groups.commit(context, commit)
     })
 }

@@ -12,9 +12,9 @@ use slab::Slab;
 
 use super::context::{Context, Progress};
 use super::{
-    admin, describe_producers, fetch, find_coordinator, group_admin, list_offsets, membership,
-    metadata, offset_commit, offset_fetch, offset_for_leader_epoch, produce, transaction_admin,
-    transactions, write_txn_markers,
+    admin, describe_producers, fetch, find_coordinator, group_admin, list_offsets, listing,
+    membership, metadata, offset_commit, offset_fetch, offset_for_leader_epoch, produce,
+    transaction_admin, transactions, write_txn_markers,
 };
 use crate::event::{Effect, RequestId};
 use crate::metrics::WaitingRequests;
@@ -49,6 +49,7 @@ pub enum Waiting {
     Member(Box<membership::Member>),
     OffsetCommit(Box<offset_commit::OffsetCommit>),
     OffsetFetch(Box<offset_fetch::OffsetFetch>),
+    Listing(Box<listing::Listing>),
     Transaction(Box<transactions::Transaction>),
     DeleteRecords(Box<admin::delete_records::DeleteRecords>),
     Admin(Box<admin::Forwarded>),
@@ -106,9 +107,8 @@ impl Purgatory {
                 Fetch(_) => &mut counts.fetch,
                 ListOffsets(_) | OffsetForLeaderEpoch(_) => &mut counts.offsets,
                 Metadata(_) | FindCoordinator(_) => &mut counts.metadata,
-                Member(_) | OffsetCommit(_) | OffsetFetch(_) | Transaction(_) | Held(_) => {
-                    &mut counts.coordinator
-                }
+                Member(_) | OffsetCommit(_) | OffsetFetch(_) | Transaction(_) | Listing(_)
+                | Held(_) => &mut counts.coordinator,
                 DeleteRecords(_) | Admin(_) => &mut counts.admin,
             } += 1;
         }
@@ -131,14 +131,12 @@ pub fn withdraw_if_unsafe(response: &mut Response, place: usize, outcome: Outcom
         Response::ConsumerGroupHeartbeat(it) => {
             *it = membership::refuse_heartbeat(code.code(), None)
         }
-        Response::ListGroups(it) => *it = group_admin::listed(Err(code)),
         Response::DescribeGroups(it) => group_admin::withdraw_classic(&mut it.groups[place], code),
         Response::ConsumerGroupDescribe(it) => {
             group_admin::withdraw_consumers(&mut it.groups[place], code)
         }
         Response::DeleteGroups(it) => it.results[place].error_code = code.code(),
         Response::OffsetDelete(it) => *it = group_admin::refuse_offset_delete(code),
-        Response::ListTransactions(it) => transaction_admin::withdraw_list(it),
         Response::DescribeTransactions(it) => {
             transaction_admin::withdraw(&mut it.transaction_states[place], code)
         }

@@ -4,6 +4,7 @@
 use hawser_access::Operation::{IdempotentWrite, Read, Write};
 use hawser_access::{Resource, Rights};
 use hawser_coordinator::Groups;
+use hawser_coordinator::Name;
 use hawser_coordinator::transactions::{Call, MAY_BE_LATE, Source};
 use hawser_model::{PartitionId, ProducerEpoch, ProducerIdentity};
 use hawser_protocol::batch;
@@ -21,6 +22,7 @@ use hawser_protocol::peer::transaction::Protocol;
 
 use super::context::{Context, Progress, respond};
 use super::wire::code_of;
+use super::wire::user_of;
 use crate::coordinators::coordinating_partition;
 use crate::view::View;
 use crate::waiter::Outcome;
@@ -78,7 +80,7 @@ pub fn init_producer_id(
         Some(id) => {
             let timeout = kafka::timeout(request.transaction_timeout_ms);
             let former = ProducerIdentity::from_wire(*request.producer_id, request.producer_epoch);
-            return init.call(cx, id, Ok(Call::Init { timeout, former }));
+            return init.call(cx, user_of(rights), id, Ok(Call::Init { timeout, former }));
         }
     };
     init.answer(issued)
@@ -106,7 +108,12 @@ pub fn add_partitions(
         Err(_) => Err(ErrorCode::OperationNotAttempted),
     };
     let asked = Asked::AddPartitions(topics, found);
-    Transaction { source, version, asked }.call(cx, &request.v3_and_below_transactional_id, add)
+    Transaction { source, version, asked }.call(
+        cx,
+        None,
+        &request.v3_and_below_transactional_id,
+        add,
+    )
 }
 
 fn may_transact(rights: &Rights, transactional_id: &str) -> Result<(), ErrorCode> {
@@ -156,7 +163,12 @@ pub fn end(
     let producer = may_transact(rights, &request.transactional_id)
         .and(producer(*request.producer_id, request.producer_epoch));
     let end = producer.map(|producer| Call::End { producer, outcome, protocol });
-    Transaction { source, version, asked: Asked::End }.call(cx, &request.transactional_id, end)
+    Transaction { source, version, asked: Asked::End }.call(
+        cx,
+        None,
+        &request.transactional_id,
+        end,
+    )
 }
 
 fn producer(id: i64, epoch: i16) -> Result<ProducerIdentity, ErrorCode> {
@@ -164,9 +176,15 @@ fn producer(id: i64, epoch: i16) -> Result<ProducerIdentity, ErrorCode> {
 }
 
 impl Transaction {
-    fn call(self, cx: &mut Context, id: &str, call: Result<Call, ErrorCode>) -> Progress<Self> {
+    fn call(
+        self,
+        cx: &mut Context,
+        user: Option<Name>,
+        id: &str,
+        call: Result<Call, ErrorCode>,
+    ) -> Progress<Self> {
         let source = Source { is_only_try: self.version < REPEATED_VERSION, ..self.source };
-        match call.map(|call| cx.call_transactions(id, source, call)) {
+        match call.map(|call| cx.call_transactions(user, id, source, call)) {
             Ok(()) => Progress::Wait(self),
             Err(code) => self.answer(Err(code)),
         }
@@ -181,7 +199,7 @@ impl Transaction {
             let partition = partition.or(Err(ErrorCode::CoordinatorNotAvailable))?;
             Ok(Call::Add { producer, partitions: vec![partition] })
         });
-        Self { asked: Asked::AddOffsets, ..self }.call(cx, &request.transactional_id, add)
+        Self { asked: Asked::AddOffsets, ..self }.call(cx, None, &request.transactional_id, add)
     }
 
     fn answer(self, result: Result<ProducerIdentity, ErrorCode>) -> Progress<Self> {

@@ -2,6 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use hawser_access::Rights;
+use hawser_coordinator::Name;
 use hawser_model::NodeId;
 use hawser_model::metadata::Replica;
 use hawser_protocol::kafka::messages::BrokerId;
@@ -60,4 +62,9 @@ pub fn broker_ids<'a>(replicas: impl Iterator<Item = &'a Replica>) -> Vec<Broker
         }
     }
     ids
+}
+
+/// The user that a coordinator charges. `None` if ACLs do not apply to the client.
+pub fn user_of(rights: &Rights) -> Option<Name> {
+    rights.user_and_host().map(|(user, _)| user.clone())
 }

@@ -11,8 +11,9 @@ use hawser_protocol::kafka::messages::{
 use super::Groups;
 use super::group::Group;
 use super::membership::Membership;
+use super::offsets::Offsets;
 use crate::wire::text;
-use crate::{Context, Name};
+use crate::{Context, Cursor, Name, Workload};
 
 /// A group's state and committed offsets, from which its lag is computed.
 pub struct Progress {
@@ -23,26 +24,41 @@ pub struct Progress {
 }
 
 impl Groups {
-    pub fn list(&self) -> impl Iterator<Item = ListedGroup> {
-        self.groups.iter().filter(|(_, group)| !group.is_blank()).map(|(id, group)| {
-            let (kind, protocol_type) = match group.membership() {
-                Membership::Classic(group) => ("classic", group.protocol_type()),
-                Membership::Consumer(_) => ("consumer", "consumer"),
-            };
-            ListedGroup::default()
-                .with_group_id(text(id).into())
-                .with_group_type(kind.into())
-                .with_protocol_type(text(protocol_type))
-                .with_group_state(group.membership().state().into())
-        })
+    /// Lists the next groups.
+    pub fn list(
+        &self,
+        cursor: &mut Cursor,
+        workload: &mut Workload,
+    ) -> impl Iterator<Item = ListedGroup> + use<'_> {
+        cursor.advance(&self.groups, workload).into_iter().filter(|(_, group)| group.exists()).map(
+            |(id, group)| {
+                let (kind, protocol_type) = match group.membership() {
+                    Membership::Classic(group) => ("classic", group.protocol_type()),
+                    Membership::Consumer(_) => ("consumer", "consumer"),
+                };
+                ListedGroup::default()
+                    .with_group_id(text(id).into())
+                    .with_group_type(kind.into())
+                    .with_protocol_type(text(protocol_type))
+                    .with_group_state(group.membership().state().into())
+            },
+        )
     }
 
     /// This visits every committed offset, so call it only on demand.
     pub fn progress(&self) -> impl Iterator<Item = Progress> {
-        self.groups.iter().filter(|(_, group)| !group.is_blank()).map(|(id, group)| {
+        self.groups.iter().filter(|(_, group)| group.exists()).map(|(id, group)| {
             let (state, members) = (group.membership().state(), group.membership().count());
-            Progress { group: id.clone(), state, members, offsets: group.offsets().committed() }
+            let offsets = group.offsets().map(Offsets::committed).unwrap_or_default();
+            Progress { group: id.clone(), state, members, offsets }
         })
+    }
+
+    /// Refuses to describe a group if the workload does not admit that now. Clients ask again.
+    pub fn admit_description(&self, workload: &mut Workload, id: &str) -> Result<(), ErrorCode> {
+        let work = self.groups.get(id).map_or(0, Group::work);
+        let is_admitted = workload.admits(work);
+        is_admitted.then(|| workload.spend(work)).ok_or(ErrorCode::CoordinatorLoadInProgress)
     }
 
     /// `None` unless it is a classic group.
@@ -66,6 +82,6 @@ impl Groups {
     }
 
     fn existing(&self, id: &str) -> Option<&Membership> {
-        self.groups.get(id).filter(|group| !group.is_blank()).map(Group::membership)
+        self.groups.get(id).filter(|group| group.exists()).map(Group::membership)
     }
 }

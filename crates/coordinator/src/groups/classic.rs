@@ -17,15 +17,16 @@ mod roster;
 mod sync;
 
 pub use join::Join;
-pub use member::Profile;
+pub use member::{Profile, count_topics};
 pub use roster::Roster;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use hawser_model::metadata::Cluster;
 use hawser_model::{Instant, Timestamp, TopicId};
-use hawser_protocol::kafka::messages::HeartbeatRequest;
 use hawser_protocol::kafka::messages::describe_groups_response::DescribedGroup;
+use hawser_protocol::kafka::messages::{HeartbeatRequest, SyncGroupRequest};
 use hawser_protocol::kafka::{ErrorCode, consumer};
 
 use self::member::Member;
@@ -86,6 +87,39 @@ impl Classic {
     pub fn member_bytes(&self) -> impl Iterator<Item = usize> {
         let members = self.members.values().map(|member| member.profile.bytes());
         members.chain(self.pending_members.keys().map(|_| 0))
+    }
+
+    /// An upper bound on the members' data once they are in a consumer-protocol group, in bytes.
+    pub fn converted_bytes(&self) -> usize {
+        self.members.iter().map(|(id, member)| member.profile.converted_bytes(id)).sum()
+    }
+
+    /// The size of the data that a JoinGroup replaces. `None` if it comes from a new member.
+    pub fn bytes_replaced_by(&self, join: &Join) -> Option<usize> {
+        let former = || self.members.get(self.instances.get(join.profile.instance.as_ref()?)?);
+        let Member { profile, .. } = self.members.get(&join.id).or_else(former)?;
+        Some(profile.bytes() - profile.assignment.len())
+    }
+
+    /// Only the leader's assignment for a new generation is kept.
+    pub fn growth_by_sync(&self, request: &SyncGroupRequest) -> usize {
+        let Generation { phase, leader, .. } = &self.generation;
+        let is_kept = *phase == Phase::Syncing && **leader == *request.member_id;
+        let kept =
+            request.assignments.iter().filter(|it| is_kept && self.has_member(&it.member_id));
+        kept.map(|it| it.assignment.len()).sum()
+    }
+
+    pub fn has_member(&self, id: &str) -> bool {
+        self.members.contains_key(id)
+    }
+
+    pub fn sessions(&self) -> Vec<(Name, Duration)> {
+        self.members.iter().map(|(id, it)| (id.clone(), it.profile.session_timeout)).collect()
+    }
+
+    pub fn end_session_at(&mut self, id: &str, time: Instant) {
+        self.members.get_mut(id).expect("only a member has a session").end_session_at(time);
     }
 
     pub fn resume(&mut self, scope: &mut Scope) {

@@ -6,10 +6,8 @@ use hawser_protocol::kafka::ErrorCode;
 
 use super::group::Group;
 use super::key::TopicPartition;
-use super::memory_size::empty_group_bytes;
-use super::offsets::{Commit, Committed, Stored};
+use super::offsets::{Commit, Committed, Offsets, Stored};
 use super::{Groups, check_group_id};
-use crate::memory_budget::Charge;
 use crate::{Context, Entry};
 
 /// The group's id and the topic's name are in every record, so a small request could write a huge batch.
@@ -29,25 +27,23 @@ impl Groups {
             let key = TopicPartition::of(*partition, context.cluster)?;
             Some((key, Stored { topic: partition.topic, committed: committed.clone() }))
         }));
-        let charge = self.charge_for(&commit, &offsets);
         let names = offsets.iter().map(|(key, _)| commit.group.len() + key.topic.len());
-        if names.sum::<usize>() > MAX_COMMIT_BYTES
-            || !self.memory_budget.admits(context, commit.group, charge)
-        {
+        if names.sum::<usize>() > MAX_COMMIT_BYTES {
             return Err(ErrorCode::InvalidCommitOffsetSize);
         }
         let (id, records) = self.with_group(context, commit.group, |group, scope| {
-            group
-                .commit(scope, &commit, &offsets)
-                .map(|()| (scope.group.clone(), scope.take_records()))
+            let committed = group.commit(scope, &commit, &offsets);
+            let records = scope.take_records();
+            group.hear_from(scope, commit.member);
+            committed.map(|()| (scope.group.clone(), records))
         })?;
         match commit.producer() {
             _ if records.is_empty() => {}
-            None => context.out.entries.push(Entry::Records(records)),
+            None => context.write(Entry::Records(records)),
             Some(producer) => {
                 let places = offsets.into_iter().map(|(key, _)| (id.clone(), key));
                 self.pending.entry(producer.id).or_default().extend(places);
-                context.out.entries.push(Entry::Transactional(producer, records));
+                context.write(Entry::Transactional(producer, records));
             }
         }
         Ok(())
@@ -55,7 +51,9 @@ impl Groups {
 
     /// Whether the commit has an offset that is lower than the one it would replace.
     pub fn would_go_back(&self, context: &Context, commit: &Commit) -> bool {
-        let Some(offsets) = self.groups.get(commit.group).map(Group::offsets) else { return false };
+        let Some(offsets) = self.groups.get(commit.group).and_then(Group::offsets) else {
+            return false;
+        };
         commit.offsets.iter().any(|(partition, new)| {
             let old =
                 TopicPartition::of(*partition, context.cluster).and_then(|it| offsets.get(&it));
@@ -63,25 +61,8 @@ impl Groups {
         })
     }
 
-    /// The memory that a commit would add. Replacing an offset adds only the growth of its
-    /// metadata, unless a transaction keeps the new offset beside the old one.
-    fn charge_for(&self, commit: &Commit, new: &[(TopicPartition, Stored)]) -> Charge {
-        let offsets = self.groups.get(commit.group).map(Group::offsets);
-        let own = if offsets.is_none() { empty_group_bytes(commit.group) } else { 0 };
-        let mut charge = Charge { bytes: own, is_new: false };
-        for (key, new) in new {
-            let old = offsets.and_then(|offsets| offsets.get(key));
-            charge.bytes += match old.filter(|_| !commit.is_transactional()) {
-                Some(replaced) => new.bytes(key).saturating_sub(replaced.bytes(key)),
-                None => new.bytes(key) + commit.group.len(),
-            };
-            charge.is_new |= old.is_none();
-        }
-        charge
-    }
-
     pub fn position(&self, group: &str, partition: PartitionId, cluster: &Cluster) -> Position<'_> {
-        let offsets = self.groups.get(group).map(Group::offsets);
+        let offsets = self.groups.get(group).and_then(Group::offsets);
         let Some((offsets, key)) = offsets.zip(TopicPartition::of(partition, cluster)) else {
             return Position { committed: None, pending: false };
         };
@@ -95,7 +76,12 @@ impl Groups {
     /// The partitions for which a group has an offset, in order. Some of their topics may have been
     /// deleted.
     pub fn partitions_read(&self, group: &str) -> impl Iterator<Item = PartitionId> {
-        let offsets = self.groups.get(group).into_iter().flat_map(|it| it.offsets().committed());
+        let offsets = self
+            .groups
+            .get(group)
+            .and_then(Group::offsets)
+            .into_iter()
+            .flat_map(Offsets::committed);
         offsets.map(|(partition, _)| partition)
     }
 

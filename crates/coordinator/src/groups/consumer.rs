@@ -34,7 +34,8 @@ use super::generation::next_generation;
 use super::memory_size::RECORDS_PER_MEMBER;
 use super::offsets::Commit;
 use super::scope::Scope;
-use crate::Name;
+use crate::memory_budget::ASSIGNED_PARTITION_BYTES;
+use crate::{Name, Settings};
 
 /// The assignor runs on the broker's one thread, and takes time in proportion to the number of
 /// partitions. So after each run, a group waits one millisecond for every this many partitions
@@ -53,6 +54,8 @@ pub struct Consumer {
     /// Set if members or subscriptions have changed since `reassigned_at`: when the assignor will
     /// run next.
     advance_at: Option<Instant>,
+    /// The assignor is due to run, and the workload has not admitted that yet.
+    is_postponed: bool,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -69,8 +72,38 @@ impl Consumer {
             .map(|(id, member)| RECORDS_PER_MEMBER * id.len() + member.profile.bytes())
     }
 
-    pub fn partitions_held(&self) -> usize {
-        self.held.len()
+    /// The size of the data of the member with this id or instance id, if there is one.
+    pub fn bytes_of(&self, id: &str, instance: Option<&str>) -> Option<usize> {
+        let former = || self.members.get(&self.member_with_instance(instance?)?);
+        Some(self.members.get(id).or_else(former)?.profile.bytes())
+    }
+
+    pub fn partition_bytes(&self) -> usize {
+        self.held.len() * ASSIGNED_PARTITION_BYTES
+    }
+
+    pub fn subscription_bytes(&self) -> usize {
+        self.resolver.bytes()
+    }
+
+    pub fn has_compiled(&self, pattern: &str) -> bool {
+        self.resolver.has_compiled(pattern)
+    }
+
+    pub fn has_member(&self, id: &str) -> bool {
+        self.members.contains_key(id)
+    }
+
+    pub fn sessions(&self, settings: &Settings) -> Vec<(Name, Duration)> {
+        self.members.iter().map(|(id, it)| (id.clone(), it.session_timeout(settings))).collect()
+    }
+
+    pub fn end_session_at(&mut self, id: &str, time: Instant) {
+        self.members.get_mut(id).expect("only a member has a session").end_session_at(time);
+    }
+
+    pub fn renew(&mut self, scope: &mut Scope, id: &str) {
+        self.members.get_mut(id).into_iter().for_each(|member| member.renew(scope));
     }
 
     pub fn resume(&mut self, scope: &mut Scope) {
@@ -87,6 +120,8 @@ impl Consumer {
         lost.iter().for_each(|id| self.remove(scope, id));
         if !lost.is_empty() || self.advance_at.is_some() {
             self.advance(scope);
+        } else if self.is_postponed {
+            self.follow_topics(scope);
         }
         if let Some(next) = self.members.values().map(Member::due_at).min() {
             scope.wake_by(next);
@@ -156,7 +191,8 @@ impl Consumer {
     }
 
     /// Starts a new group epoch because the members, their subscriptions or their assignors have
-    /// changed. This is postponed if the assignor has run too recently.
+    /// changed. This is postponed if the assignor has run too recently, or the workload does not
+    /// admit it.
     fn advance(&mut self, scope: &mut Scope) {
         let partitions: usize = self.members.values().map(|it| it.profile.target.len()).sum();
         let rest = Duration::from_millis((partitions / PARTITIONS_PER_MILLISECOND_OF_REST) as u64);
@@ -165,15 +201,23 @@ impl Consumer {
         if let Some(at) = self.advance_at {
             return scope.wake_by(at);
         }
-        self.retarget(scope);
-        self.begin_epoch(scope);
+        let has_run = self.retarget(scope).is_some();
+        self.advance_at = (!has_run).then(|| scope.postpone());
+        // A member that is told the epoch 0 takes itself for one that has yet to join.
+        if has_run || self.revision.epoch == 0 {
+            self.begin_epoch(scope);
+        }
     }
 
     /// Starts a new group epoch if topics have been created, deleted or grown in a way that changes
     /// a target.
     fn follow_topics(&mut self, scope: &mut Scope) {
-        if !self.resolver.is_current(scope.cluster) && self.retarget(scope) {
-            self.begin_epoch(scope);
+        if self.is_postponed || !self.resolver.is_current(scope.cluster) {
+            match self.retarget(scope) {
+                Some(true) => self.begin_epoch(scope),
+                Some(false) => {}
+                None => _ = scope.postpone(),
+            }
         }
     }
 
@@ -184,15 +228,21 @@ impl Consumer {
         record::save_epoch(scope, &self.revision);
     }
 
-    /// Runs the assignor, and returns whether any member's target changed.
-    fn retarget(&mut self, scope: &mut Scope) -> bool {
-        self.resolve(scope.cluster);
+    /// Runs the assignor, and returns whether any member's target changed. `None` if the workload
+    /// does not admit that now.
+    fn retarget(&mut self, scope: &mut Scope) -> Option<bool> {
+        self.is_postponed = true;
+        (scope.workload.admits(scope.group_work) && self.resolve(scope)).then_some(())?;
+        let size = |topic| scope.cluster.topic(topic).map_or(0, |t| t.partitions.len() as u32);
+        let partitions = self.resolver.all_topics().into_iter().map(|topic| size(topic) as usize);
+        let work = scope.group_work + partitions.sum::<usize>() * ASSIGNED_PARTITION_BYTES;
+        scope.workload.admits(work).then(|| scope.workload.spend(work))?;
+        self.is_postponed = false;
         let readers = self.members.iter().map(|(id, Member { profile, .. })| Reader {
             name: profile.instance.as_ref().unwrap_or(id),
             topics: self.resolver.topics(&profile.subscription),
             previous: &profile.target,
         });
-        let size = |topic| scope.cluster.topic(topic).map_or(0, |t| t.partitions.len() as u32);
         let targets = self.assignor().assign(&readers.collect::<Vec<_>>(), &size);
         let mut changed = false;
         for ((id, member), target) in self.members.iter_mut().zip(targets) {
@@ -202,12 +252,16 @@ impl Consumer {
                 changed = true;
             }
         }
-        changed
+        Some(changed)
     }
 
-    fn resolve(&mut self, cluster: &Cluster) {
+    fn resolve(&mut self, scope: &mut Scope) -> bool {
         let profiles = self.members.values().map(|member| &member.profile);
-        self.resolver.refresh(profiles.map(|profile| &profile.subscription), cluster);
+        self.resolver.refresh(
+            profiles.map(|profile| &profile.subscription),
+            scope.cluster,
+            scope.workload,
+        )
     }
 
     fn assignor(&self) -> Assignor {
@@ -254,10 +308,9 @@ impl Consumer {
         self.revision.changed_at
     }
 
-    pub fn topics_read(&mut self, scope: &mut Scope) -> BTreeSet<TopicId> {
+    pub fn topics_read(&mut self, scope: &mut Scope) -> Option<BTreeSet<TopicId>> {
         self.follow_topics(scope);
-        self.resolve(scope.cluster);
-        self.resolver.all_topics()
+        self.resolve(scope).then(|| self.resolver.all_topics())
     }
 
     pub fn state(&self) -> &'static str {

@@ -5,37 +5,50 @@
 //! While a group has members, a commit that names a member is accepted only if that member is
 //! current. One that was replaced, removed or left behind by a rebalance cannot move an offset.
 
+mod member_requests;
+
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use hawser_model::{Instant, PartitionId, ProducerId};
 use hawser_protocol::batch::Outcome;
 use hawser_protocol::kafka::ErrorCode;
 
+use super::classic::Join;
 use super::key::{Item, TopicPartition};
 use super::membership::Membership;
-use super::memory_size::empty_group_bytes;
+use super::memory_size::{MemberBytes, empty_group_bytes};
 use super::offsets::{Commit, Offsets, Stored};
+use super::owner::Owner;
 use super::scope::Scope;
+use super::silence::Silence;
 use super::unsubscribed::Unsubscribed;
-use crate::memory_budget::{ASSIGNED_PARTITION_BYTES, MemoryBudget};
+use crate::memory_budget::{Account, Charge, OFFSET_BYTES};
 use crate::{Record, Unreadable};
 
 /// How late an offset may expire, unless the retention itself is shorter.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(600);
+/// A sweep pauses once it has expired offsets that took about this much memory.
+const SWEEP_SLICE_BYTES: usize = 8 << 20;
 
-/// All of a group's members are written as one batch, which must fit a message between brokers.
-pub const MOST_MEMBER_BYTES: usize = 64 << 20;
+/// The work of waking a group, for itself and for each member, and of looking at one offset.
+const WAKE_WORK: usize = 512;
+const ITEM_WORK: usize = 32;
+
+/// The refusal of a request that the coordinator cannot take on now. Clients retry it.
+pub const BUSY: ErrorCode = ErrorCode::CoordinatorLoadInProgress;
 
 #[derive(Debug, Default)]
 pub struct Group {
     membership: Membership,
     offsets: Offsets,
     unsubscribed: Unsubscribed,
-    /// An upper bound on the memory that the members take, in bytes. Each request adds all the data
-    /// that it brings. The alarm visits every member anyway, and measures them exactly.
-    member_bytes: usize,
-    /// How many bytes of the coordinator's memory budget are charged to this group.
-    charged_bytes: usize,
+    silence: Silence,
+    member_bytes: MemberBytes,
+    /// The JoinGroups that the workload has not admitted yet, and their size in bytes.
+    queued_joins: (VecDeque<Join>, usize),
+    owner: Owner,
+    account: Account,
     sweep_at: Option<Instant>,
     /// The log says that the group's deletion has begun, and does not say that it has ended.
     is_being_deleted: bool,
@@ -46,29 +59,45 @@ impl Group {
         &self.membership
     }
 
-    pub fn offsets(&self) -> &Offsets {
-        &self.offsets
+    /// `None` from the moment that the group's deletion has begun.
+    pub fn offsets(&self) -> Option<&Offsets> {
+        (!self.is_being_deleted).then_some(&self.offsets)
+    }
+
+    /// Whether clients are told of the group.
+    pub fn exists(&self) -> bool {
+        !self.is_being_deleted && !self.is_blank()
     }
 
     /// Whether the group has no state at all, and so is the same as one that does not exist.
     pub fn is_blank(&self) -> bool {
         self.offsets.is_empty()
+            && !self.is_being_deleted
+            && self.queued_joins.0.is_empty()
             && matches!(&self.membership, Membership::Classic(group) if group.is_blank())
     }
 
-    /// Whether the members would still fit one batch with this many more bytes.
-    pub fn can_grow_by(&self, id: &str, bytes: usize) -> bool {
-        let fits = |charged| charged + bytes <= MOST_MEMBER_BYTES;
-        fits(self.member_bytes) || fits(self.membership.measure(id))
+    /// About how much work it takes to read or write all the members.
+    pub fn work(&self) -> usize {
+        self.member_bytes.get() + self.membership.partition_bytes()
     }
 
-    /// Runs a member's request, which adds up to `bytes` of memory if it succeeds.
-    pub fn with_members<T, E>(
-        &mut self,
-        bytes: usize,
-        act: impl FnOnce(&mut Membership) -> Result<T, E>,
-    ) -> Result<T, E> {
-        act(&mut self.membership).inspect(|_| self.member_bytes += bytes)
+    fn measure(&mut self, scope: &Scope) {
+        self.member_bytes.measure(scope.group, &self.membership.member_bytes());
+    }
+
+    /// Whether a request that takes this much work may go on now.
+    fn admit_work(&self, scope: &Scope, work: usize) -> Result<(), ErrorCode> {
+        (!self.is_being_deleted && scope.workload.admits(work)).then_some(()).ok_or(BUSY)
+    }
+
+    /// Whether the memory budget has room for this much more of this group.
+    fn fits_budget(&self, scope: &mut Scope, Charge { bytes, is_new }: Charge) -> bool {
+        let is_created = bytes > 0 && self.is_blank();
+        let own = if is_created { empty_group_bytes(scope.group) } else { 0 };
+        let charge = Charge { bytes: own + bytes, is_new: is_new || is_created };
+        let user = self.owner.user().or(scope.user.as_ref());
+        scope.memory_budget.admits((scope.settings, scope.now.instant), (scope.group, user), charge)
     }
 
     pub fn commit(
@@ -77,6 +106,11 @@ impl Group {
         commit: &Commit,
         offsets: &[(TopicPartition, Stored)],
     ) -> Result<(), ErrorCode> {
+        let written = offsets.iter().map(|(key, it)| scope.group.len() + it.bytes(key));
+        self.admit_work(scope, written.sum())?;
+        if !self.fits_budget(scope, self.offsets.charge_for(commit, offsets)) {
+            return Err(ErrorCode::InvalidCommitOffsetSize);
+        }
         // A producer from before KIP-447 cannot say which member it works for.
         let unchecked = commit.is_transactional() && commit.is_anonymous();
         match self.is_blank() {
@@ -89,7 +123,12 @@ impl Group {
             scope.write(Item::Offset(key.clone()), |record| offset.write(record));
             self.offsets.put(key.clone(), offset.clone(), commit.producer().map(|it| it.id));
         }
+        self.owner.adopt(scope);
         Ok(())
+    }
+
+    pub fn hear_from(&mut self, scope: &mut Scope, member: &str) {
+        self.silence.hear_from(scope, member);
     }
 
     pub fn end_transaction(&mut self, key: &TopicPartition, by: ProducerId, outcome: Outcome) {
@@ -101,10 +140,14 @@ impl Group {
         scope: &mut Scope,
         partitions: &[PartitionId],
     ) -> Result<Vec<Result<(), ErrorCode>>, ErrorCode> {
-        if self.is_blank() {
+        if !self.exists() {
             return Err(ErrorCode::GroupIdNotFound);
         }
-        let read = self.membership.topics_read(scope).ok_or(ErrorCode::NonEmptyGroup)?;
+        self.admit_work(scope, self.work() + partitions.len() * empty_group_bytes(scope.group))?;
+        let read = self.membership.topics_read(scope).ok_or(match self.membership {
+            Membership::Classic(_) => ErrorCode::NonEmptyGroup,
+            Membership::Consumer(_) => BUSY,
+        })?;
         let delete = |partition: &PartitionId| {
             if read.contains(&partition.topic) {
                 return Err(ErrorCode::GroupSubscribedToTopic);
@@ -118,12 +161,13 @@ impl Group {
     }
 
     pub fn delete(&mut self, scope: &mut Scope) -> Result<(), ErrorCode> {
-        if self.is_blank() {
+        if !self.exists() {
             return Err(ErrorCode::GroupIdNotFound);
         }
-        if self.membership.count() > 0 {
+        if self.membership.count() > 0 || !self.queued_joins.0.is_empty() {
             return Err(ErrorCode::NonEmptyGroup);
         }
+        self.admit_work(scope, 0)?;
         scope.begin_deletion();
         self.is_being_deleted = true;
         self.erase(scope);
@@ -144,6 +188,8 @@ impl Group {
             Item::Offset(key) => self.offsets.put(key, Stored::read(record)?, producer),
             Item::Deletion if record.is_tombstone() => self.is_being_deleted = false,
             Item::Deletion => self.is_being_deleted = record.read_empty_value().map(|()| true)?,
+            Item::Silence(id) => self.silence.replay(id, record)?,
+            Item::Owner => self.owner.replay(record)?,
             item => self.membership.replay(item, record)?,
         }
         Ok(())
@@ -154,20 +200,30 @@ impl Group {
             self.erase(scope);
         }
         self.membership.resume(scope);
-        self.member_bytes = self.membership.measure(scope.group);
+        self.silence.resume(scope, &mut self.membership);
+        self.measure(scope);
     }
 
     pub fn wake(&mut self, scope: &mut Scope) {
+        scope.workload.spend(WAKE_WORK + ITEM_WORK * self.membership.count());
+        if self.is_being_deleted {
+            return self.erase(scope);
+        }
+        // A member whose JoinGroup is in the queue must not be taken for lost.
+        if !self.take_queued_joins(scope) {
+            return;
+        }
         self.membership.wake(scope);
-        self.member_bytes = self.membership.measure(scope.group);
-        if self.sweep_at.take_if(|at| *at <= scope.now.instant).is_some() {
-            self.sweep(scope);
+        self.silence.wake(scope, &self.membership);
+        self.measure(scope);
+        if self.sweep_at.take_if(|at| *at <= scope.now.instant).is_some() && !self.sweep(scope) {
+            self.sweep_at = Some(scope.postpone());
         }
     }
 
     /// Ends each event: writes what the members have changed, plans the next sweep, and updates the
     /// group's charge to the memory budget.
-    pub fn settle(&mut self, scope: &mut Scope, budget: &mut MemoryBudget) {
+    pub fn settle(&mut self, scope: &mut Scope) {
         self.membership.settle(scope);
         // A subscriber may come and go between two sweeps.
         if scope.has_written_group() && !self.unsubscribed.is_empty() {
@@ -178,18 +234,32 @@ impl Group {
         }
         let next = scope.now.instant + SWEEP_INTERVAL.min(scope.settings.offset_retention);
         scope.wake_by(*self.sweep_at.get_or_insert(next));
-        let assigned = match &self.membership {
-            Membership::Classic(_) => 0,
-            Membership::Consumer(group) => group.partitions_held() * ASSIGNED_PARTITION_BYTES,
-        };
+        if scope.has_grown {
+            self.owner.adopt(scope);
+        }
+        if (scope.has_grown || scope.has_written_members()) && self.member_bytes.note_change() {
+            self.measure(scope);
+        }
+        if self.membership.count() == 0 {
+            self.silence.forget_departed(scope, &self.membership);
+        }
+        let is_blank = self.is_blank();
+        // A record that is no tombstone would end a deletion.
+        if !self.is_being_deleted {
+            self.owner.settle(scope, is_blank);
+        }
         let own = empty_group_bytes(scope.group) + self.offsets.bytes(scope.group);
-        let bytes = if self.is_blank() { 0 } else { own + self.member_bytes + assigned };
-        budget.recharge(&mut self.charged_bytes, bytes);
+        let members = self.work() + self.membership.subscription_bytes() + self.queued_joins.1;
+        let bytes = if is_blank { 0 } else { own + members };
+        scope.memory_budget.recharge(&mut self.account, self.owner.user(), bytes);
     }
 
     /// Expires the offsets that have had neither a commit nor a subscriber to their topic for their
-    /// retention, and then the group if nothing is left of it.
-    fn sweep(&mut self, scope: &mut Scope) {
+    /// retention, and then the group if nothing is left of it. Returns whether it got to the end.
+    fn sweep(&mut self, scope: &mut Scope) -> bool {
+        if !scope.workload.admits(self.offsets.bytes(scope.group)) {
+            return false;
+        }
         let read = self.membership.topics_read(scope);
         let (now, retention) = (scope.now, scope.settings.offset_retention);
         let topics = self.offsets.settled().map(|(_, offset)| offset.topic);
@@ -200,12 +270,15 @@ impl Group {
             scope.cluster.was_deleted(*topic)
                 || idle_for >= Some(offset.retention.unwrap_or(retention))
         });
-        for key in stale.map(|(key, _)| key.clone()).collect::<Vec<_>>() {
-            self.erase_offset(scope, key);
-        }
+        let slice = SWEEP_SLICE_BYTES / (OFFSET_BYTES + scope.group.len());
+        let stale = Vec::from_iter(stale.map(|(key, _)| key.clone()).take(slice));
+        let has_finished = stale.len() < slice;
+        stale.into_iter().for_each(|key| self.erase_offset(scope, key));
+        scope.workload.spend(ITEM_WORK * self.offsets.count());
         if self.offsets.is_empty() && self.membership.is_vacated() {
             self.erase(scope);
         }
+        has_finished
     }
 
     fn erase_offset(&mut self, scope: &mut Scope, key: TopicPartition) {
@@ -214,8 +287,16 @@ impl Group {
         }
     }
 
+    /// Erases as many offsets as the workload admits, and the rest of the group with the last of them.
     fn erase(&mut self, scope: &mut Scope) {
-        self.offsets.keys().into_iter().for_each(|it| self.erase_offset(scope, it));
+        let work = self.offsets.bytes(scope.group);
+        while let Some(key) = self.offsets.any_key() {
+            if !scope.workload.admits(work) {
+                scope.postpone();
+                return;
+            }
+            self.erase_offset(scope, key);
+        }
         assert_eq!(self.offsets.bytes(scope.group), 0, "a deleted group's offsets take no memory");
         self.membership.erase(scope);
         if std::mem::take(&mut self.is_being_deleted) {

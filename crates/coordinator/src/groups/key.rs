@@ -1,8 +1,9 @@
 //! The keys of the records in `__consumer_offsets`.
 //!
-//! The last two types are Hawser's own. Their numbers are far above Kafka's, and Kafka's readers skip
+//! The last four types are Hawser's own. Their numbers are far above Kafka's, and Kafka's readers skip
 //! the types that they do not know.
 
+use hawser_format::FeatureLevel;
 use hawser_model::PartitionId;
 use hawser_model::metadata::Cluster;
 use hawser_protocol::kafka::wire::Reader;
@@ -18,6 +19,11 @@ const CONSUMER_GROUP_TARGET_ASSIGNMENT_MEMBER: i16 = 7;
 const CONSUMER_GROUP_CURRENT_MEMBER_ASSIGNMENT: i16 = 8;
 const DEPARTURE: i16 = 20_000;
 const DELETION: i16 = 20_001;
+const SILENCE: i16 = 20_002;
+const OWNER: i16 = 20_003;
+
+/// The first feature level that has [`Item::Silence`] and [`Item::Owner`].
+pub const NOTES_LEVEL: FeatureLevel = FeatureLevel::new(3);
 
 /// The part of a group that a record holds.
 #[derive(Debug)]
@@ -34,6 +40,10 @@ pub enum Item {
     Departure(Name),
     /// The group's deletion has begun. The tombstones of its offsets follow, and then its own.
     Deletion,
+    /// For how long coordinators have waited in vain to hear from this member.
+    Silence(Name),
+    /// The user to whose share of the memory budget the group is charged.
+    Owner,
 }
 
 /// A partition as a key names it. A topic that is deleted and created again has the same keys.
@@ -54,6 +64,10 @@ impl TopicPartition {
 }
 
 impl Item {
+    pub fn is_of_members(&self) -> bool {
+        !matches!(self, Self::Offset(_) | Self::Deletion | Self::Silence(_) | Self::Owner)
+    }
+
     /// The record that has this item's key, and no value yet.
     pub fn key(&self, group: &str) -> Record {
         let (key_type, name) = match self {
@@ -65,6 +79,8 @@ impl Item {
             Self::CurrentAssignment(id) => (CONSUMER_GROUP_CURRENT_MEMBER_ASSIGNMENT, Some(id)),
             Self::Departure(id) => (DEPARTURE, Some(id)),
             Self::Deletion => (DELETION, None),
+            Self::Silence(id) => (SILENCE, Some(id)),
+            Self::Owner => (OWNER, None),
         };
         Record::tombstone(key_type, |to| {
             to.string(Some(group));
@@ -93,6 +109,8 @@ impl Item {
             }
             DEPARTURE => |from| read_name(from).map(Self::Departure),
             DELETION => |_| Some(Self::Deletion),
+            SILENCE => |from| read_name(from).map(Self::Silence),
+            OWNER => |_| Some(Self::Owner),
             other => return Err(Unreadable::Type(other)),
         };
         record.read_key(|from| Some((read_name(from)?, read_item(from)?)))

@@ -7,8 +7,9 @@
 //! records of the old one and writes those of the new one, in one log entry.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
-use hawser_model::{Timestamp, TopicId};
+use hawser_model::{Instant, Timestamp, TopicId};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::messages::{
     ConsumerGroupHeartbeatResponse, HeartbeatRequest, SyncGroupRequest,
@@ -17,11 +18,11 @@ use hawser_protocol::kafka::messages::{
 use super::classic::{Classic, Join};
 use super::consumer::{Consumer, Heartbeat, Rejection};
 use super::key::Item;
-use super::memory_size::RECORDS_PER_MEMBER;
+use super::memory_size::empty_member_bytes;
 use super::offsets::Commit;
 use super::scope::Scope;
-use crate::memory_budget::MEMBER_BYTES;
-use crate::{Record, Reply, Ticket, Unreadable};
+use crate::pattern::Pattern;
+use crate::{Name, Record, Reply, Settings, Ticket, Unreadable};
 
 #[derive(Debug)]
 pub enum Membership {
@@ -53,12 +54,92 @@ impl Membership {
         }
     }
 
-    /// The estimated memory of all members, in bytes. It includes the keys of their records.
-    pub fn measure(&self, id: &str) -> usize {
-        let each = MEMBER_BYTES + RECORDS_PER_MEMBER * id.len();
+    pub fn has_member(&self, id: &str) -> bool {
         match self {
-            Self::Classic(group) => group.member_bytes().map(|bytes| each + bytes).sum(),
-            Self::Consumer(group) => group.member_bytes().map(|bytes| each + bytes).sum(),
+            Self::Classic(group) => group.has_member(id),
+            Self::Consumer(group) => group.has_member(id),
+        }
+    }
+
+    /// Each member's id and session timeout.
+    pub fn sessions(&self, settings: &Settings) -> Vec<(Name, Duration)> {
+        match self {
+            Self::Classic(group) => group.sessions(),
+            Self::Consumer(group) => group.sessions(settings),
+        }
+    }
+
+    pub fn end_session_at(&mut self, id: &str, time: Instant) {
+        match self {
+            Self::Classic(group) => group.end_session_at(id, time),
+            Self::Consumer(group) => group.end_session_at(id, time),
+        }
+    }
+
+    /// Renews the session of a consumer-protocol member whose heartbeat is refused.
+    pub fn renew(&mut self, scope: &mut Scope, id: &str) {
+        if let Self::Consumer(group) = self {
+            group.renew(scope, id);
+        }
+    }
+
+    /// The size in bytes of each member's client-supplied data.
+    pub fn member_bytes(&self) -> Vec<usize> {
+        match self {
+            Self::Classic(group) => group.member_bytes().collect(),
+            Self::Consumer(group) => group.member_bytes().collect(),
+        }
+    }
+
+    /// The memory of the partitions that the broker has assigned, in bytes.
+    pub fn partition_bytes(&self) -> usize {
+        if let Self::Consumer(group) = self { group.partition_bytes() } else { 0 }
+    }
+
+    /// The memory of the compiled patterns, and of the topics that subscriptions resolve to, in bytes.
+    pub fn subscription_bytes(&self) -> usize {
+        if let Self::Consumer(group) = self { group.subscription_bytes() } else { 0 }
+    }
+
+    /// An upper bound on the bytes that a JoinGroup adds.
+    pub fn growth_by_join(&self, group_id: &str, join: &Join) -> usize {
+        let (before, after) = match self {
+            Self::Classic(group) => (group.bytes_replaced_by(join), join.profile.bytes()),
+            Self::Consumer(group) => (
+                group.bytes_of(&join.id, join.profile.instance.as_deref()),
+                join.profile.converted_bytes(&join.id),
+            ),
+        };
+        before.map_or(empty_member_bytes(group_id) + after, |before| after.saturating_sub(before))
+    }
+
+    pub fn growth_by_sync(&self, request: &SyncGroupRequest) -> usize {
+        if let Self::Classic(group) = self { group.growth_by_sync(request) } else { 0 }
+    }
+
+    /// Upper bounds on the bytes that a heartbeat adds, and on the work of handling it.
+    pub fn cost_of_heartbeat(&self, group_id: &str, beat: &Heartbeat) -> (usize, usize) {
+        match self {
+            Self::Consumer(group) => group.cost_of(group_id, beat),
+            Self::Classic(group) if beat.is_joining() => {
+                let own = beat.growth(group_id, None);
+                let converted = group.converted_bytes();
+                let growth = converted.saturating_sub(group.member_bytes().sum());
+                (
+                    own + growth,
+                    own + converted + group.member_count() * empty_member_bytes(group_id),
+                )
+            }
+            Self::Classic(_) => (0, 0),
+        }
+    }
+
+    /// Refuses a pattern that cannot be compiled, or not now.
+    pub fn check_pattern(&self, scope: &mut Scope, beat: &Heartbeat) -> Result<(), Rejection> {
+        match (self, beat.pattern()) {
+            (_, None) => Ok(()),
+            (Self::Consumer(group), Some(pattern)) if group.has_compiled(pattern) => Ok(()),
+            (_, Some(pattern)) => Ok(Pattern::new(pattern, scope.workload).map(drop)?),
         }
     }
 
@@ -132,6 +213,7 @@ impl Membership {
             Self::Classic(classic) => {
                 let advice = "the group's members use a classic protocol or assignor that the \
                               broker cannot stand in for: stop them all before switching";
+                scope.workload.spend(classic.converted_bytes());
                 let converted = classic.roster().and_then(|it| Consumer::from_classic(scope, it));
                 let converted =
                     converted.ok_or(Rejection::new(ErrorCode::GroupIdNotFound, advice))?;
@@ -221,12 +303,14 @@ impl Membership {
         }
     }
 
-    /// The topics that the members subscribe to. `None` if they are not consumers, so that the
-    /// topics are unknown.
+    /// The topics that the members subscribe to. `None` if they are not consumers, or if
+    /// the workload does not admit matching their patterns now.
     pub fn topics_read(&mut self, scope: &mut Scope) -> Option<BTreeSet<TopicId>> {
-        match self {
+        let topics = match self {
             Self::Classic(group) => group.topics_read(scope.cluster),
-            Self::Consumer(group) => Some(group.topics_read(scope)),
-        }
+            Self::Consumer(group) => group.topics_read(scope),
+        };
+        scope.workload.spend(scope.group_work);
+        topics
     }
 }

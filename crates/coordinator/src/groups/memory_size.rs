@@ -1,44 +1,51 @@
-//! Estimates how much memory a member's request would add to its group.
+//! How much memory a group's members take.
 
-use hawser_protocol::kafka::messages::{
-    ConsumerGroupHeartbeatRequest, JoinGroupRequest, SyncGroupRequest,
-};
-
-use super::client::Client;
-use crate::memory_budget::{Charge, GROUP_BYTES, MEMBER_BYTES, of_item};
+use crate::memory_budget::{GROUP_BYTES, MEMBER_BYTES};
 
 /// How many records a consumer-protocol member has. The key of each repeats the group's id and the
 /// member's.
 pub const RECORDS_PER_MEMBER: usize = 3;
 
+/// Each change of a group pays for measuring this many of its members.
+const MEMBERS_MEASURED_PER_CHANGE: usize = 64;
+
 pub fn empty_group_bytes(id: &str) -> usize {
     GROUP_BYTES + id.len()
 }
 
-pub fn of_join(client: &Client, request: &JoinGroupRequest) -> Charge {
-    let protocols = request.protocols.iter().map(|it| of_item(&it.name) + it.metadata.len());
-    let names = request.group_instance_id.iter().chain([&request.protocol_type]).map(|it| it.len());
-    let keys = RECORDS_PER_MEMBER * (request.group_id.len() + request.member_id.len());
-    let bytes = MEMBER_BYTES + client.id.len() + keys + names.chain(protocols).sum::<usize>();
-    Charge { bytes, is_new: request.member_id.is_empty() }
+/// What a member takes without the data that its client supplies.
+pub fn empty_member_bytes(group: &str) -> usize {
+    MEMBER_BYTES + RECORDS_PER_MEMBER * group.len()
 }
 
-pub fn of_sync(request: &SyncGroupRequest) -> Charge {
-    let bytes = request.assignments.iter().map(|it| it.assignment.len()).sum();
-    Charge { bytes, is_new: false }
+/// An upper bound on the memory of a group's members. It is exact for a small group. A large one is
+/// not measured at each change, but before what has been added since can be an eighth too much.
+#[derive(Debug, Default)]
+pub struct MemberBytes {
+    measured: usize,
+    members: usize,
+    added: usize,
+    changes: usize,
 }
 
-/// Most heartbeats carry only the member's id and epoch, and add nothing.
-pub fn of_heartbeat(client: &Client, request: &ConsumerGroupHeartbeatRequest) -> Charge {
-    let topics = request.subscribed_topic_names.iter().flatten().map(|name| of_item(name));
-    let details = request.subscribed_topic_regex.iter().chain(&request.rack_id);
-    let subscription: usize = topics.chain(details.map(|text| text.len())).sum();
-    let keys = RECORDS_PER_MEMBER * (request.group_id.len() + request.member_id.len());
-    let instance = request.instance_id.as_ref().map_or(0, |id| id.len());
-    let own = MEMBER_BYTES + client.id.len() + keys + instance;
-    match request.member_epoch {
-        0 => Charge { bytes: own + subscription, is_new: true },
-        ..0 => Charge { bytes: 0, is_new: false },
-        1.. => Charge { bytes: subscription, is_new: false },
+impl MemberBytes {
+    pub fn get(&self) -> usize {
+        self.measured + self.added
+    }
+
+    pub fn add(&mut self, bytes: usize) {
+        self.added += bytes;
+    }
+
+    /// `sizes` has the size of each member's client-supplied data.
+    pub fn measure(&mut self, group: &str, sizes: &[usize]) {
+        let measured = sizes.len() * empty_member_bytes(group) + sizes.iter().sum::<usize>();
+        *self = Self { measured, members: sizes.len(), added: 0, changes: 0 };
+    }
+
+    /// Returns whether it is time to measure the group.
+    pub fn note_change(&mut self) -> bool {
+        self.changes += 1;
+        self.changes * MEMBERS_MEASURED_PER_CHANGE >= self.members || self.added > self.measured / 8
     }
 }

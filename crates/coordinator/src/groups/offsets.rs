@@ -14,7 +14,7 @@ use hawser_model::{LeaderEpoch, PartitionId, ProducerId, ProducerIdentity, Times
 use hawser_protocol::batch::Outcome;
 
 use super::key::TopicPartition;
-use crate::memory_budget::OFFSET_BYTES;
+use crate::memory_budget::{Charge, OFFSET_BYTES};
 
 /// The first OffsetCommit version that knows of member epochs and their errors.
 const MEMBER_EPOCH_VERSION: i16 = 9;
@@ -106,6 +106,30 @@ impl Offsets {
         self.pending(key).chain(self.get(key)).map(|offset| offset.bytes(key)).sum()
     }
 
+    /// The memory that a commit would add. Replacing an offset adds only the growth of its metadata.
+    /// That holds for the first transaction that would replace it too, although both offsets are then
+    /// kept for a while, so that an offset can always be moved.
+    pub fn charge_for(&self, commit: &Commit, new: &[(TopicPartition, Stored)]) -> Charge {
+        let mut charge = Charge { bytes: 0, is_new: false };
+        for (key, new) in new {
+            let old = self.get(key);
+            let is_contested =
+                commit.producer().zip(self.pending.get(key)).is_some_and(|(producer, pending)| {
+                    pending.iter().any(|(other, _)| *other != producer.id)
+                });
+            charge.bytes += match old.filter(|_| !is_contested) {
+                Some(replaced) => new.bytes(key).saturating_sub(replaced.bytes(key)),
+                None => new.bytes(key) + commit.group.len(),
+            };
+            charge.is_new |= old.is_none();
+        }
+        charge
+    }
+
+    pub fn count(&self) -> usize {
+        self.committed.len()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.committed.is_empty() && self.pending.is_empty()
     }
@@ -118,9 +142,9 @@ impl Offsets {
         self.pending.get(key).into_iter().flatten().map(|(_, offset)| offset)
     }
 
-    /// The partitions that have a committed offset, and then those that have a pending one.
-    pub fn keys(&self) -> Vec<TopicPartition> {
-        self.committed.keys().chain(self.pending.keys()).cloned().collect()
+    /// A partition that has a committed or a pending offset.
+    pub fn any_key(&self) -> Option<TopicPartition> {
+        self.committed.keys().chain(self.pending.keys()).next().cloned()
     }
 
     /// Each committed offset, in the order of the partitions' ids.

@@ -12,19 +12,39 @@ use uuid::Uuid;
 
 use super::key::Item;
 use crate::alarms::Alarms;
-use crate::{Context, Entry, Name, Output, Record, Reply, Settings, Ticket};
+use crate::memory_budget::MemoryBudget;
+use crate::workload::PAUSE;
+use crate::{Context, Entry, Name, Output, Record, Reply, Settings, Ticket, Workload};
+
+/// What all the groups of one coordinator share.
+#[derive(Debug, Default)]
+pub struct Shared {
+    pub alarms: Alarms,
+    memory_budget: MemoryBudget,
+    member_ids_issued: u32,
+}
 
 pub struct Scope<'a> {
     pub now: ClusterNow,
     pub settings: &'a Settings,
     pub cluster: &'a Cluster,
     pub group: &'a Name,
+    /// The user whose request is being handled, if ACLs apply to it.
+    pub user: Option<Name>,
+    pub workload: &'a mut Workload,
+    pub memory_budget: &'a mut MemoryBudget,
+    /// About how much work it takes to read or write all the group's members.
+    pub group_work: usize,
+    /// A member's request has been charged for more memory.
+    pub has_grown: bool,
     epoch: LeaderEpoch,
     out: &'a mut Output,
     alarms: &'a mut Alarms,
     member_ids_issued: &'a mut u32,
     records: Vec<Record>,
     has_written_group: bool,
+    has_written_members: bool,
+    has_written: bool,
     /// The tombstones of offsets that are not in an entry yet, and their size.
     tombstones: (Vec<Record>, usize),
 }
@@ -33,20 +53,27 @@ impl<'a> Scope<'a> {
     pub fn new(
         context: &'a mut Context,
         group: &'a Name,
-        alarms: &'a mut Alarms,
-        member_ids_issued: &'a mut u32,
+        Shared { alarms, memory_budget, member_ids_issued }: &'a mut Shared,
+        group_work: usize,
     ) -> Self {
         Self {
             now: context.now,
             settings: context.settings,
             cluster: context.cluster,
             group,
+            user: context.user.clone(),
+            workload: context.workload,
+            memory_budget,
+            group_work,
+            has_grown: false,
             epoch: context.epoch,
             out: context.out,
             alarms,
             member_ids_issued,
             records: Vec::new(),
             has_written_group: false,
+            has_written_members: false,
+            has_written: false,
             tombstones: Default::default(),
         }
     }
@@ -54,6 +81,8 @@ impl<'a> Scope<'a> {
     /// Writes an item's record, to which `fill` gives its value.
     pub fn write(&mut self, item: Item, fill: impl FnOnce(Record) -> Record) {
         self.has_written_group |= matches!(item, Item::ClassicGroup | Item::ConsumerGroup);
+        self.has_written_members |= item.is_of_members();
+        self.has_written = true;
         self.records.push(fill(item.key(self.group).written_at(self.now)));
     }
 
@@ -62,7 +91,17 @@ impl<'a> Scope<'a> {
         self.has_written_group
     }
 
+    pub fn has_written_members(&self) -> bool {
+        self.has_written_members
+    }
+
+    /// Whether this event has written any record that is no tombstone.
+    pub fn has_written(&self) -> bool {
+        self.has_written
+    }
+
     pub fn erase(&mut self, item: Item) {
+        self.has_written_members |= item.is_of_members();
         let tombstone = item.key(self.group);
         if !matches!(item, Item::Offset(_)) {
             return self.records.push(tombstone);
@@ -71,7 +110,8 @@ impl<'a> Scope<'a> {
         *bytes += tombstone.key.len();
         tombstones.push(tombstone);
         if *bytes >= self.settings.tombstone_batch_bytes {
-            self.out.entries.push(Entry::Records(std::mem::take(&mut self.tombstones).0));
+            let (tombstones, _) = std::mem::take(&mut self.tombstones);
+            self.append(tombstones);
         }
     }
 
@@ -79,7 +119,13 @@ impl<'a> Scope<'a> {
     /// ends before the group's own tombstone, the next coordinator finishes the deletion.
     pub fn begin_deletion(&mut self) {
         let record = Item::Deletion.key(self.group).with_empty_value();
-        self.out.entries.push(Entry::Records(vec![record]));
+        self.append(vec![record]);
+    }
+
+    fn append(&mut self, records: Vec<Record>) {
+        let entry = Entry::Records(records);
+        self.workload.spend_on(&entry);
+        self.out.entries.push(entry);
     }
 
     /// Takes what has been written so far, for an entry of another kind.
@@ -95,6 +141,13 @@ impl<'a> Scope<'a> {
         self.alarms.ring_by(self.group, time);
     }
 
+    /// Has the group woken shortly, for a job that the workload does not admit now.
+    pub fn postpone(&mut self) -> Instant {
+        let time = self.now.instant + PAUSE;
+        self.wake_by(time);
+        time
+    }
+
     /// A member id that differs from any that this or an earlier coordinator of the partition has
     /// issued.
     pub fn new_member_id(&mut self) -> Uuid {
@@ -103,11 +156,11 @@ impl<'a> Scope<'a> {
         Uuid::from_u64_pair(self.now.latest.get().unsigned_abs(), serial)
     }
 
-    pub fn finish(self) {
-        let (mut records, _) = self.tombstones;
-        records.extend(self.records);
+    pub fn finish(mut self) {
+        let (mut records, _) = std::mem::take(&mut self.tombstones);
+        records.append(&mut self.records);
         if !records.is_empty() {
-            self.out.entries.push(Entry::Records(records));
+            self.append(records);
         }
     }
 }

@@ -13,36 +13,44 @@ use hawser_protocol::kafka::{ErrorCode, StrBytes};
 
 use super::Transactions;
 use super::state::{STATUS_NAMES, State};
-use crate::pattern::Pattern;
+use crate::pattern::{BadPattern, Pattern};
 use crate::wire::{milliseconds, text};
+use crate::{Context, Cursor, Workload};
 
 /// Which transactions to list.
-pub struct Filter<'a> {
-    request: &'a ListTransactionsRequest,
+#[derive(Debug)]
+pub struct Filter {
+    states: Vec<StrBytes>,
     open_longer_than: Option<Duration>,
     pattern: Option<Pattern>,
     producers: BTreeSet<i64>,
 }
 
-impl<'a> Filter<'a> {
-    pub fn new(request: &'a ListTransactionsRequest) -> Result<Self, ErrorCode> {
+impl Filter {
+    pub fn new(
+        request: &ListTransactionsRequest,
+        workload: &mut Workload,
+    ) -> Result<Self, ErrorCode> {
         let pattern = request.transactional_id_pattern.as_deref().filter(|text| !text.is_empty());
-        let pattern = pattern.map(Pattern::new).transpose();
+        let pattern = pattern.map(|text| Pattern::new(text, workload)).transpose();
         Ok(Self {
-            request,
+            states: request.state_filters.clone(),
             producers: request.producer_id_filters.iter().map(|id| id.0).collect(),
             open_longer_than: milliseconds(request.duration_filter),
-            pattern: pattern.map_err(|_| ErrorCode::InvalidRegularExpression)?,
+            pattern: pattern.map_err(|error| match error {
+                BadPattern::Invalid(_) => ErrorCode::InvalidRegularExpression,
+                BadPattern::Postponed => ErrorCode::CoordinatorLoadInProgress,
+            })?,
         })
     }
 
     pub fn unknown_states(&self) -> Vec<StrBytes> {
-        let asked = self.request.state_filters.iter();
+        let asked = self.states.iter();
         asked.filter(|state| !STATUS_NAMES.contains(&state.as_str())).cloned().collect()
     }
 
     fn matches(&self, id: &str, state: &State, now: Timestamp) -> bool {
-        let (states, producers) = (&self.request.state_filters, &self.producers);
+        let (states, producers) = (&self.states, &self.producers);
         let age = state.unfinished().map(|(since, _)| now - since);
         (states.is_empty() || states.iter().any(|name| name == state_name(state)))
             && (producers.is_empty() || producers.contains(&state.producer.id.to_wire()))
@@ -52,8 +60,15 @@ impl<'a> Filter<'a> {
 }
 
 impl Transactions {
-    pub fn list(&self, filter: &Filter, now: Timestamp) -> Vec<listed::TransactionState> {
-        let states = self.ids.iter().map(|(id, transaction)| (id, transaction.state()));
+    /// Lists those of the next transactional ids that pass the filter.
+    pub fn list(
+        &self,
+        context: &mut Context,
+        cursor: &mut Cursor,
+        filter: &Filter,
+    ) -> Vec<listed::TransactionState> {
+        let (ids, now) = (cursor.advance(&self.ids, context.workload), context.now.latest);
+        let states = ids.into_iter().map(|(id, transaction)| (id, transaction.state()));
         let matching = states.filter(|(id, state)| filter.matches(id, state, now));
         let listed = matching.map(|(id, state)| {
             listed::TransactionState::default()

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use hawser_format::FeatureLevel;
 use hawser_model::metadata::{Cluster, Truncation};
 use hawser_model::{ClusterNow, PartitionId, ProducerIdentity, Timestamp, TransactionSerial};
 use hawser_protocol::batch::Outcome::{Abort, Commit};
@@ -13,6 +14,7 @@ use crate::Name;
 use crate::record::{Record, Schema, Unreadable};
 use crate::wire::{by_topic, milliseconds, read_name};
 
+const OWNER_LEVEL: FeatureLevel = FeatureLevel::new(3);
 const KEY_TYPE: i16 = 0;
 const VALUE: Schema = Schema { name: "TransactionLogValue", version: 1, flexible: true };
 
@@ -25,6 +27,7 @@ struct TransactionExtras {
     /// broker may not yet know the name of a topic that another broker has added.
     partitions: BTreeSet<PartitionId>,
     earlier_truncations: BTreeMap<PartitionId, Truncation>,
+    owner: Option<Name>,
 }
 
 hawser_format::schema! {
@@ -34,6 +37,7 @@ hawser_format::schema! {
         2 marked_as: Option<ProducerIdentity>,
         3 partitions: BTreeSet<PartitionId>,
         4 earlier_truncations: BTreeMap<PartitionId, Truncation>,
+        5 owner: Option<Name> [since 3],
     }
 }
 
@@ -48,9 +52,11 @@ pub fn write(id: &str, state: &State, cluster: &Cluster, now: ClusterNow) -> Rec
         marked_as: state.marker().map(|marker| marker.producer),
         partitions: state.unfinished().map(|(_, all)| all.clone()).unwrap_or_default(),
         earlier_truncations: state.earlier_truncations.clone(),
+        owner: state.owner.clone().filter(|_| cluster.feature_level() >= OWNER_LEVEL),
     };
+    let level = if extras.owner.is_some() { OWNER_LEVEL } else { FeatureLevel::OLDEST };
     let key = tombstone(id).written_at(now);
-    key.with_value(VALUE, |to| write_value(to, state, cluster, now)).with_extras(&extras)
+    key.with_value(VALUE, |to| write_value(to, state, cluster, now)).with_extras_at(level, &extras)
 }
 
 /// Returns the transactional id, and its state unless it has expired.
@@ -83,7 +89,8 @@ fn write_value(to: &mut Writer, state: &State, cluster: &Cluster, now: ClusterNo
 }
 
 fn read_value(from: &mut Reader, record: &Record, extras: TransactionExtras) -> Option<State> {
-    let TransactionExtras { serial, former, marked_as, partitions, earlier_truncations } = extras;
+    let TransactionExtras { serial, former, marked_as, partitions, earlier_truncations, owner } =
+        extras;
     let producer = ProducerIdentity::from_wire(from.i64()?, from.i16()?)?;
     let (timeout, status) = (milliseconds(from.i32()?)?, from.i8()?);
     from.array(|from| Some((read_name(from)?, from.array(Reader::i32)?, from.no_tags()?)))?;
@@ -100,5 +107,5 @@ fn read_value(from: &mut Reader, record: &Record, extras: TransactionExtras) -> 
         5 => Phase::Idle { last: Some(Abort) },
         _ => return None,
     };
-    Some(State { producer, former, timeout, serial, earlier_truncations, phase, updated_at })
+    Some(State { producer, former, timeout, serial, earlier_truncations, phase, updated_at, owner })
 }

@@ -15,7 +15,7 @@ use hawser_protocol::batch::Outcome;
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::transaction::{Marker, Protocol};
 
-use crate::{Context, Granted};
+use crate::{Context, Granted, Name};
 
 /// No producer is given this epoch, so that there is always one left for a marker to fence with.
 const LAST_EPOCH: ProducerEpoch = ProducerEpoch::new(i16::MAX as u16);
@@ -71,6 +71,8 @@ pub struct State {
     pub earlier_truncations: BTreeMap<PartitionId, Truncation>,
     pub phase: Phase,
     pub updated_at: Timestamp,
+    /// The user to whose share of the memory budget the id is charged.
+    pub owner: Option<Name>,
 }
 
 #[derive(Clone, Debug)]
@@ -101,6 +103,7 @@ impl State {
             earlier_truncations: BTreeMap::new(),
             phase: Phase::Idle { last: None },
             updated_at: context.now.latest,
+            owner: context.user.clone(),
         }
     }
 

@@ -7,10 +7,13 @@ use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::transaction::Delivery;
 
 use super::late_calls::{LateCalls, Source};
+use super::marker_window::{Flight, MarkerWindow};
 use super::record;
 use super::state::{Call, Phase, State, Verdict};
 use crate::alarms::Alarms;
-use crate::memory_budget::{Charge, MemoryBudget, TRANSACTION_BYTES, TRANSACTION_PARTITION_BYTES};
+use crate::memory_budget::{
+    Account, Charge, MemoryBudget, TRANSACTION_BYTES, TRANSACTION_PARTITION_BYTES,
+};
 use crate::{Context, Entry, Name, Reply, Ticket};
 
 /// How soon markers that were not acknowledged go out again.
@@ -24,6 +27,7 @@ const MARKER_WAIT_TIMEOUT: Duration = Duration::from_secs(2);
 pub struct Shared {
     pub alarms: Alarms,
     pub memory_budget: MemoryBudget,
+    pub window: MarkerWindow,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -45,14 +49,14 @@ pub struct Transaction {
     timed_since: Option<Timestamp>,
     /// Calls that came while markers were on their way, each with its deadline.
     waiting: Vec<(Instant, Caller, Call)>,
-    /// How many bytes of the coordinator's memory budget are charged to this transactional id.
-    charged_bytes: usize,
+    flight: Flight,
+    account: Account,
 }
 
 impl Transaction {
     pub fn new(id: Name, state: State, late_calls: LateCalls) -> Self {
-        let (due_at, timed_since, waiting, charged_bytes) = Default::default();
-        Self { id, state, late_calls, due_at, timed_since, waiting, charged_bytes }
+        let (due_at, timed_since, waiting, flight, account) = Default::default();
+        Self { id, state, late_calls, due_at, timed_since, waiting, flight, account }
     }
 
     pub fn state(&self) -> &State {
@@ -70,6 +74,7 @@ impl Transaction {
             // Waiting here spares the client a back-off between one transaction and the next.
             Ok(Verdict::Busy | Verdict::Aborting) => {
                 let deadline = context.now.instant + MARKER_WAIT_TIMEOUT;
+                shared.alarms.ring_by(&self.id, deadline);
                 return self.waiting.push((deadline, caller, call));
             }
         };
@@ -87,10 +92,18 @@ impl Transaction {
             self.late_calls.admit(self.state.producer, call, source, context.now.instant)?;
         }
         let bytes = self.state.partitions_added_by(call) * TRANSACTION_PARTITION_BYTES;
-        if !shared.memory_budget.admits(context, &self.id, Charge { bytes, is_new: false }) {
+        let written =
+            memory_size(&self.id) + self.state.partition_count() * TRANSACTION_PARTITION_BYTES;
+        if !matches!(call, Call::Verify { .. }) && !context.workload.admits(written + bytes) {
+            return Err(ErrorCode::CoordinatorLoadInProgress);
+        }
+        let (moment, charge) =
+            ((context.settings, context.now.instant), Charge { bytes, is_new: false });
+        if !shared.memory_budget.admits(moment, (&self.id, self.state.owner.as_ref()), charge) {
             return Err(ErrorCode::PolicyViolation);
         }
         let verdict = self.state.decide(context, call)?;
+        self.state.owner = self.state.owner.take().or_else(|| context.user.clone());
         // A repeated EndTxn changes nothing else, but it shows that the id is still in use.
         let could_expire = matches!(self.state.phase, Phase::Idle { .. });
         if could_expire || matches!(verdict, Verdict::Changed | Verdict::Aborting) {
@@ -103,9 +116,24 @@ impl Transaction {
         if let Phase::Ending { marker, unmarked, .. } = &mut self.state.phase
             && *marker == receipt.marker
         {
-            receipt.partitions.iter().for_each(|partition| _ = unmarked.remove(partition));
-            self.finish_if_delivered(context, shared);
+            let marked = receipt.partitions.iter().filter(|it| unmarked.remove(it)).count();
+            shared.window.land(&mut self.flight, marked);
+            if !self.finish_if_delivered(context, shared) && !self.flight.is_in_flight() {
+                self.schedule(context, shared);
+            }
         }
+    }
+
+    /// Sends markers, now that the window has given this transaction its turn.
+    pub fn send_markers(&mut self, context: &mut Context, shared: &mut Shared) {
+        let Phase::Ending { marker, unmarked, .. } = &self.state.phase else {
+            unreachable!("a transaction that has ended leaves the queue")
+        };
+        let partitions = shared.window.take_off(&mut self.flight, unmarked);
+        let transactional_id = self.id.clone();
+        context.out.deliveries.push(Delivery { transactional_id, marker: *marker, partitions });
+        self.due_at = context.now.instant + REDELIVERY_INTERVAL;
+        shared.alarms.ring_by(&self.id, self.due_at);
     }
 
     fn finish_if_delivered(&mut self, context: &mut Context, shared: &mut Shared) -> bool {
@@ -139,16 +167,16 @@ impl Transaction {
     pub fn save(&mut self, context: &mut Context, shared: &mut Shared) {
         self.state.updated_at = context.now.latest;
         let record = record::write(&self.id, &self.state, context.cluster, context.now);
-        context.out.entries.push(Entry::Records(vec![record]));
+        context.write(Entry::Records(vec![record]));
         self.schedule(context, shared);
     }
 
-    /// Updates the id's charge to the memory budget, sends any outstanding markers, and sets the
+    /// Updates the id's charge to the memory budget, queues any outstanding markers, and sets the
     /// alarm for whatever comes next.
     pub fn schedule(&mut self, context: &mut Context, shared: &mut Shared) {
         let (id, state, now) = (&self.id, &self.state, context.now);
         let bytes = memory_size(id) + state.partition_count() * TRANSACTION_PARTITION_BYTES;
-        shared.memory_budget.recharge(&mut self.charged_bytes, bytes);
+        shared.memory_budget.recharge(&mut self.account, state.owner.as_ref(), bytes);
         let timed_since = self.timed_since.take();
         let wait = match &state.phase {
             Phase::Open { since, .. } => {
@@ -158,18 +186,15 @@ impl Transaction {
                     false => state.timeout.saturating_sub(now.age_of(*since)),
                 }
             }
-            Phase::Ending { marker, unmarked, .. } => {
-                let partitions = unmarked.iter().copied().collect();
-                let delivery =
-                    Delivery { transactional_id: id.clone(), marker: *marker, partitions };
-                context.out.deliveries.push(delivery);
-                REDELIVERY_INTERVAL
+            Phase::Ending { unmarked, .. } => {
+                return shared.window.enqueue(id, &mut self.flight, unmarked.len(), now.instant);
             }
             Phase::Idle { .. } => context
                 .settings
                 .transactional_id_expiry
                 .saturating_sub(now.age_of(state.updated_at)),
         };
+        shared.window.withdraw(id, &mut self.flight);
         self.due_at = now.instant + wait;
         shared.alarms.ring_by(id, self.due_at);
     }
@@ -182,7 +207,14 @@ impl Transaction {
         {
             context.out.replies.push((ticket, Reply::Refused(ErrorCode::ConcurrentTransactions)));
         }
+        context
+            .workload
+            .spend(TRANSACTION_BYTES + self.state.partition_count() * TRANSACTION_PARTITION_BYTES);
+        if let Some((deadline, ..)) = self.waiting.first() {
+            shared.alarms.ring_by(&self.id, *deadline);
+        }
         match &mut self.state.phase {
+            _ if self.flight.is_queued() => {}
             _ if self.due_at > now => shared.alarms.ring_by(&self.id, self.due_at),
             Phase::Open { .. } => {
                 self.state.time_out(context);
@@ -196,8 +228,8 @@ impl Transaction {
             }
             Phase::Idle { .. } => {
                 assert!(self.waiting.is_empty(), "a call waits although no marker is on its way");
-                shared.memory_budget.recharge(&mut self.charged_bytes, 0);
-                context.out.entries.push(Entry::Records(vec![record::tombstone(&self.id)]));
+                shared.memory_budget.recharge(&mut self.account, None, 0);
+                context.write(Entry::Records(vec![record::tombstone(&self.id)]));
                 return true;
             }
         }

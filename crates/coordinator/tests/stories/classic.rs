@@ -1,10 +1,11 @@
 //! Groups whose members assign partitions among themselves.
 
-use hawser_coordinator::{Entry, Groups, Reply, Ticket};
+use hawser_coordinator::{Cursor, Entry, Groups, Reply, Ticket};
 use hawser_protocol::kafka::ErrorCode::{self, *};
 use hawser_protocol::kafka::consumer;
 use hawser_protocol::kafka::messages::consumer_protocol_subscription::TopicPartition;
 use hawser_protocol::kafka::messages::join_group_request::JoinGroupRequestProtocol;
+use hawser_protocol::kafka::messages::list_groups_response::ListedGroup;
 use hawser_protocol::kafka::messages::sync_group_request::SyncGroupRequestAssignment;
 use hawser_protocol::kafka::messages::{
     HeartbeatRequest, JoinGroupRequest, JoinGroupResponse, SyncGroupRequest,
@@ -140,8 +141,12 @@ impl Stage<Groups> {
         members
     }
 
+    pub fn listed(&self) -> impl Iterator<Item = ListedGroup> {
+        self.machine.list(&mut Cursor::Start, &mut Default::default())
+    }
+
     pub fn state(&self) -> String {
-        self.machine.list().next().map_or("Dead".into(), |group| group.group_state.to_string())
+        self.listed().next().map_or("Dead".into(), |group| group.group_state.to_string())
     }
 }
 

@@ -63,7 +63,7 @@ fn a_deletion_that_a_crash_cuts_short_is_finished_by_the_next_coordinator_and_on
     for end in before + 1..=whole.len() {
         stage.log = whole[..end].to_vec();
         stage.fail_over();
-        assert_eq!((offsets_left(&stage), stage.machine.list().count()), (0, 0));
+        assert_eq!((offsets_left(&stage), stage.listed().count()), (0, 0));
         commit(&mut stage, at(scans, 0)).unwrap();
         stage.fail_over();
         assert_eq!(offsets_left(&stage), 1);
@@ -109,8 +109,9 @@ fn a_transactions_partitions_take_memory_until_it_ends() {
     assert!(open(&mut stage, "first") && !open(&mut stage, "second"));
 
     stage.pass(2 * SECOND);
-    let receipt = stage.deliveries[0].clone();
-    stage.act(|ids, context| ids.delivered(context, &receipt));
+    while let Some(receipt) = stage.deliveries.pop() {
+        stage.act(|ids, context| ids.delivered(context, &receipt));
+    }
     assert!(open(&mut stage, "second"));
 }
 

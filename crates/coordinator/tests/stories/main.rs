@@ -7,5 +7,7 @@ mod memory_budget;
 mod migration;
 mod offsets;
 mod records;
+mod silence;
 mod stage;
 mod transactions;
+mod workload;

@@ -1,13 +1,15 @@
 //! A coordinator that is full refuses new groups and members, and serves those that it has.
 
-use hawser_coordinator::groups::{Commit, Committed};
+use hawser_coordinator::groups::{Client, Commit, Committed, Committer};
 use hawser_coordinator::transactions::Call;
 use hawser_coordinator::{Groups, Reply, Transactions};
 use hawser_model::PartitionId;
 use hawser_protocol::kafka::ErrorCode::{self, *};
+use hawser_protocol::kafka::messages::sync_group_request::SyncGroupRequestAssignment;
 
-use crate::offsets::CLIENT;
-use crate::stage::{DAY, SECOND, Stage, at};
+use crate::offsets::{CLIENT, NOBODY, producer};
+use crate::stage::{DAY, SECOND, Stage, at, client, text};
+use crate::workload::joining;
 use crate::{classic, consumer};
 
 const BUDGET_BYTES: usize = 64 << 10;
@@ -111,4 +113,83 @@ fn transactional_ids_are_refused_until_some_expire() {
 
     stage.pass(8 * DAY);
     assert!(!is_refused(&mut stage, first_refused));
+}
+
+#[test]
+fn requests_that_leave_nothing_behind_take_no_memory() {
+    let (mut stage, scans) = small_coordinator();
+    let [member] = stage.form([classic::Member::new()]);
+    let room = fill(&mut stage, scans);
+    let (mut stage, scans) = small_coordinator();
+    stage.form([classic::Member::new()]);
+
+    for _ in 0..100 {
+        let ignored = SyncGroupRequestAssignment::default().with_member_id(text("nobody"));
+        stage.send_sync(&member, vec![ignored.with_assignment(vec![0; 1000].into())]);
+        stage.join(&mut member.clone());
+    }
+
+    assert!(fill(&mut stage, scans) >= room);
+}
+
+#[test]
+fn a_later_heartbeat_is_charged_for_its_client_id() {
+    let (mut stage, _) = small_coordinator();
+    let mut send = |id: &str, member: usize, epoch| {
+        let request = joining("billing", &member.to_string()).with_member_epoch(epoch);
+        let client = Client { id: id.into(), ..client() };
+        let answer = stage.act(|all, context| all.consumer_heartbeat(context, client, 1, &request));
+        answer.map(|it| it.member_epoch)
+    };
+    let epochs = Vec::from_iter((0..10).map(|member| send("short", member, 0).unwrap()));
+
+    let long = "c".repeat(32_000);
+    let kept = (0..10).filter(|&member| send(&long, member, epochs[member]).is_ok()).count();
+
+    assert_eq!(kept, 2 * BUDGET_BYTES / long.len() - 1);
+}
+
+#[test]
+fn a_transaction_can_move_an_offset_however_full_its_coordinator_is() {
+    let (mut stage, scans) = small_coordinator();
+    stage.commit(CLIENT, NOBODY, scans, 1).unwrap();
+    stage.settings.memory_bytes = 1;
+
+    assert_eq!(stage.commit(Committer::Transaction(producer(7)), NOBODY, scans, 2), Ok(()));
+}
+
+#[test]
+fn a_user_that_has_filled_a_coordinator_keeps_no_other_out_and_gains_nothing_from_a_failover() {
+    let (stage, scans) = small_coordinator();
+    let mut stage = stage.at_newest_level();
+    stage.user = Some("mallory".into());
+    let groups = fill(&mut stage, scans);
+    stage.fail_over();
+    assert_eq!(commit(&mut stage, groups, scans), Err(InvalidCommitOffsetSize));
+    let mut grow = |member: usize| {
+        let request = joining("group-0000", &member.to_string());
+        stage.act(|all, context| all.consumer_heartbeat(context, client(), 1, &request))
+    };
+    assert!((0..1000).any(|member| grow(member).is_err()));
+
+    stage.user = Some("billing".into());
+    assert_eq!(stage.commit(CLIENT, NOBODY, scans, 1), Ok(()));
+    assert_eq!(stage.call_in(&mut consumer::Member::new("a")), Ok(()));
+}
+
+#[test]
+fn a_user_that_has_filled_a_coordinator_with_transactional_ids_keeps_no_other_out() {
+    let mut stage = Stage::<Transactions>::new().at_newest_level();
+    stage.settings.memory_bytes = BUDGET_BYTES;
+    let is_refused = |stage: &mut Stage<Transactions>, user: &str, number: usize| {
+        stage.user = Some(user.into());
+        let (id, init) =
+            (format!("{user}-{number:04}"), Call::Init { timeout: SECOND, former: None });
+        let ticket = stage.ask(|ids, context, ticket| ids.call(context, &id, ticket, None, init));
+        matches!(stage.reply(ticket), Some(Reply::Refused(PolicyViolation)))
+    };
+    let refused = (0..1000).find(|&it| is_refused(&mut stage, "mallory", it)).unwrap();
+    stage.fail_over();
+
+    assert!(is_refused(&mut stage, "mallory", refused) && !is_refused(&mut stage, "billing", 0));
 }

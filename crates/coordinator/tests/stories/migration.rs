@@ -151,7 +151,7 @@ fn settle(stage: &mut Stage<Groups>, readers: &mut [Reader]) -> String {
     }
     assert_eq!(stage.state(), "Stable");
     assert!(readers.iter().all(|it| it.owned().len() == PARTITIONS as usize / readers.len()));
-    stage.machine.list().next().unwrap().group_type.to_string()
+    stage.listed().next().unwrap().group_type.to_string()
 }
 
 #[test]

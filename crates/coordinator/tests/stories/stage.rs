@@ -5,10 +5,13 @@ use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use hawser_coordinator::groups::Client;
-use hawser_coordinator::{Context, Entry, Machine, Output, Reply, Settings, Ticket};
+use hawser_coordinator::{
+    Context, Entry, Machine, Name, Output, Reply, Settings, Ticket, Workload,
+};
 use hawser_model::metadata::{Cluster, Partition, Record};
 use hawser_model::{
-    ClusterNow, LeaderEpoch, MetadataLogId, Offset, PartitionId, ProducerId, Timestamp, TopicId,
+    ClusterNow, FeatureLevel, LeaderEpoch, MetadataLogId, Offset, PartitionId, ProducerId,
+    Timestamp, TopicId,
 };
 use hawser_protocol::kafka::StrBytes;
 use hawser_protocol::peer::transaction::Delivery;
@@ -25,6 +28,10 @@ pub struct Stage<M> {
     pub now: ClusterNow,
     pub log: Vec<Entry>,
     pub deliveries: Vec<Delivery>,
+    /// The workload at the end of the last event. Each event is a step of its own.
+    pub workload: Workload,
+    pub commits_nothing: bool,
+    pub user: Option<Name>,
     epoch: LeaderEpoch,
     replies: BTreeMap<Ticket, Reply>,
     issued: u64,
@@ -35,6 +42,11 @@ impl<M: Machine> Stage<M> {
         let mut stage = Self::default();
         stage.cluster.apply(&Record::Genesis(METADATA_LOG_ID));
         stage
+    }
+
+    pub fn at_newest_level(mut self) -> Self {
+        self.cluster.apply(&Record::FeatureLevel(FeatureLevel::NEWEST));
+        self
     }
 
     /// Creates the topic, or grows it.
@@ -65,6 +77,9 @@ impl<M: Machine> Stage<M> {
 
     pub fn act<T>(&mut self, act: impl FnOnce(&mut M, &mut Context) -> T) -> T {
         let mut out = Output::default();
+        let uncommitted_bytes =
+            if self.commits_nothing { self.workload.uncommitted_bytes } else { 0 };
+        self.workload = Workload { uncommitted_bytes, ..Workload::default() };
         let mut context = Context {
             now: self.now,
             epoch: self.epoch,
@@ -75,6 +90,8 @@ impl<M: Machine> Stage<M> {
                 ProducerId::new(self.issued)
             },
             out: &mut out,
+            workload: &mut self.workload,
+            user: self.user.clone(),
         };
         let result = act(&mut self.machine, &mut context);
         self.log.extend(out.entries);
@@ -96,12 +113,19 @@ impl<M: Machine> Stage<M> {
         self.replies.get(&ticket)
     }
 
+    pub fn wake(&mut self) {
+        self.act(|machine, context| {
+            context.workload.is_for_timers = true;
+            machine.wake(context);
+        });
+    }
+
     pub fn pass(&mut self, time: Duration) {
         let end = self.now.instant + time;
         loop {
             let instant = self.machine.next_wake().map_or(end, |next| next.min(end));
             self.now = ClusterNow::exactly(instant, Timestamp::new(instant.get() as i64 / 1000));
-            self.act(M::wake);
+            self.wake();
             if instant == end {
                 return;
             }

@@ -1,7 +1,11 @@
 //! The consumer groups that this broker coordinates, as metrics. There is no series for each
 //! partition, since a large cluster would have millions.
+//!
+//! Clients choose the groups' ids and their number, so a long id is shortened, and the groups with the
+//! most series are left out once the text would grow too large.
 
 use std::fmt;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use hawser_protocol::peer::status_query::{GroupLag, TopicLag};
 use prometheus_client::collector::Collector;
@@ -10,15 +14,57 @@ use prometheus_client::metrics::MetricType;
 
 use super::escape;
 
+/// About 60,000 groups with two topics each.
+const MOST_TEXT_BYTES: usize = 48 << 20;
+/// The size of a series without its labels' values.
+const SERIES_BYTES: usize = 64;
+const SERIES_PER_TOPIC: usize = 3;
+const MOST_ID_BYTES: usize = 255;
+
 #[derive(Debug)]
-pub struct Reading(pub Vec<GroupLag>);
+pub struct Reading {
+    /// Each with its label in place of its id.
+    groups: Vec<GroupLag>,
+    left_out: usize,
+}
+
+impl Reading {
+    pub fn of(mut groups: Vec<GroupLag>) -> Self {
+        groups.iter_mut().for_each(|it| it.group = label(&it.group));
+        groups.sort_by_cached_key(text_bytes);
+        let (count, mut bytes) = (groups.len(), 0);
+        groups.retain(|group| {
+            bytes += text_bytes(group);
+            bytes <= MOST_TEXT_BYTES
+        });
+        Self { left_out: count - groups.len(), groups }
+    }
+}
+
+/// A long id is cut, and ends in a hash of the whole so that it stays distinct.
+fn label(id: &str) -> String {
+    if id.len() <= MOST_ID_BYTES {
+        return escape(id);
+    }
+    let hash = BuildHasherDefault::<DefaultHasher>::default().hash_one(id);
+    format!("{}...{hash:016x}", escape(&id[..id.floor_char_boundary(MOST_ID_BYTES)]))
+}
+
+fn text_bytes(GroupLag { group, topics, .. }: &GroupLag) -> usize {
+    let series = SERIES_BYTES + group.len();
+    series + topics.iter().map(|it| SERIES_PER_TOPIC * (series + it.topic.len())).sum::<usize>()
+}
 
 impl Collector for Reading {
     fn encode(&self, mut out: DescriptorEncoder) -> fmt::Result {
+        let help = "Consumer groups that have no series here, because this broker coordinates too many. \
+                    Above 0, their lag is not watched.";
+        out.encode_descriptor("groups_left_out", help, None, MetricType::Gauge)?
+            .encode_gauge(&(self.left_out as u64))?;
         let help = "Members of the consumer group. At 0, no consumer has joined it.";
         let mut family = out.encode_descriptor("group_members", help, None, MetricType::Gauge)?;
-        for GroupLag { group, members, .. } in &self.0 {
-            family.encode_family(&[("group", escape(group))])?.encode_gauge(members)?;
+        for GroupLag { group, members, .. } in &self.groups {
+            family.encode_family(&[("group", group.as_str())])?.encode_gauge(members)?;
         }
         type Value = fn(&TopicLag) -> u64;
         let gauges: [(_, _, Value); 3] = [
@@ -44,13 +90,55 @@ impl Collector for Reading {
         ];
         for (name, help, value) in gauges {
             let mut family = out.encode_descriptor(name, help, None, MetricType::Gauge)?;
-            for GroupLag { group, topics, .. } in &self.0 {
+            for GroupLag { group, topics, .. } in &self.groups {
                 for lag in topics {
-                    let labels = [("group", escape(group)), ("topic", escape(&lag.topic))];
+                    let labels = [("group", group.clone()), ("topic", escape(&lag.topic))];
                     family.encode_family(&labels)?.encode_gauge(&value(lag))?;
                 }
             }
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use prometheus_client::registry::Registry;
+
+    use super::*;
+
+    fn scrape(ids: impl Iterator<Item = String>) -> String {
+        let lag = TopicLag {
+            topic: "scans".into(),
+            partitions: 1,
+            unmeasured: 0,
+            records: 0,
+            worst_records: 0,
+        };
+        let group = |group| GroupLag {
+            group,
+            state: "Empty".into(),
+            members: 0,
+            topics: vec![lag.clone()],
+        };
+        let (mut registry, mut text) = (Registry::default(), String::new());
+        registry.register_collector(Box::new(Reading::of(ids.map(group).collect())));
+        prometheus_client::encoding::text::encode(&mut text, &registry).unwrap();
+        text
+    }
+
+    #[test]
+    fn long_ids_are_shortened_and_stay_distinct() {
+        let text = scrape(["a", "b"].into_iter().map(|end| "\u{1}".repeat(32_000) + end));
+        let members = Vec::from_iter(text.lines().filter(|it| it.starts_with("group_members{")));
+        assert!(text.len() < 20_000 && members.len() == 2 && members[0] != members[1]);
+    }
+
+    #[test]
+    fn a_flood_of_groups_neither_swells_a_scrape_nor_hides_an_ordinary_group() {
+        let flood = (0..10_000).map(|it| format!("{it}{}", "\u{1}".repeat(250)));
+        let text = scrape(flood.chain(["billing".into()]));
+        assert!(text.len() < MOST_TEXT_BYTES && text.contains(r#"{group="billing"}"#));
+        assert!(!text.contains("groups_left_out 0"));
     }
 }

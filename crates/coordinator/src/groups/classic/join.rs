@@ -9,7 +9,7 @@ use bytes::Bytes;
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::messages::{JoinGroupRequest, JoinGroupResponse};
 
-use super::member::Profile;
+use super::member::{Profile, count_topics};
 use super::{Classic, Phase};
 use crate::groups::Client;
 use crate::groups::scope::Scope;
@@ -49,15 +49,16 @@ impl Join {
             .filter(|timeout| allowed.contains(timeout))
             .ok_or(ErrorCode::InvalidSessionTimeout)?;
         let protocols = request.protocols.iter();
+        let protocols =
+            Vec::from_iter(protocols.map(|p| (name(&p.name), Bytes::copy_from_slice(&p.metadata))));
         let profile = Profile {
             instance: request.group_instance_id.as_ref().map(name),
             client,
             session_timeout,
             rebalance_timeout: milliseconds(request.rebalance_timeout_ms)
                 .unwrap_or(session_timeout),
-            protocols: protocols
-                .map(|p| (name(&p.name), Bytes::copy_from_slice(&p.metadata)))
-                .collect(),
+            topic_count: count_topics(&protocols),
+            protocols,
             assignment: Bytes::new(),
         };
         let (id, protocol_type) = (name(&request.member_id), name(&request.protocol_type));

@@ -8,14 +8,15 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use hawser_model::Instant;
 use hawser_protocol::kafka::messages::describe_groups_response::DescribedGroupMember;
 use hawser_protocol::kafka::{ErrorCode, StrBytes, consumer};
 
 use crate::groups::Client;
+use crate::groups::memory_size::RECORDS_PER_MEMBER;
 use crate::groups::scope::Scope;
-use crate::memory_budget::of_item;
+use crate::memory_budget::{TOPIC_NAME_BYTES, of_item};
 use crate::wire::text;
 use crate::{Name, Reply, Ticket};
 
@@ -43,6 +44,8 @@ pub struct Profile {
     /// The protocols that the member supports, in order of preference, each with its metadata for
     /// the leader.
     pub protocols: Vec<(Name, Bytes)>,
+    /// The result of [`count_topics`] for `protocols`.
+    pub topic_count: usize,
     pub assignment: Bytes,
 }
 
@@ -59,6 +62,10 @@ impl Member {
 
     pub fn renew(&mut self, now: Instant) {
         self.expires_at = now + self.profile.session_timeout;
+    }
+
+    pub fn end_session_at(&mut self, time: Instant) {
+        self.expires_at = time;
     }
 
     pub fn expires_at(&self) -> Option<Instant> {
@@ -91,11 +98,29 @@ impl Member {
 }
 
 impl Profile {
+    /// The member's data, in bytes. A subscription counts for at least what it takes once decoded,
+    /// so the limit on a group's size also bounds the time that decoding takes.
     pub fn bytes(&self) -> usize {
         let names = self.instance.iter().chain([&self.client.id]).map(|name| name.len());
         let protocols =
             self.protocols.iter().map(|(name, metadata)| of_item(name) + metadata.len());
-        names.chain(protocols).sum::<usize>() + self.assignment.len()
+        let decoded =
+            (self.topic_count * TOPIC_NAME_BYTES).saturating_sub(self.subscription_bytes());
+        names.chain(protocols).sum::<usize>() + decoded + self.assignment.len()
+    }
+
+    /// An upper bound on the member's data in a consumer-protocol group, which keeps its subscription
+    /// both as it came and decoded. The assignment is decoded on the way there.
+    pub fn converted_bytes(&self, id: &str) -> usize {
+        /// Its client id, instance id and rack are each charged as an item there.
+        const NAMES: usize = 3;
+        let assigned = self.assignment.get(2..).map_or(0, claimed_topics);
+        let items = (self.topic_count + assigned + NAMES) * TOPIC_NAME_BYTES;
+        self.bytes() + self.subscription_bytes() + items + RECORDS_PER_MEMBER * id.len()
+    }
+
+    fn subscription_bytes(&self) -> usize {
+        self.protocols.first().map_or(0, |(_, metadata)| metadata.len())
     }
 
     pub fn metadata(&self, protocol: &str) -> Option<&Bytes> {
@@ -125,4 +150,26 @@ impl Profile {
             None => member,
         }
     }
+}
+
+/// An upper bound on how many topics a consumer's subscription lists, as subscribed or as owned.
+pub fn count_topics(protocols: &[(Name, Bytes)]) -> usize {
+    let mut count = 0;
+    let mut walk = || {
+        let mut rest = protocols.first()?.1.get(2..)?;
+        for _ in 0..rest.try_get_i32().ok()? {
+            let name_bytes = rest.try_get_i16().ok()?.max(0);
+            (rest, count) = (rest.get(name_bytes as usize..)?, count + 1);
+        }
+        let user_data_bytes = rest.try_get_i32().ok()?.max(0);
+        Some(claimed_topics(rest.get(user_data_bytes as usize..)?))
+    };
+    let owned = walk().unwrap_or(0);
+    count + owned
+}
+
+/// How many topics a list of topics with their partitions has at most.
+fn claimed_topics(mut list: &[u8]) -> usize {
+    const LEAST_BYTES_EACH: usize = 6;
+    (list.try_get_i32().unwrap_or(0).max(0) as usize).min(list.len() / LEAST_BYTES_EACH)
 }

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use hawser_model::Timestamp;
 use hawser_protocol::kafka::wire::{Reader, Writer};
 
-use super::member::{Member, Profile};
+use super::member::{Member, Profile, count_topics};
 use super::{Classic, Generation, Phase};
 use crate::Name;
 use crate::groups::client::Client;
@@ -139,9 +139,17 @@ fn read_member(from: &mut Reader, extras: ClassicMemberExtras) -> Option<(Name, 
         (milliseconds(from.i32()?)?, milliseconds(from.i32()?)?);
     let (subscription, assignment) = (read_bytes(from)?, read_bytes(from)?);
     let protocols = extras.protocols.into_iter();
-    let protocols =
+    let protocols: Vec<_> =
         protocols.map(|(name, it)| (name, it.unwrap_or_else(|| subscription.clone()))).collect();
-    let profile =
-        Profile { instance, client, session_timeout, rebalance_timeout, protocols, assignment };
+    let topic_count = count_topics(&protocols);
+    let profile = Profile {
+        instance,
+        client,
+        session_timeout,
+        rebalance_timeout,
+        protocols,
+        topic_count,
+        assignment,
+    };
     Some((id, Member::new(profile)))
 }

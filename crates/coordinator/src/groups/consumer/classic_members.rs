@@ -170,13 +170,15 @@ pub(super) fn owned(
     listed.flat_map(|it| partitions_named(&it.topic, &it.partitions, cluster)).collect()
 }
 
+/// Leaves out the partitions that do not exist.
 pub(super) fn partitions_named(
     topic: &str,
     indexes: &[i32],
     cluster: &Cluster,
 ) -> impl Iterator<Item = PartitionId> {
-    let topic = cluster.topic_named(topic).map(|topic| topic.id);
-    indexes
-        .iter()
-        .filter_map(move |it| Some(PartitionId { topic: topic?, index: it.cast_unsigned() }))
+    let topic = cluster.topic_named(topic).map(|topic| (topic.id, topic.partitions.len()));
+    indexes.iter().filter_map(move |index| {
+        let ((topic, count), index) = (topic?, index.cast_unsigned());
+        ((index as usize) < count).then_some(PartitionId { topic, index })
+    })
 }

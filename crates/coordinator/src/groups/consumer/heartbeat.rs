@@ -1,7 +1,6 @@
 //! ConsumerGroupHeartbeat: the one request by which a member joins, reports, learns and leaves.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 use std::time::Duration;
 
 use hawser_model::metadata::Cluster;
@@ -20,8 +19,10 @@ use super::subscription::Subscription;
 use super::{Consumer, record};
 use crate::Name;
 use crate::groups::Client;
+use crate::groups::memory_size::{RECORDS_PER_MEMBER, empty_member_bytes};
 use crate::groups::scope::Scope;
-use crate::pattern::Pattern;
+use crate::memory_budget::{ASSIGNED_PARTITION_BYTES, of_item};
+use crate::pattern::BadPattern;
 use crate::wire::{by_topic, milliseconds, name, text};
 
 /// Values of the member epoch that have a special meaning in a request.
@@ -33,7 +34,7 @@ const LEAVE: i32 = -1;
 /// bring more.
 const RECONCILING_INTERVAL: Duration = Duration::from_millis(200);
 
-/// The limit on a group's distinct regex subscriptions. Each is compiled and matched against every
+/// The limit on a group's distinct regex subscriptions. Each is matched against every
 /// topic whenever a topic is created or deleted.
 const MOST_PATTERNS: usize = 10;
 
@@ -47,6 +48,19 @@ impl Rejection {
     pub fn new(code: ErrorCode, message: impl Into<String>) -> Self {
         Self { code, message: message.into() }
     }
+
+    pub(crate) fn busy() -> Self {
+        Self::new(ErrorCode::CoordinatorLoadInProgress, "the coordinator is busy; try again")
+    }
+}
+
+impl From<BadPattern> for Rejection {
+    fn from(error: BadPattern) -> Self {
+        match error {
+            BadPattern::Invalid(why) => Self::new(ErrorCode::InvalidRegularExpression, why),
+            BadPattern::Postponed => Self::busy(),
+        }
+    }
 }
 
 impl From<ErrorCode> for Rejection {
@@ -59,7 +73,7 @@ impl From<ErrorCode> for Rejection {
 /// heartbeat.
 pub struct Heartbeat<'a> {
     request: &'a Request,
-    client: Client,
+    pub client: Client,
     assignor: Option<Assignor>,
     owned: Option<BTreeSet<PartitionId>>,
 }
@@ -73,9 +87,6 @@ impl<'a> Heartbeat<'a> {
     ) -> Result<Self, Rejection> {
         if let Some(flaw) = flaw(version, request) {
             return Err(Rejection::new(ErrorCode::InvalidRequest, flaw));
-        }
-        if let Some(Err(error)) = request.subscribed_topic_regex.as_deref().map(Pattern::new) {
-            return Err(Rejection::new(ErrorCode::InvalidRegularExpression, error));
         }
         let assignor = request.server_assignor.as_deref().map(|name| {
             let message = || format!("there is no assignor {name:?}: use \"uniform\" or \"range\"");
@@ -94,6 +105,33 @@ impl<'a> Heartbeat<'a> {
         self.request.member_epoch == JOIN
     }
 
+    pub fn member_id(&self) -> &str {
+        &self.request.member_id
+    }
+
+    pub fn pattern(&self) -> Option<&str> {
+        self.request.subscribed_topic_regex.as_deref().filter(|pattern| !pattern.is_empty())
+    }
+
+    /// An upper bound on the bytes by which this heartbeat grows its member, which is `None` if new.
+    pub fn growth(&self, group_id: &str, member: Option<&Profile>) -> usize {
+        let Request { subscribed_topic_names, instance_id, rack_id, .. } = self.request;
+        let topics =
+            subscribed_topic_names.iter().flatten().map(|name| of_item(name)).sum::<usize>();
+        let topics = topics.saturating_sub(member.map_or(0, |it| it.subscription.topics.bytes()));
+        let names = [
+            (Some(&*self.client.id), member.map(|it| &it.client.id)),
+            (self.pattern(), member.and_then(|it| it.subscription.pattern.as_ref())),
+            (instance_id.as_deref(), member.and_then(|it| it.instance.as_ref())),
+            (rack_id.as_deref(), member.and_then(|it| it.rack.as_ref())),
+        ];
+        let names = names.map(|(new, old)| {
+            new.map_or(0, of_item).saturating_sub(old.map_or(0, |it| of_item(it)))
+        });
+        let own = empty_member_bytes(group_id) + RECORDS_PER_MEMBER * self.member_id().len();
+        topics + names.iter().sum::<usize>() + if member.is_none() { own } else { 0 }
+    }
+
     /// Whether this is a full heartbeat. A client sends every field when it is unsure that its last
     /// heartbeat was answered.
     fn is_full(&self) -> bool {
@@ -104,7 +142,7 @@ impl<'a> Heartbeat<'a> {
     /// The subscription that results from applying this heartbeat to `subscription`.
     fn applied_to(&self, mut subscription: Subscription) -> Subscription {
         if let Some(topics) = &self.request.subscribed_topic_names {
-            subscription.topics = Arc::new(topics.iter().map(|topic| name(topic)).collect());
+            subscription.topics = topics.iter().map(|topic| name(topic)).collect();
         }
         if let Some(pattern) = &self.request.subscribed_topic_regex {
             subscription.pattern = (!pattern.is_empty()).then(|| name(pattern));
@@ -167,6 +205,25 @@ fn owned(request: &Request, cluster: &Cluster) -> Option<BTreeSet<PartitionId>> 
 }
 
 impl Consumer {
+    /// Upper bounds on the bytes that a heartbeat adds, and on the work of writing its member.
+    pub fn cost_of(&self, group_id: &str, beat: &Heartbeat) -> (usize, usize) {
+        let member = self.members.get(beat.member_id()).map(|it| &it.profile);
+        let growth = match beat.request.member_epoch {
+            JOIN => beat.growth(group_id, member),
+            1.. if member.is_some() => beat.growth(group_id, member),
+            _ => 0,
+        };
+        // A static member that comes back under a new id is written whole, too.
+        let former = || self.member_with_instance(beat.request.instance_id.as_ref()?);
+        let written = member.or_else(|| Some(&self.members[&former()?].profile));
+        let partitions =
+            written.map_or(0, |it| it.target.len() + it.assigned.len() + it.revoking.len());
+        let keys = RECORDS_PER_MEMBER * (group_id.len() + beat.member_id().len());
+        let work =
+            keys + written.map_or(0, Profile::bytes) + partitions * ASSIGNED_PARTITION_BYTES / 8;
+        (growth, growth + work)
+    }
+
     pub fn heartbeat(&mut self, scope: &mut Scope, beat: Heartbeat) -> Result<Response, Rejection> {
         let request = beat.request;
         let id = match request.member_id.as_str() {

@@ -7,7 +7,6 @@
 //! that the group's current targets give to another member.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -19,11 +18,11 @@ use hawser_protocol::kafka::messages::consumer_protocol_assignment::TopicPartiti
 
 use super::assignor::Assignor;
 use super::subscription::Subscription;
-use crate::Name;
 use crate::groups::scope::Scope;
 use crate::groups::{Client, classic};
 use crate::memory_budget::of_item;
 use crate::wire::{by_topic, name, text};
+use crate::{Name, Settings};
 
 /// The member epoch that a static member sends when it leaves temporarily, in order to restart.
 pub const LEAVE_TEMPORARILY: i32 = -2;
@@ -80,15 +79,18 @@ impl Member {
         self.revoke_by.map_or(self.expires_at, |time| time.min(self.expires_at))
     }
 
+    pub fn session_timeout(&self, settings: &Settings) -> Duration {
+        let own = self.profile.classic_member.as_ref().map(|it| it.session_timeout);
+        own.unwrap_or(settings.consumer_session_timeout)
+    }
+
     pub fn renew(&mut self, scope: &mut Scope) {
-        let own = self
-            .profile
-            .classic_member
-            .as_ref()
-            .map(|classic_member| classic_member.session_timeout);
-        self.expires_at =
-            scope.now.instant + own.unwrap_or(scope.settings.consumer_session_timeout);
+        self.expires_at = scope.now.instant + self.session_timeout(scope.settings);
         scope.wake_by(self.expires_at);
+    }
+
+    pub fn end_session_at(&mut self, time: Instant) {
+        self.expires_at = time;
     }
 
     pub fn watch_revocation(&mut self, scope: &mut Scope) {
@@ -108,11 +110,12 @@ impl Profile {
     /// The size in bytes of the member's client-supplied data, not counting its partitions.
     pub fn bytes(&self) -> usize {
         let names = self.instance.iter().chain(&self.rack).chain(&self.subscription.pattern);
-        let names = names.chain([&self.client.id]).chain(self.subscription.topics.iter());
+        let names = names.chain([&self.client.id]);
         let protocols =
             self.classic_member.iter().flat_map(|classic_member| &classic_member.protocols);
         let protocols = protocols.map(|(name, metadata)| of_item(name) + metadata.len());
-        names.map(|name| of_item(name)).chain(protocols).sum()
+        names.map(|name| of_item(name)).chain(protocols).sum::<usize>()
+            + self.subscription.topics.bytes()
     }
 
     pub fn new(instance: Option<Name>, client: Client) -> Self {
@@ -236,7 +239,7 @@ impl Profile {
     ) {
         let classic::Profile { client, session_timeout, rebalance_timeout, protocols, .. } =
             classic_member;
-        let topics = Arc::new(subscription.topics.iter().map(name).collect());
+        let topics = subscription.topics.iter().map(name).collect();
         self.subscription = Subscription { topics, ..Subscription::default() };
         self.rack = subscription.rack_id.as_ref().map(name);
         (self.client, self.rebalance_timeout) = (client, rebalance_timeout);
@@ -262,7 +265,9 @@ impl Profile {
             .with_member_epoch(if self.away { LEAVE_TEMPORARILY } else { self.epoch })
             .with_client_id(text(&self.client.id))
             .with_client_host(self.client.shown_host())
-            .with_subscribed_topic_names(topics.iter().map(|topic| text(topic).into()).collect())
+            .with_subscribed_topic_names(
+                topics.names().iter().map(|topic| text(topic).into()).collect(),
+            )
             .with_subscribed_topic_regex(pattern.as_deref().map(text))
             .with_assignment(describe(self.assigned(), cluster))
             .with_target_assignment(describe(self.target.iter().copied(), cluster))

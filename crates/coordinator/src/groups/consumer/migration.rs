@@ -69,6 +69,7 @@ impl Consumer {
                 client: profile.client.clone(),
                 session_timeout: classic_member.session_timeout,
                 rebalance_timeout: profile.rebalance_timeout,
+                topic_count: classic::count_topics(&classic_member.protocols),
                 protocols: classic_member.protocols,
                 assignment: profile.classic_assignment(scope.cluster),
             };

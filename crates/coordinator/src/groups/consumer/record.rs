@@ -6,7 +6,6 @@
 //! one of them, a later batch replaces the other two as well.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use hawser_model::metadata::Cluster;
 use hawser_model::{MetadataLogId, PartitionId, Timestamp, TopicId};
@@ -125,7 +124,7 @@ fn write_metadata(to: &mut Writer, member: &Profile) {
     to.string(member.instance.as_deref());
     to.string(member.rack.as_deref());
     member.client.write(to);
-    to.array(member.subscription.topics.iter(), |to, topic| to.string(Some(topic)));
+    to.array(member.subscription.topics.names().iter(), |to, topic| to.string(Some(topic)));
     to.string(member.subscription.pattern.as_deref());
     to.milliseconds(member.rebalance_timeout);
     to.string(member.assignor.map(Assignor::name));
@@ -146,7 +145,7 @@ fn write_metadata(to: &mut Writer, member: &Profile) {
 fn read_metadata(from: &mut Reader, extras: MemberMetadataExtras) -> Option<Profile> {
     let (instance, rack) = (read_nullable_name(from)?, read_nullable_name(from)?);
     let mut member = Profile { rack, ..Profile::new(instance, Client::read(from, extras.user)?) };
-    let topics = Arc::new(from.array(read_name)?.into_iter().collect());
+    let topics = from.array(read_name)?.into_iter().collect();
     let pattern = read_nullable_name(from)?;
     member.subscription = Subscription { topics, pattern, viewer: None }.made_by(&member.client);
     member.rebalance_timeout = milliseconds(from.i32()?)?;
