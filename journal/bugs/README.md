@@ -8,6 +8,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [One bad sector in the journal lost all that followed it](bad-sector-loses-the-rest-of-the-journal.md)
 - [Clocks that were wrong together deleted fresh records](clocks-wrong-together.md)
 - [`hawser topic delete` deleted another topic, in another cluster](command-acts-on-another-cluster.md)
+- [A journal that was cut off inside a group commit did not serve that commit's intact batches](cut-journal-loses-part-of-a-group-commit.md)
 - [A deleted user deleted a topic through a broker that was cut off](deleted-user-acts-through-a-cut-off-broker.md)
 - [A controller that was deposed while suspended set a broker's time back, and its writes expired early if it then died](deposed-controller-sets-stamps-back.md)
 - [A device that could read nothing had all its batches taken for corrupt](device-out-of-reach-passed-for-bad-sectors.md)
@@ -27,6 +28,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [One flipped bit in the last replica ended its log, tore a transaction or doubled a retry](one-flipped-bit-costs-too-much.md)
 - [A user could fence another's producer, or have its record acknowledged and dropped](one-user-harms-anothers-producer.md)
 - [Requests on one connection took effect out of order](pipelined-requests-change-places.md)
+- [Batches stayed missing although their sector could be read again](readable-again-sector-stays-a-gap.md)
 - [A record's value could pass for storage's own frames](record-passes-for-frames.md)
 - [After damage to the journal, recovery removed the segments that the lost part had named](recovery-removed-unnamed-segments.md)
 - [A replica was cut back to a holder whose disk was older still](replica-cut-back-to-an-older-holder.md)
@@ -167,9 +169,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 ## Open
 
 - [A corrupt batch that the last replica did not know to be committed ends its log](corrupt-uncommitted-batch-ends-the-log.md)
-- [A journal that is cut off inside a group commit does not serve that commit's intact batches](cut-journal-loses-part-of-a-group-commit.md)
 - [Equal records are acknowledged and dropped if a client of Produce version 7 restarts its sequence after one batch](equal-first-batch-dropped-in-old-versions.md)
-- [Batches stay missing although their sector can be read again](readable-again-sector-stays-a-gap.md)
 - [Under restored controllers, replicas that had been released lead, and use offsets again](records-committed-on-two-branches.md)
 - [Damage to the last writes before a power loss lets an only replica use their offsets again](damage-after-a-power-loss-reuses-an-offset.md)
 - [A reader sees the rest of a committed transaction of which a batch was given up](given-up-batch-tears-a-transaction.md)

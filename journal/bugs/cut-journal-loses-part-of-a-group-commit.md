@@ -1,14 +1,15 @@
-# A journal that is cut off inside a group commit does not serve that commit's intact batches
+# A journal that was cut off inside a group commit did not serve that commit's intact batches
 
-Open. Lost data, if no other replica has them. Found by `one_damaged_file_costs_only_the_batches_that_are_hit`, with `SEED=98` at the time.
+Fixed. Lost data, if no other replica had them. Found by `one_damaged_file_costs_only_the_batches_that_are_hit`, with `SEED=98` at the time.
 
-**How it shows.** The journal's last file is cut short in the middle of a group commit. The disk opens as lossy, and the batches of that group commit which lie before the cut are not served.
-A bad sector in the very last group commit does the same to the batches around it, if the broker died before it could write another.
-They are kept in a `*.aside` file, where `hawser disk dump --salvage` reads them.
+**How it showed.** The journal's last file was cut short in the middle of a group commit, or had a bad sector in its very last one. The intact batches of that group commit were not served.
 
-**Cause.** Recovery does not mend damage that reaches the journal's end, so that it is still to be seen after an interrupted recovery. A group commit is replayed whole or not at all.
+**Cause.** Recovery does not mend damage that reaches the journal's end, so that it is still to be seen after an interrupted recovery. It replayed only what the file itself had whole.
 
-**Fix.** None has been built. Recovery could record the damage in a checkpoint first, and then replay the outlined group commits.
+**Fix.** Recovery puts such group commits together in memory, from the outline and what is left in the file, and replays them. It mends the file only after a checkpoint has recorded the damage.
+The disk is still reported as lossy or as having a damaged end. A batch that was hit is a gap with a known header, as anywhere else in the journal.
 
-**Tests.** `a_cut_within_a_group_commit_costs_only_the_batches_beyond_it` and `a_bad_sector_in_the_last_group_commit_costs_only_the_batches_in_it` are expected to fail.
-`one_damaged_file_costs_only_the_batches_that_are_hit` allows for the cut, and for nothing else.
+**Cost.** A replica whose uncommitted batch is hit now has a [lost tail](corrupt-uncommitted-batch-ends-the-log.md), where it used to have only a damaged end. So it is no holder until it has caught up.
+
+**Tests.** `a_cut_within_a_group_commit_costs_only_the_batches_beyond_it` and `a_bad_sector_in_the_last_group_commit_costs_only_the_batches_in_it` were expected failures, and now also lose the power at each step of the recovery.
+`one_damaged_file_costs_only_the_batches_that_are_hit` no longer allows for the cut.

@@ -20,4 +20,4 @@ After a power loss the outline may lack the last tick. Damage to the very last w
 
 **Review.** A power loss in place of the crash does let an only replica use an offset again. That is [open](damage-after-a-power-loss-reuses-an-offset.md).
 
-**Review.** 3,000 seeds of storage's model test, with unreadable blocks added, hid no loss. A bad sector in the last group commit [costs all of it](cut-journal-loses-part-of-a-group-commit.md).
+**Review.** 3,000 seeds of storage's model test, with unreadable blocks added, hid no loss. A bad sector in the last group commit [cost all of it](cut-journal-loses-part-of-a-group-commit.md).

@@ -1,13 +1,17 @@
-# Batches stay missing although their sector can be read again
+# Batches stayed missing although their sector could be read again
 
-Open. Lost data, if no other replica has them. Found by a reviewer of the fix for [unreadable sectors](unreadable-sector-failed-its-disk.md), which caused it.
+Fixed. Lost data, if no other replica had them. Found by a reviewer of the fix for [unreadable sectors](unreadable-sector-failed-its-disk.md), which caused it.
 
-**How it shows.** A sector returns `EIO` three times in a row while the device reads other files, and later it works again. Its batches have become a gap by then. Another replica fills that gap, but the last replica
-does not serve them again. `hawser disk dump --salvage` still reads them, unless their whole segment was unreadable: such a file is removed.
+**How it showed.** A sector returned `EIO` three times in a row while the device read other files, and later it worked again. Its batches had become a gap by then, and the last replica never served them again.
+A segment that was unreadable as a whole had its file removed.
 
-**Cause.** An unreadable sector is passed on as zeros, so nothing above the file system can tell it from corruption. A gap is recorded in the checkpoint, and is never read again.
+**Cause.** An unreadable sector is passed on as zeros, so nothing above the file system can tell it from corruption. A gap was never read again.
 
-**Fix.** None has been built. The catalog would have to remember where a gap's bytes lay, and keep their file, so that the scrub could try them again. The fix that caused this stays: before it, every bad sector that lasted
-took its whole disk away for good.
+**Fix.** From feature level 3 on, the catalog remembers where a gap's batches lay, and keeps that file until the gap is filled or deleted. The disk tries them again after `storage.scrub_pause`, and then ever more
+rarely, down to once an hour. What it can read is stored anew, like a backfilled chunk. A place is dropped when the replica's compaction marks move, since its keys may be stale by then.
 
-**Tests.** `a_sector_that_can_be_read_again_costs_nothing` is expected to fail.
+It remembers 100 separate places for each replica. It remembers none for batches that a journal file's index does not list, as when that index was rebuilt while the sector was bad.
+
+**Cost.** A field in the checkpoint at level 3. A gap that nobody can repair keeps one segment file or journal file, even on a full disk, until retention or an operator removes it.
+
+**Tests.** `a_sector_that_can_be_read_again_costs_nothing` was an expected failure, and now also covers the journal and a whole segment. `batches_that_were_to_be_forgotten_are_not_read_again`.

@@ -70,6 +70,8 @@ pub struct Log {
     /// The batches that are in memory: all uncommitted ones, and the latest committed ones.
     tail: Tail,
     gaps: Gaps,
+    /// The disk has been told to discard the records before this offset, since it was opened.
+    forgotten: Offset,
     pub(crate) compaction: Compaction,
     producer_state: ProducerState,
     lookups: Lookups,
@@ -139,6 +141,7 @@ impl Log {
             durability: Durability::new(Extent { end: tail.end(), adopted }),
             tail,
             gaps,
+            forgotten: Offset::ZERO,
             compaction: Compaction::new(found.marks),
             epochs: Epochs::default(),
             uncommitted: Uncommitted::default(),

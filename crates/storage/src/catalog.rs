@@ -8,6 +8,7 @@
 
 mod history;
 mod log;
+mod lost;
 mod pages;
 mod saved;
 mod transient;
@@ -21,6 +22,8 @@ use hawser_protocol::batch::{BatchHeader, PREFIX_BYTES};
 
 pub use self::log::{Log, Source};
 use self::log::{NewSegments, Uncommitted};
+use self::lost::LOST_SINCE;
+pub use self::lost::Lost;
 pub use self::pages::Page;
 use self::transient::Transient;
 use crate::command::METADATA_COPY;
@@ -123,6 +126,8 @@ pub struct Survey {
     /// The size of the journal files that are not unused. What this exceeds `unsorted_bytes` by is
     /// mostly waste: batches that have been deleted or sorted, and padding.
     pub kept_bytes: u64,
+    /// Whether any replica remembers where corrupt batches lay.
+    pub has_lost: bool,
 }
 
 /// A record that cannot follow those before it, which points to a bug in whoever sent the change.
@@ -307,14 +312,19 @@ impl Catalog {
     /// Turns corrupt batches into a gap, unless they have moved since they were read.
     pub fn lose(&mut self, corruption: Corruption) {
         let replica_id = corruption.replica_id;
-        let lost = self.update(replica_id, |log| log.lose(corruption)).unwrap_or_default();
+        let remembers = self.contents.format.level >= LOST_SINCE;
+        let lost =
+            self.update(replica_id, |log| log.lose(corruption, remembers)).unwrap_or_default();
         self.unreported.extend(lost.into_iter().map(|range| (replica_id, range)));
     }
 
     /// Goes through every segment of every replica, so it is not for each write or read.
     pub fn survey(&self) -> Survey {
         let (mut survey, mut spans) = (Survey::default(), Vec::new());
+        let mut with_lost = BTreeSet::new();
         for log in self.logs().values() {
+            survey.has_lost |= !log.lost.is_empty();
+            with_lost.extend(log.lost.iter().filter_map(Lost::journal_file));
             survey.stored_bytes += log.history.bytes();
             for unsorted in log.history.segments().values().filter_map(|it| it.unsorted) {
                 let oldest = survey.oldest_unsorted.get_or_insert(unsorted.first.file);
@@ -337,6 +347,8 @@ impl Catalog {
             }
             match Some(file) <= needed_through {
                 true => survey.kept_bytes += bytes,
+                // Sorting would not free it, so it does not count as waste.
+                false if with_lost.contains(&file) => {}
                 false => survey.unused.push(file),
             }
         }

@@ -239,6 +239,12 @@ pub enum Completion {
         replica_id: ReplicaId,
         range: Range<Offset>,
     },
+    /// A range that was corrupt could be read after all, and has been stored anew. That was before
+    /// any [`Change::Forget`] that is not durable yet.
+    Reread {
+        replica_id: ReplicaId,
+        range: Range<Offset>,
+    },
     /// The saved producer state is corrupt. It is lost, deltas included, until a full one is saved.
     SaveNeeded {
         replica_id: ReplicaId,

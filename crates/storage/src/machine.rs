@@ -100,7 +100,10 @@ impl Machine {
                 self.maintenance.fills.cancel(replica_id);
                 self.maintenance.compactor.cancel(replica_id);
             }
-            Change::Mark { replica_id, .. } => self.maintenance.compactor.cancel(replica_id),
+            Change::Mark { replica_id, .. } => {
+                self.maintenance.fills.cancel_reread(replica_id);
+                self.maintenance.compactor.cancel(replica_id);
+            }
             // A follower may be sent a page before its own metadata shows the new level.
             Change::SavePage { .. } => self.commits.raise_to(PAGES_SINCE),
             _ => {}

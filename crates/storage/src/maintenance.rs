@@ -13,6 +13,7 @@ mod context;
 mod fill;
 mod free_space;
 mod removal;
+mod rereading;
 mod retention;
 mod scrub;
 mod sorter;
@@ -28,6 +29,7 @@ use self::compaction::Compactor;
 pub use self::context::Context;
 use self::fill::Fills;
 use self::free_space::FreeSpace;
+use self::rereading::Rereader;
 use self::retention::Retainer;
 use self::scrub::Scrub;
 pub use self::scrub::{Bookmark, SegmentCheck};
@@ -51,6 +53,7 @@ enum Task {
     Fill,
     Compact,
     Scrub,
+    Reread,
     Sort,
 }
 
@@ -70,6 +73,9 @@ pub struct Maintenance {
     checkpointer: Checkpointer,
     sorter: Sorter,
     scrub: Scrub,
+    rereader: Rereader,
+    /// Whether the last survey met batches that may be read again.
+    has_lost: bool,
     /// Whether the use of the journal may have changed since it was last surveyed.
     needs_survey: bool,
 }
@@ -93,6 +99,7 @@ enum Work {
     Fill(fill::Job),
     Compact(compaction::Job),
     Scrub(scrub::Job),
+    Reread(Box<rereading::Job>),
     Sort(Box<sorter::Job>),
 }
 
@@ -113,6 +120,7 @@ impl Maintenance {
                 Task::Fill,
                 Task::Compact,
                 Task::Scrub,
+                Task::Reread,
                 Task::Sort,
             ]),
             resting: Vec::new(),
@@ -129,6 +137,8 @@ impl Maintenance {
             ),
             sorter: Sorter::new(catalog, now),
             scrub: Scrub::new(bookmark, label.disk, &catalog.options, now),
+            rereader: Rereader::default(),
+            has_lost: false,
             needs_survey: true,
         }
     }
@@ -207,6 +217,7 @@ impl Maintenance {
             Task::Fill => self.fills.has_work(cx),
             Task::Compact => self.compactor.has_work(cx),
             Task::Scrub => self.scrub.has_work(cx.now.instant),
+            Task::Reread => self.rereader.has_work() && self.fills.is_empty(),
             // The files of one pass are freed before the next needs space.
             Task::Sort => {
                 return self
@@ -226,6 +237,7 @@ impl Maintenance {
             Task::Fill => self.fills.next_job(cx).map(Work::Fill),
             Task::Compact => self.compactor.next_job(cx).map(Work::Compact),
             Task::Scrub => Some(Work::Scrub(self.scrub.next_job(cx))),
+            Task::Reread => self.rereader.next_job(cx).map(|job| Work::Reread(Box::new(job))),
             Task::Sort => {
                 let job = self.sorter.next_job(cx);
                 if job.is_none() {
@@ -258,6 +270,7 @@ impl Maintenance {
             Work::Fill(job) => self.fills.finish(job, had_space, cx),
             Work::Compact(job) => self.compactor.finish(job, had_space, cx),
             Work::Scrub(job) => self.checkpointer.is_wanted |= self.scrub.finish(job, cx),
+            Work::Reread(job) => self.rereader.finish(*job, &mut self.fills, cx),
             Work::Sort(job) => {
                 rest(Task::Sort);
                 self.sorter.finish(*job, had_space, cx);
@@ -286,12 +299,14 @@ impl Maintenance {
         let sizes = changed.into_iter().filter_map(size).collect();
         let journal_bytes = cx.catalog.contents.sealed.values().sum();
         self.free_space.report_usage(sizes, space, journal_bytes, cx.out);
+        self.rereader.tick(self.has_lost, cx);
         self.scrub.tick(!pacer.has_stalled_within(tick, cx.now.instant), cx);
     }
 
     fn survey(&mut self, cx: &mut Context) {
         let survey = cx.catalog.survey();
         self.checkpointer.is_wanted |= !survey.unused.is_empty();
+        self.has_lost = survey.has_lost;
         self.sorter.review(&survey, self.space.free_bytes, cx);
     }
 
@@ -323,6 +338,7 @@ impl Job {
             Work::Fill(job) => job.run(files)?,
             Work::Compact(job) => job.run(files)?,
             Work::Scrub(job) => job.run(files)?,
+            Work::Reread(job) => job.run(files)?,
             Work::Sort(job) => job.run(files)?,
         };
         Ok(())

@@ -16,7 +16,9 @@ use std::sync::Arc;
 
 use hawser_model::{DiskId, Now};
 
-use self::abandon::{abandon_journal, set_later_files_aside, set_unknown_segments_aside};
+use self::abandon::{
+    abandon_journal, mend_abandoned, set_later_files_aside, set_unknown_segments_aside,
+};
 pub use self::verify::walk_past_gaps;
 use crate::catalog::{Catalog, Log};
 use crate::checkpoint::{CheckpointFiles, Loaded};
@@ -82,7 +84,8 @@ pub fn open(
     let replay = replay(folder, &listed, &mut catalog)?;
     catalog.is_replaying = false;
     checkpoint_files.make_durable(&*folder.fs, &bytes)?;
-    let (ending, outline) = (replay.ending, replay.make_durable()?);
+    let (ending, unmended_from) = (replay.ending, replay.unmended_from);
+    let outline = replay.make_durable()?;
     let replayed = catalog.contents.sealed.range(checkpointed..).map(|(&file, &end)| file.at(end));
     for end in replayed.chain([catalog.head()]) {
         let file = folder.open(Name::Journal(end.file), Access::Buffered)?;
@@ -104,6 +107,9 @@ pub fn open(
         let file = folder.open_or_create(Name::Journal(catalog.head().file))?;
         OpenFile { reserved_bytes: file.size()?, file, outline }
     };
+    if let Some(first) = unmended_from {
+        mend_abandoned(&files, &catalog, first)?;
+    }
     if catalog.contents.lossy {
         set_later_files_aside(folder, &listed, &catalog)?;
     }

@@ -20,7 +20,7 @@ use std::ops::{ControlFlow, Range};
 use hawser_model::{Offset, ReplicaId, Timestamp};
 use hawser_protocol::batch::{Batch, BatchHeader, PREFIX_BYTES};
 
-use crate::catalog::{Catalog, Corruption, Log, Site, Source};
+use crate::catalog::{Catalog, Corruption, Log, Lost, Site, Source};
 use crate::files::Files;
 use crate::frame::{Frame, Scanner, Step, Stretch};
 use crate::fs::Access;
@@ -85,7 +85,22 @@ impl Walk {
         max_bytes: u64,
     ) -> Option<Self> {
         let sources = log.sources(range.clone(), max_bytes);
-        (!sources.is_empty()).then_some(Self {
+        (!sources.is_empty()).then(|| Self::of_sources(sources, replica_id, range, max_bytes))
+    }
+
+    /// Looks for a gap's batches where they lay before they were found corrupt.
+    pub fn of_lost(lost: Lost, replica_id: ReplicaId, gap: Range<Offset>, max_bytes: u64) -> Self {
+        let source = Source::Segment { segment: lost.segment, end: lost.end };
+        Self::of_sources(vec![source], replica_id, gap, max_bytes)
+    }
+
+    fn of_sources(
+        sources: Vec<Source>,
+        replica_id: ReplicaId,
+        range: Range<Offset>,
+        max_bytes: u64,
+    ) -> Self {
+        Self {
             replica_id,
             sources,
             range,
@@ -96,7 +111,7 @@ impl Walk {
             cursor: None,
             bytes: 0,
             corruption: Vec::new(),
-        })
+        }
     }
 
     /// Gives `visit` each batch, and advances the start of `range` past all that it has gone through.
@@ -123,6 +138,11 @@ impl Walk {
             Flow::Continue(())
         })?;
         Ok(batches)
+    }
+
+    /// The first offset that is neither gone through nor found corrupt.
+    pub fn reached(&self) -> Offset {
+        self.corruption.iter().map(|it| it.offsets.end).fold(self.range.start, Ord::max)
     }
 
     /// Tells the catalog of the corruption that the walk has met.
@@ -343,6 +363,7 @@ impl Walker<'_> {
             };
             (scanner.end, scanner.read_ahead_bytes) =
                 (stretch.bytes.end, stretch.bytes.end - stretch.bytes.start);
+            let site = Site::Journal(file.at(stretch.bytes.start), file.at(stretch.bytes.end - 1));
             if self.walk_stretch(scanner, &mut stretch.clone(), end, site)?.is_break() {
                 return Ok(Flow::Break(()));
             }

@@ -62,6 +62,12 @@ impl ReplicaManager {
                     log.corrupt(range);
                 }
             }
+            Completion::Reread { replica_id, range } => {
+                tracing::warn!(path, %replica_id, ?range, "corrupt records can be read again");
+                if let Some(log) = self.log_on(slot, replica_id) {
+                    log.reread(range);
+                }
+            }
             Completion::SaveNeeded { replica_id: METADATA_COPY } => {
                 tracing::warn!(path, "found corruption in the copy of the metadata; rewriting it");
                 if disk.working().is_some() {

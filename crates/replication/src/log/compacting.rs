@@ -92,6 +92,7 @@ impl Log {
                 self.note_commit();
                 self.save_beyond(before);
                 self.gaps.add(self.start..before);
+                self.forgotten = self.forgotten.max(before);
                 self.changes.push(Change::Forget { replica_id: self.replica_id, before });
             }
             Fit::OwnIsStaleBefore(_) | Fit::SourceIsStale => return false,

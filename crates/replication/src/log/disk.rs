@@ -51,6 +51,13 @@ impl Log {
         self.save_beyond(range.end);
     }
 
+    /// The disk may have reported this before it came to a later order to forget the range.
+    pub fn reread(&mut self, range: Range<Offset>) {
+        if range.start >= self.forgotten {
+            self.gaps.remove(range);
+        }
+    }
+
     pub fn filled(&mut self, range: Range<Offset>) {
         self.gaps.remove(range);
     }

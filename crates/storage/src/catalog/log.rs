@@ -14,6 +14,7 @@ use hawser_model::{CompactionMarks, LeaderEpoch, Offset, PartitionId, ReplicaId,
 use hawser_protocol::batch::{Batch, BatchHeader, up_to_bytes};
 
 use super::history::History;
+use super::lost::Lost;
 use super::pages::Pages;
 use super::saved::Saved;
 use super::transient::Transient;
@@ -26,6 +27,7 @@ use crate::state_file::names;
 
 /// Keeps the checkpoint small when much of a disk is corrupt.
 const MOST_CORRUPT_HEADERS: usize = 1000;
+const MOST_LOST_PLACES: usize = 100;
 /// A read goes through at most this many segments.
 const MOST_SOURCES: usize = 64;
 
@@ -50,6 +52,7 @@ pub struct Log {
     /// The headers of committed batches that were found corrupt, by offset. The producer state can
     /// be rebuilt from headers alone, so it need not be lost with such a batch.
     corrupt: BTreeMap<Offset, BatchHeader>,
+    pub lost: Vec<Lost>,
 }
 
 /// A batch that is durable, but may yet be truncated.
@@ -71,6 +74,7 @@ hawser_format::schema! {
         3 adopted: Option<LeaderEpoch>, 4 marks: CompactionMarks, 5 saved: Saved, 6 history: History,
         7 uncommitted: VecDeque<Uncommitted>, 8 is_truncated: bool,
         9 corrupt: BTreeMap<Offset, BatchHeader>, 13 pages: Pages [since 3],
+        14 lost: Vec<Lost> [since 3],
     }
     struct Uncommitted {
         0 header: BatchHeader, 1 position: JournalPosition, 2 frame_bytes: u64,
@@ -116,6 +120,7 @@ impl Log {
             unsorted.max().into_iter().chain(self.uncommitted.iter().map(|it| it.position));
         self.start <= self.committed
             && self.history.is_consistent(self.committed)
+            && self.lost.iter().all(Lost::is_consistent)
             && self.uncommitted.iter().try_fold(self.committed, follow).is_some()
             && positions.chain([head]).is_sorted()
     }
@@ -133,13 +138,17 @@ impl Log {
     }
 
     pub fn files(&self, replica_id: ReplicaId) -> impl Iterator<Item = Name> {
-        let segments = self.history.segments().values().map(move |it| it.name(replica_id));
+        let lost = self.lost.iter().filter_map(Lost::segment_file);
+        let segments = self.history.segments().keys().copied().chain(lost);
+        let segments = segments.map(move |id| Name::Segment(replica_id, id));
         let states = self.saved.file.into_iter().chain(self.pages.files());
         segments.chain(states.flat_map(move |file| names(replica_id, file.id)))
     }
 
     /// Hands over the files that the log has stopped referring to.
     pub(super) fn take_garbage(&mut self, replica_id: ReplicaId) -> impl Iterator<Item = Name> {
+        let is_kept = |id: &FileId| self.lost.iter().any(|it| it.segment_file() == Some(*id));
+        self.history.released.0.retain(|id| !is_kept(id));
         let segments =
             self.history.released.0.drain(..).map(move |id| Name::Segment(replica_id, id));
         segments.chain(self.saved.replaced.0.drain(..).flat_map(move |id| names(replica_id, id)))
@@ -198,8 +207,14 @@ impl Log {
             LogEntry::Trim(start) if start <= committed => self.start = self.start.max(start),
             LogEntry::Forget(before) if before <= committed => {
                 self.history.cut(Offset::ZERO..before, |_| true);
+                self.drop_lost(|_, it| it.start < before);
             }
-            LogEntry::Mark(marks) => self.marks = marks,
+            LogEntry::Mark(marks) => {
+                // The lost batches may have keys whose tombstones the new marks call purged.
+                let is_same = (self.marks.purged, self.marks.clean) == (marks.purged, marks.clean);
+                self.drop_lost(|_, _| !is_same);
+                self.marks = marks;
+            }
             LogEntry::Stored(from, segment)
                 if segment.end <= committed && self.history.may_store(from, &segment) =>
             {
@@ -251,22 +266,45 @@ impl Log {
         let offset = offset.min(self.saved.at);
         self.history.drop_before(offset);
         self.corrupt.retain(|_, header| header.end() > offset);
+        self.drop_lost(|log, it| it.end <= offset || log.missing(it.range()).is_empty());
+    }
+
+    pub fn drop_lost(&mut self, is_useless: impl Fn(&Self, &Lost) -> bool) {
+        let lost = std::mem::take(&mut self.lost).into_iter();
+        let (dropped, kept): (Vec<_>, _) = lost.partition(|it| is_useless(self, it));
+        self.lost = kept;
+        for id in dropped.iter().filter_map(Lost::segment_file) {
+            self.history
+                .released
+                .0
+                .extend((!self.history.segments().contains_key(&id)).then_some(id));
+        }
     }
 
     /// Returns the ranges that have become gaps.
-    pub(super) fn lose(&mut self, corruption: Corruption) -> Vec<Range<Offset>> {
+    pub(super) fn lose(&mut self, corruption: Corruption, remembers: bool) -> Vec<Range<Offset>> {
         let Corruption { site, offsets, header, .. } = corruption;
-        // If the segment still has its batches at that site: its id, and the first offset lost.
+        // If the segment still has its batches at that site: itself, and the first offset lost.
         // Batches that have been sorted since the reader began are safe from the journal's damage.
         let affected = |segment: &Segment| match site {
-            Site::Segment(id) => (segment.id == id).then_some((id, offsets.start)),
+            Site::Segment(id) => (segment.id == id).then_some((*segment, offsets.start)),
             Site::Journal(first, last) => (segment.unsorted?.overlaps(first, last))
-                .then_some((segment.id, offsets.start.max(segment.sorted.end))),
+                .then_some((*segment, offsets.start.max(segment.sorted.end))),
         };
         let hit =
             Vec::from_iter(self.history.extents(offsets.clone()).filter_map(|it| affected(it.1)));
-        let cut = |(id, from)| self.history.cut(from..offsets.end, |segment| segment.id == id);
-        let lost = Vec::from_iter(hit.into_iter().flat_map(cut));
+        let mut lost = Vec::new();
+        for (segment, from) in hit {
+            for range in self.history.cut(from..offsets.end, |it| it.id == segment.id) {
+                if let Some(place) = Lost::at(site, range.clone(), segment).filter(|_| remembers)
+                    && !self.lost.last_mut().is_some_and(|last| last.absorb(place))
+                    && self.lost.len() < MOST_LOST_PLACES
+                {
+                    self.lost.push(place);
+                }
+                lost.push(range);
+            }
+        }
         if let Some(header) = header
             && !lost.is_empty()
         {

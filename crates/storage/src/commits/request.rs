@@ -30,6 +30,7 @@ pub struct Request {
 /// What the broker is told once background work is durable.
 pub enum Answer {
     Filled(ReplicaId, Range<Offset>),
+    Reread(ReplicaId, Range<Offset>),
     Compacted(ReplicaId, Compacted),
 }
 
@@ -75,11 +76,11 @@ impl Request {
             match answer {
                 Answer::Filled(replica_id, range) => {
                     out.push(Completion::Filled { replica_id, range: range.clone(), stored: true });
-                    // A part that the fill skipped because it was present may have been found
-                    // corrupt since.
-                    let missing = catalog.logs().get(&replica_id).map(|log| log.missing(range));
-                    let missing = missing.into_iter().flatten();
-                    out.extend(missing.map(|range| Completion::Corrupt { replica_id, range }));
+                    report_missing(catalog, replica_id, range, out);
+                }
+                Answer::Reread(replica_id, range) => {
+                    out.push(Completion::Reread { replica_id, range: range.clone() });
+                    report_missing(catalog, replica_id, range, out);
                 }
                 Answer::Compacted(replica_id, done) => {
                     out.push(Completion::Compacted { replica_id, done: Some(done) })
@@ -87,4 +88,17 @@ impl Request {
             }
         }
     }
+}
+
+/// A part that a fill skipped because it was present may have been found corrupt since.
+fn report_missing(
+    catalog: &Catalog,
+    replica_id: ReplicaId,
+    range: Range<Offset>,
+    out: &mut Vec<Completion>,
+) {
+    let missing = catalog.logs().get(&replica_id).map(|log| log.missing(range));
+    out.extend(
+        missing.into_iter().flatten().map(|range| Completion::Corrupt { replica_id, range }),
+    );
 }

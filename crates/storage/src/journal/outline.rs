@@ -125,6 +125,16 @@ pub fn describe(
 }
 
 impl Outlined {
+    /// The whole group commit, given what the journal file still has in its place.
+    pub fn laid_over(&self, found: &[u8]) -> Vec<u8> {
+        let mut bytes = found.to_vec();
+        bytes.resize((self.bytes.end - self.bytes.start) as usize, 0);
+        for (position, piece) in &self.pieces {
+            bytes[(position - self.bytes.start) as usize..][..piece.len()].copy_from_slice(piece);
+        }
+        bytes
+    }
+
     fn decode(mut body: Bytes, frame: Range<u64>) -> Option<Self> {
         let bytes = body.try_get_u64_le().ok()?..body.try_get_u64_le().ok()?;
         let (mut pieces, mut reached) = (Vec::new(), bytes.start);

@@ -5,14 +5,15 @@
 //! A group commit begins only when the one before is fsynced, and is outlined only when it is
 //! fsynced itself. So one that is wrong in more than one bit is a torn write only if no later one
 //! can be found, and the outline lacks it. Otherwise it was durable, and has been damaged since.
+//! If the outline has it, it is put together in memory, and the file is left as it is.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::mem::take;
 
 use super::BLOCK;
 use super::group_commit::{self, Condition, Found, Layout};
-use super::outline::{self, Outline, Reach};
+use super::outline::{self, Outline, Outlined, Reach};
 use crate::folder::Folder;
 use crate::frame::Scanner;
 use crate::fs::{Access, BLOCK_BYTES, is_full};
@@ -22,8 +23,8 @@ use crate::record::Record;
 
 const READ_AHEAD_BYTES: u64 = 4 << 20;
 
-/// How the part of the journal that can be followed ends.
-#[derive(Clone, Copy, PartialEq, Eq)]
+/// How the part of the journal that can be followed ends, mildest first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Ending {
     /// With the last group commit that was durable, or with a torn write.
     Whole,
@@ -42,6 +43,10 @@ pub struct Replay<'a> {
     /// Whether the present file has the empty group commit that it began with.
     has_first_block: bool,
     pub ending: Ending,
+    /// The first file from which a group commit could be read only with the help of its outline.
+    pub unmended_from: Option<JournalId>,
+    /// What is left of the present file's outline, once that has been needed.
+    outlined: Option<VecDeque<Outlined>>,
     /// The group commits in which a bit was corrected, and the last one.
     to_rewrite: Vec<(JournalId, Found)>,
     outlines: BTreeMap<JournalId, Reach>,
@@ -65,6 +70,8 @@ impl<'a> Replay<'a> {
             is_written: has_first_block,
             has_first_block,
             ending: Ending::Whole,
+            unmended_from: None,
+            outlined: None,
             to_rewrite: Vec::new(),
             outlines,
             to_outline: BTreeMap::new(),
@@ -88,7 +95,8 @@ impl<'a> Replay<'a> {
         if at.file != self.file {
             let next = Self::open(self.folder, at.file, take(&mut self.outlines))?;
             let (to_rewrite, to_outline) = (take(&mut self.to_rewrite), take(&mut self.to_outline));
-            *self = Self { to_rewrite, to_outline, ..next };
+            let Self { ending, unmended_from, .. } = *self;
+            *self = Self { to_rewrite, to_outline, ending, unmended_from, ..next };
         }
         // The group commit before may have brought the key.
         self.scanner.salt = self.folder.salt(Name::Journal(at.file));
@@ -96,20 +104,18 @@ impl<'a> Replay<'a> {
         let Some(found) = group_commit::read(&mut self.scanner, at.byte)? else {
             let is_cut_short = self.scanner.end < at.byte + BLOCK;
             let is_lossy = !self.is_written || is_cut_short || goes_on()?;
-            self.ending = if is_lossy { Ending::Lossy } else { self.ending_at(at) };
-            return Ok(None);
+            let ending = if is_lossy { Ending::Lossy } else { self.ending_at(at) };
+            return self.read_outlined(at, ending);
         };
         if found.condition == Condition::Flawed && !goes_on()? {
-            self.ending = self.ending_at(at);
-            return Ok(None);
+            return self.read_outlined(at, self.ending_at(at));
         }
         let records = match found.condition {
             Condition::CutShort => None,
             _ => found.records(self.scanner.salt)?,
         };
         let Some((records, layout)) = records else {
-            self.ending = Ending::Lossy;
-            return Ok(None);
+            return self.read_outlined(at, Ending::Lossy);
         };
         self.is_written = true;
         if !self.is_outlined(at) {
@@ -119,6 +125,28 @@ impl<'a> Replay<'a> {
         self.to_rewrite.pop_if(|(_, last)| last.condition != Condition::Corrected);
         self.to_rewrite.push((at.file, found));
         Ok(Some((records, layout)))
+    }
+
+    /// Notes how the file ends at this position, and goes on with what its outline has beyond that.
+    fn read_outlined(
+        &mut self,
+        at: JournalPosition,
+        ending: Ending,
+    ) -> Result<Option<(Vec<Record>, Layout)>, OpenError> {
+        self.ending = self.ending.max(ending);
+        if !self.is_outlined(at) {
+            return Ok(None);
+        }
+        let rest = match &mut self.outlined {
+            Some(rest) => rest,
+            None => self.outlined.insert(Outline::read(self.folder, at.file)?.into()),
+        };
+        let next = std::iter::from_fn(|| rest.pop_front()).find(|it| it.bytes.start == at.byte);
+        let Some(outlined) = next else { return Ok(None) };
+        let bytes = outlined.laid_over(&self.scanner.bytes(outlined.bytes.clone())?);
+        self.unmended_from.get_or_insert(at.file);
+        let found = Found { position: at.byte, bytes, condition: Condition::Flawed };
+        Ok(found.records(self.scanner.salt)?)
     }
 
     /// Repairs the bits that were corrected, and makes the last group commit durable. If its fsync

@@ -15,6 +15,7 @@ use hawser_protocol::batch::{Batch, up_to_bytes};
 use hawser_protocol::peer::backfill::Chunk;
 
 use super::context::Context;
+use crate::catalog::Lost;
 use crate::command::Completion;
 use crate::commits::{Answer, Request, Serial};
 use crate::files::Files;
@@ -36,6 +37,8 @@ struct Fill {
     /// The fill begins once the journal has applied this request.
     after: Serial,
     is_cancelled: bool,
+    /// Set if the disk has read the chunk again itself, so that the broker does not wait for it.
+    reread: Option<Lost>,
     /// `None` until the fill has begun.
     parts: Option<Vec<Part>>,
 }
@@ -54,9 +57,25 @@ pub struct Job {
     batches: Vec<Batch>,
 }
 
+impl Fill {
+    fn new(replica_id: ReplicaId, chunk: Chunk, after: Serial) -> Self {
+        Self { replica_id, chunk, after, is_cancelled: false, reread: None, parts: None }
+    }
+}
+
 impl Fills {
     pub fn add(&mut self, replica_id: ReplicaId, chunk: Chunk, after: Serial) {
-        self.waiting.push_back(Fill { replica_id, chunk, after, is_cancelled: false, parts: None });
+        self.waiting.push_back(Fill::new(replica_id, chunk, after));
+    }
+
+    pub fn add_reread(&mut self, replica_id: ReplicaId, chunk: Chunk, lost: Lost, after: Serial) {
+        self.waiting.push_back(Fill { reread: Some(lost), ..Fill::new(replica_id, chunk, after) });
+    }
+
+    /// New compaction marks may make the batches that were read again stale.
+    pub fn cancel_reread(&mut self, replica_id: ReplicaId) {
+        let reread = self.waiting.iter_mut().filter(|fill| fill.reread.is_some());
+        reread.for_each(|fill| fill.is_cancelled |= fill.replica_id == replica_id);
     }
 
     /// Keeps the replica's fills from storing anything, because it is about to lose its records.
@@ -84,6 +103,10 @@ impl Fills {
     /// `None` if the first fill has been finished without further I/O.
     pub fn next_job(&mut self, cx: &mut Context) -> Option<Job> {
         let fill = self.waiting.front_mut()?;
+        if let Some(lost) = fill.reread.filter(|_| fill.parts.is_none()) {
+            let log = cx.catalog.logs().get(&fill.replica_id);
+            fill.is_cancelled |= !log.is_some_and(|log| log.lost.contains(&lost));
+        }
         if !cx.is_full && !fill.is_cancelled {
             let (replica_id, chunk) = (fill.replica_id, &fill.chunk);
             let parts = fill.parts.get_or_insert_with(|| plan(replica_id, chunk, cx));
@@ -108,7 +131,8 @@ impl Fills {
 
     /// Ends the first fill: submits the record of what it has stored, or else discards its files.
     fn end_first(&mut self, has_space: bool, cx: &mut Context) {
-        let Some(Fill { replica_id, chunk, is_cancelled, parts, .. }) = self.waiting.pop_front()
+        let Some(Fill { replica_id, chunk, is_cancelled, reread, parts, .. }) =
+            self.waiting.pop_front()
         else {
             return;
         };
@@ -124,9 +148,12 @@ impl Fills {
                 cx.catalog.garbage.push(segment.name(replica_id));
             }
         }
+        if reread.is_some() && records.is_empty() {
+            return;
+        }
         if has_space {
-            cx.commits
-                .submit(Request::internal(records, Some(Answer::Filled(replica_id, chunk.range))));
+            let answer = if reread.is_some() { Answer::Reread } else { Answer::Filled };
+            cx.commits.submit(Request::internal(records, Some(answer(replica_id, chunk.range))));
             self.last_recorded = cx.commits.submitted();
         } else {
             cx.out.push(Completion::Filled { replica_id, range: chunk.range, stored: false });

@@ -75,7 +75,10 @@ impl FreeSpace {
             self.released_for = cx.commits.submitted();
             cx.catalog.update(replica_id, |log| match start {
                 Some(start) => log.release_before(start),
-                None => log.history.drop_before(Offset::MAX),
+                None => {
+                    log.history.drop_before(Offset::MAX);
+                    log.drop_lost(|_, _| true);
+                }
             });
         }
     }

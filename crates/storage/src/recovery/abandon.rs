@@ -15,9 +15,11 @@ use crate::files::Files;
 use crate::folder::Folder;
 use crate::frame::Scanner;
 use crate::fs::{Access, if_found, is_full, unless_full};
+use crate::journal::mending::mend;
 use crate::journal::replay::Ending;
 use crate::journal::{BLOCK, OpenFile};
 use crate::name::{JournalId, JournalPosition, Name};
+use crate::opening::OpenError;
 
 /// How far a disk that has lost writes advances its count of writes, so that no count is reported
 /// twice. It is more than any journal holds after its checkpoint.
@@ -71,6 +73,20 @@ pub fn abandon_journal(
         OpenFile::seal(&*file, end.byte)?;
     }
     Ok(open)
+}
+
+/// Mends the damage at the end of the abandoned journal, which a checkpoint has now recorded.
+pub fn mend_abandoned(
+    Files { folder, indexes, .. }: &Files,
+    catalog: &Catalog,
+    first: JournalId,
+) -> Result<(), OpenError> {
+    let files = catalog.contents.sealed.range(first..);
+    mend(folder, files.clone().map(|(&id, &end)| (id, Some(end))))?;
+    for (&id, &end) in files {
+        indexes.rebuild(folder, id, end.min(folder.size(Name::Journal(id))?))?;
+    }
+    Ok(())
 }
 
 /// Renames the files that followed an abandoned one. Each recovery of a lossy disk does so, in case

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use hawser_format::FeatureLevel;
 use hawser_model::Offset;
-use hawser_storage::fs::FileSystem;
+use hawser_storage::fs::{BLOCK_BYTES, FileSystem};
 use hawser_storage::{
     Change, Command, Completion, OpenError, Options, ReadError, ReadId, Salvage, SavedState,
 };
@@ -79,25 +79,53 @@ fn an_unreadable_sector_costs_only_the_batches_in_it_and_they_are_repaired() {
     }
 }
 
-// A known bug: journal/bugs/readable-again-sector-stays-a-gap.md
-#[test]
-#[should_panic(expected = "batches that are intact stay missing")]
-fn a_sector_that_can_be_read_again_costs_nothing() {
-    let mut rig = settled(Rig::with(Options { segment_bytes: 1 << 20, ..Options::tiny() }));
-    let (name, at) = rig.find(".segment", 20);
-    let intact = rig.contents(&name);
+/// Has lost the sector with record 20, which then works again. That is after a restart, and after
+/// sorting has passed the gap.
+fn disk_whose_sector_has_come_back(place: &str, segment_bytes: u64) -> Rig {
+    let mut rig = settled(Rig::keeping_in(place, Options { segment_bytes, ..Options::tiny() }));
+    let (name, at) = rig.find(place, 20);
+    let mut intact = rig.contents(&name);
     rig.memory.spoil_block(&name, at);
     rig.pass(A_PASS_OF_THE_SCRUB);
     assert_ne!(rig.take_corruption(), []);
     rig.save(60, b"a reason for a checkpoint");
     rig.checkpoint();
-
-    rig.overwrite(&name, 0, &intact);
+    rig.options = Options::tiny();
     rig.restart();
     rig.pass(3 * A_PASS_OF_THE_SCRUB);
+    assert_eq!(rig.read(0..60), Err(ReadError::Missing));
+    let size = intact.len();
+    intact.resize(size.next_multiple_of(BLOCK_BYTES), 0);
+    rig.overwrite(&name, 0, &intact);
+    rig.shorten(&name, size as u64);
+    rig
+}
 
-    assert_eq!(rig.contents(&name), intact);
-    assert!(rig.read(0..60) == Ok(batches(0..60)), "batches that are intact stay missing");
+#[test]
+fn a_sector_that_can_be_read_again_costs_nothing() {
+    // The sector has a part of the large segment, and all of a small one.
+    for (place, segment_bytes) in PLACES.into_iter().flat_map(|it| [(it, 1 << 20), (it, 3000)]) {
+        let mut rig = disk_whose_sector_has_come_back(place, segment_bytes);
+
+        rig.pass(5 * A_PASS_OF_THE_SCRUB);
+
+        assert!(rig.heard.iter().any(|it| matches!(it, Completion::Reread { .. })));
+        assert_eq!(rig.read(0..60), Ok(batches(0..60)), "{place} {segment_bytes}");
+        assert_eq!(rig.restart().replicas[0].missing, []);
+    }
+}
+
+#[test]
+fn batches_that_were_to_be_forgotten_are_not_read_again() {
+    for place in PLACES {
+        let mut rig = disk_whose_sector_has_come_back(place, 3000);
+
+        rig.write(Change::Forget { replica_id: REPLICA, before: Offset::new(60) });
+        rig.pass(5 * A_PASS_OF_THE_SCRUB);
+
+        assert_eq!(rig.restart().replicas[0].missing, [offsets(0..60)]);
+        assert_eq!(rig.files(".segment"), [""; 0]);
+    }
 }
 
 #[test]

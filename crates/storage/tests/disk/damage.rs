@@ -121,17 +121,11 @@ fn one_damaged_file_costs_only_the_batches_that_are_hit() {
     for_each_seed(|seed| {
         let random = &mut SmallRng::seed_from_u64(seed);
         let (mut rig, end) = used_disk(random);
-        let (mut hit, story) = strike(&rig, end, 1, random);
+        let (hit, story) = strike(&rig, end, 1, random);
         let dumped = dump(&rig);
 
         let found = rig.restart();
         let kept = found.replicas.first().map_or(0, |it| it.committed.get());
-        // A group commit in which the journal has been cut off is set aside as a whole.
-        if story.starts_with("CutAtBlock") && found.lossy {
-            assert_has_the_rest(&salvage(&rig), end, &hit, &story);
-            hit.extend(kept..end.min(kept + MOST_BATCHES_AT_ONCE));
-            rig.restart();
-        }
         assert_has_the_rest(&dumped, end, &hit, &story);
         assert_has_the_rest(&read_and_repair(&mut rig, kept), end, &hit, &story);
     });

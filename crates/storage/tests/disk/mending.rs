@@ -135,10 +135,12 @@ fn damage_at_the_end_of_the_journal_is_reported_until_the_next_write() {
             let found = rig.restart_after_kill();
             let is_oldest = level == FeatureLevel::OLDEST;
             assert_eq!((found.lossy, found.damaged_end), (is_oldest, !is_oldest));
-            assert_eq!(found.replicas[0].committed, Offset::new(kept));
+            assert_eq!(found.replicas[0].committed, Offset::new(20));
+            assert_eq!(found.replicas[0].missing, [offsets(kept..20)]);
         }
 
-        rig.append(kept..20);
+        rig.fill(kept..20);
+        rig.append(20..21);
         let found = rig.restart();
         assert!(!found.lossy && !found.damaged_end);
         assert_eq!(rig.read(0..20), Ok(batches(0..20)));
@@ -250,35 +252,44 @@ fn disk_that_ends_in_a_large_group_commit() -> Rig {
 }
 
 #[track_caller]
-fn assert_keeps_the_first_batch_of_that_group_commit(mut rig: Rig) {
-    let mut found = rig.restart_after_kill();
+fn assert_costs_only_the_batches_that_are_hit(mut rig: Rig) {
+    let (intact, hit): (Vec<_>, Vec<_>) = (0..60).partition(|&n| rig.try_find("", n).is_some());
+    let hit = hit[0]..hit[hit.len() - 1] + 1;
+    rig.files(".outline").iter().for_each(|name| rig.overwrite(name, 0, &[]));
+    let image = rig.memory.image();
+    for operations in 0.. {
+        rig.memory.restore(&image);
+        let has_died = rig.die_during_recovery(operations);
 
-    assert!(found.lossy || found.damaged_end);
-    let replica = found.replicas.remove(0);
-    let end = replica.uncommitted.last().map_or(replica.committed, |it| it.header.end());
-    assert!(end >= Offset::new(10));
-    assert!(end > Offset::new(10), "the intact batches of the last group commit are lost");
+        let found = rig.restart();
+
+        assert!(found.lossy || found.damaged_end, "after {operations}");
+        assert_eq!(found.replicas[0].committed, Offset::new(60));
+        // The batch on either side may have lost a part of its frame other than its value.
+        for &n in intact.iter().filter(|&&n| n + 1 != hit.start && n != hit.end) {
+            assert_eq!(rig.read(n..n + 1), Ok(batches(n..n + 1)), "after {operations}");
+        }
+        if !has_died {
+            break;
+        }
+    }
 }
 
-// A known bug: journal/bugs/cut-journal-loses-part-of-a-group-commit.md
 #[test]
-#[should_panic(expected = "the intact batches of the last group commit are lost")]
 fn a_cut_within_a_group_commit_costs_only_the_batches_beyond_it() {
     let rig = disk_that_ends_in_a_large_group_commit();
     let (name, at) = rig.find(".journal", 50);
     rig.shorten(&name, at - at % BLOCK);
 
-    assert_keeps_the_first_batch_of_that_group_commit(rig);
+    assert_costs_only_the_batches_that_are_hit(rig);
 }
 
-// A known bug: journal/bugs/cut-journal-loses-part-of-a-group-commit.md
 #[test]
-#[should_panic(expected = "the intact batches of the last group commit are lost")]
 fn a_bad_sector_in_the_last_group_commit_costs_only_the_batches_in_it() {
     let rig = disk_that_ends_in_a_large_group_commit();
     blank(&rig, 35, SECTOR);
 
-    assert_keeps_the_first_batch_of_that_group_commit(rig);
+    assert_costs_only_the_batches_that_are_hit(rig);
 }
 
 #[test]

@@ -297,7 +297,8 @@ impl Checks {
                     self.check_chunk(partition, chunk);
                 }
             }
-            Completion::Filled { replica_id, range, stored: true } => {
+            Completion::Filled { replica_id, range, stored: true }
+            | Completion::Reread { replica_id, range } => {
                 let logs =
                     [&mut shadow.given, &mut shadow.durable].map(|it| it.get_mut(replica_id));
                 logs.into_iter().flatten().for_each(|log| log.fill(range.clone()));

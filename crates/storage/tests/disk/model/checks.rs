@@ -123,7 +123,9 @@ impl World {
                 let log = self.references[self.durable].logs.get(&replica_id).cloned();
                 log.into_iter().for_each(|log| self.note_admitted(replica_id, &log, range.clone()));
             }
-            Completion::SaveNeeded { .. } => assert!(self.trouble == Trouble::Corrupt),
+            Completion::SaveNeeded { .. } | Completion::Reread { .. } => {
+                assert!(self.trouble == Trouble::Corrupt)
+            }
             Completion::Full(_) => assert!(self.trouble == Trouble::Full),
             Completion::Failed { reason } => assert!(self.fs.has_died(), "{reason}"),
             Completion::Expired { .. } | Completion::Usage { .. } | Completion::CatchingUp => {}

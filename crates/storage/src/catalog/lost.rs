@@ -1,0 +1,76 @@
+//! Where a replica's corrupt batches lay, since a sector that could not be read may work again.
+//!
+//! # Invariant
+//!
+//! A place is remembered, and its file kept, only while some of its offsets are missing and its
+//! batches would still be right for them.
+
+use std::ops::Range;
+
+use hawser_format::FeatureLevel;
+use hawser_model::Offset;
+
+use super::Site;
+use crate::name::{FileId, JournalId};
+use crate::segment::{Segment, Unsorted};
+
+/// The first feature level whose checkpoints have these.
+pub const LOST_SINCE: FeatureLevel = FeatureLevel::new(3);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Lost {
+    pub start: Offset,
+    pub end: Offset,
+    /// As it was when the batches were lost. It has an unsorted part only if they lay there, and
+    /// that part is then within one journal file.
+    pub segment: Segment,
+}
+
+hawser_format::schema! {
+    struct Lost { 0 start: Offset, 1 end: Offset, 2 segment: Segment }
+}
+
+impl Lost {
+    /// `None` if the reader could not say which journal file had the batches.
+    pub fn at(site: Site, offsets: Range<Offset>, segment: Segment) -> Option<Self> {
+        let segment = match site {
+            Site::Segment(_) => Segment { unsorted: None, ..segment.ending_at(segment.sorted.end) },
+            Site::Journal(first, last) if first.file == last.file => {
+                let all = segment.unsorted?;
+                let (first, last) = (first.file.at(0), first.file.at(u64::MAX));
+                let (first, last) = (all.first.max(first), all.last.min(last));
+                Segment { unsorted: Some(Unsorted { first, last, bytes: 0 }), ..segment }
+            }
+            Site::Journal(..) => return None,
+        };
+        let lost = Self { start: offsets.start, end: offsets.end.min(segment.end), segment };
+        Some(lost).filter(Self::is_consistent)
+    }
+
+    pub fn is_consistent(&self) -> bool {
+        self.start < self.end && self.end <= self.segment.end && self.segment.is_consistent()
+    }
+
+    pub fn range(&self) -> Range<Offset> {
+        self.start..self.end
+    }
+
+    pub fn segment_file(&self) -> Option<FileId> {
+        self.segment.unsorted.is_none().then_some(self.segment.id)
+    }
+
+    pub fn journal_file(&self) -> Option<JournalId> {
+        self.segment.unsorted.map(|it| it.first.file)
+    }
+
+    /// Takes in the batches that follow these in the same file. False for any others.
+    pub fn absorb(&mut self, next: Self) -> bool {
+        let place = |it: &Self| (it.segment.id, it.journal_file());
+        let follows = self.end == next.start && place(self) == place(&next);
+        let covers = next.segment.unsorted.is_none() || next.segment.sorted.end <= self.start;
+        if follows && covers {
+            *self = Self { start: self.start, ..next };
+        }
+        follows && covers
+    }
+}
