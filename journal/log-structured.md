@@ -100,5 +100,5 @@ The model of a token bucket in `storage/pacer/tests.rs` showed the same oscillat
 ## What it costs
 
 - History that a saturated disk has not sorted is slow to read once it has left the page cache, and so to move.
-- A disk that is saturated *and* holds topics with very different retention has a real debt: only sorting frees the space. It then gets 16 MB/s, and if that is not enough the disk fills and refuses writes until it has caught up. We have not measured that case.
+- A disk that is saturated *and* holds topics with very different retention has a real debt: only sorting frees the space. It then gets 16 MB/s, and if that is not enough [the writes are slowed](bugs/busy-disk-fills-with-expired-records.md).
 - With bandwidth to spare a batch is still written twice, which wears flash as the old design did.

@@ -92,6 +92,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A backfill crawled through offsets that compaction had emptied](backfill-crawls-through-removed-offsets.md)
 - [One broken link kept a coordinator loading](broken-link-keeps-coordinator-loading.md)
 - [One broken link left transactions open, and visible in only some of their partitions](broken-link-leaves-transactions-open.md)
+- [A saturated disk filled with expired records](busy-disk-fills-with-expired-records.md)
 - [A partition stayed without a leader if its move was called off during a comparison](called-off-move-leaves-no-leader.md)
 - [`hawser node --check` passed a node that could not start](check-passed-a-node-that-could-not-start.md)
 - [On a saturated disk, checkpoints starved repairs and moves](checkpoints-starve-a-repair.md)
@@ -114,6 +115,9 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [After a move of a compacted partition, consumers read nothing from it](fetch-stuck-in-removed-offsets.md)
 - [After a salvage a leader ignored one broker for good](follower-with-a-lower-epoch-is-ignored.md)
 - [A full file system stopped a controller whose metadata grew, or that could not overwrite in place](full-copy-on-write-controller.md)
+- [A full disk put retention off by an hour](full-disk-delays-retention.md)
+- [Deleting a topic did not free a disk that had no space left at all](full-disk-has-no-room-to-sort.md)
+- [A full disk kept deleted records that were under an eighth of its journal](full-disk-keeps-small-deletions.md)
 - [A test of the benchmark failed now and then in a figure's last digit](generators-disagree-in-the-last-digit.md)
 - [Long group ids made one scrape of `/metrics` take hundreds of megabytes](group-names-blow-up-metrics.md)
 - [A large static group that restarted exhausted its coordinator](group-records-without-back-pressure.md)
@@ -176,12 +180,8 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A late EndTxn of transactions v1 can end the next transaction, if it is its connection's first request](late-end-passes-for-a-timely-one.md)
 - [After a skip that lost records, a transaction can take the next one's outcome](skipped-marker-joins-two-transactions.md)
 - [A user of the same topic can hold up another's transaction until it times out](fellow-writer-holds-up-a-transaction.md)
-- [A saturated disk fills with expired records](busy-disk-fills-with-expired-records.md)
 - [Two histories of the metadata that both changed topics cannot be joined](diverged-metadata.md)
 - [Emptied controllers found a second cluster if an emptied broker reaches them first](empty-broker-founds-a-second-cluster.md)
-- [A full disk puts retention off by an hour](full-disk-delays-retention.md)
-- [Deleting a topic does not free a disk that has no space left at all](full-disk-has-no-room-to-sort.md)
-- [A full disk keeps deleted records that are under an eighth of its journal](full-disk-keeps-small-deletions.md)
 - [Millions of segments stall a healthy disk at every checkpoint](many-segments-stall-a-disk.md)
 - [Each skip of offsets makes later backfills of its partition slower](skips-slow-later-backfills.md)
 - [A link that drops many packets gets a running broker fenced](lossy-link-fences-a-broker.md)

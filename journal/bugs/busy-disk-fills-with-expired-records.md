@@ -1,11 +1,14 @@
-# A saturated disk fills with expired records
+# A saturated disk filled with expired records
 
-Open. A stop. The review's devices 5 and R11.
+Fixed. A stop. The review's devices 5 and R11.
 
-**How it showed.** On real processes, as the top of its script describes.
+**How it showed.** Producers wrote as fast as the device took it, to two topics of different retention. What was retained fitted twice over, but the disk was full after 35 s, and refused writes again and again.
 
-**Cause.** Only sorting frees journal files that topics of different retention share. It gets 16 MB/s however little space is left, and nothing slows the producers.
+**Cause.** Only sorting frees journal files that such topics share. It got 16 MB/s however little space was left, and nothing slowed the producers.
 
-**Fix.** None has been tried yet.
+**Fix.** Once the waste exceeds the free space, group commits are spaced so that each second takes at most a tenth of what is free beyond the reserve (`storage/commits/brake.rs`). Sorting gets the bandwidth that this leaves,
+so the two settle where it frees as much as is written.
 
-**Tests.** [`busy_disk_fills_with_expired_records`](../../testing/known-bugs/scripts/busy_disk_fills_with_expired_records.py) is expected to fail.
+**Cost.** On such a disk a group commit waits for up to a quarter of a second.
+
+**Tests.** `a_saturated_disk_slows_its_writes_rather_than_fill_with_what_has_expired` fails without the fix. The review's script passes.

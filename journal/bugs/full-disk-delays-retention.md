@@ -1,11 +1,13 @@
-# A full disk puts retention off by an hour
+# A full disk put retention off by an hour
 
-Open. A stop. The review's devices 6.
+Fixed. A stop. The review's devices 6.
 
-**How it showed.** On real processes, as the top of its script describes.
+**How it showed.** Another program filled the disk, and the first trim freed too little for the write that waited before it. A minute after all of a topic's records had expired, only the first was deleted.
 
-**Cause.** A range that was released but not yet journaled is taken for a gap, whose records count as young as they could be.
+**Cause.** A range that was released but not yet journaled was taken for a gap, whose records count as young as they could be.
 
-**Fix.** None has been tried yet.
+**Fix.** The disk remembers the start of each trim that it has acted on early, and retention judges from there.
 
-**Tests.** [`full_disk_stops_retention_for_an_hour`](../../testing/known-bugs/scripts/full_disk_stops_retention_for_an_hour.py) is expected to fail.
+**Cost.** None.
+
+**Tests.** `retention_goes_on_from_a_trim_that_could_not_be_journaled` fails without the fix. The review's script passes.

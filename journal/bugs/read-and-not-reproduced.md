@@ -5,7 +5,6 @@ Listed. None has a test yet. Each gets a file of its own once it has been reprod
 | the review's | what may happen |
 |---|---|
 | R2 | A backfill of unsorted history on a slow disk is very slow |
-| R9 | With the journals' reservations used up, a new leader gives no end offset |
 | R10 | A full replica of a partition that has no leader frees nothing by retention |
 | R19 | Creating tens of thousands of partitions, or changing many configs, holds up other writes for seconds |
 | R19 | Creating tens of thousands of partitions, changing many configs, or a flood of empty batches holds up other writes for seconds. A creation is still one step: 45,000 partitions on three brokers took 0.2 s of the controller's processor time and 0.3 s of each broker's, and `controller.max_replicas_per_broker` allows little more |

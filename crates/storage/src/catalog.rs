@@ -46,6 +46,8 @@ pub struct Catalog {
     /// The replicas that may have batches beyond their last saved producer state, each with the
     /// journal file that holds the first such batch.
     pub unsaved: BTreeMap<ReplicaId, JournalId>,
+    /// The log start offsets of trims that a full disk has acted on before it could journal them.
+    pub early_starts: BTreeMap<ReplicaId, Offset>,
     /// The ranges that have been found corrupt, until the broker has been told.
     pub unreported: Vec<(ReplicaId, Range<Offset>)>,
     /// Files that nothing refers to any more, until maintenance has removed them.
@@ -119,6 +121,8 @@ pub struct Survey {
     pub oldest_unsorted: Option<JournalId>,
     /// The size of the committed batches that are only in the journal.
     pub unsorted_bytes: u64,
+    /// How many segments are wholly in the journal.
+    pub segments_without_file: u64,
     /// The size of all segments, sorted or not.
     pub stored_bytes: u64,
     /// The sealed files that nothing refers to.
@@ -166,6 +170,7 @@ impl Catalog {
             policies: BTreeMap::new(),
             changed,
             unsaved,
+            early_starts: BTreeMap::new(),
             unreported: Vec::new(),
             garbage: Vec::new(),
             growing: Vec::new(),
@@ -326,7 +331,9 @@ impl Catalog {
             survey.has_lost |= !log.lost.is_empty();
             with_lost.extend(log.lost.iter().filter_map(Lost::journal_file));
             survey.stored_bytes += log.history.bytes();
-            for unsorted in log.history.segments().values().filter_map(|it| it.unsorted) {
+            for segment in log.history.segments().values() {
+                let Some(unsorted) = segment.unsorted else { continue };
+                survey.segments_without_file += u64::from(segment.sorted.bytes == 0);
                 let oldest = survey.oldest_unsorted.get_or_insert(unsorted.first.file);
                 *oldest = unsorted.first.file.min(*oldest);
                 survey.unsorted_bytes += unsorted.bytes;

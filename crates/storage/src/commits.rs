@@ -7,8 +7,10 @@
 //! Requests become durable in the order in which they came, and reach the catalog and are answered
 //! only then. A request is admitted to a group commit only if space is reserved for it, and the
 //! reservation is kept well ahead. So when a disk fills up the broker hears of it while writes can
-//! still be taken, the trims and deletes that free space among them.
+//! still be taken, the trims and deletes that free space among them. If the reservation is used up
+//! even so, those may draw on the [emergency file](crate::emergency).
 
+mod brake;
 mod request;
 
 use std::collections::VecDeque;
@@ -20,10 +22,12 @@ use bytes::BytesMut;
 use hawser_format::FeatureLevel;
 use hawser_model::Instant;
 
+use self::brake::Brake;
 pub use self::request::{Answer, Request, Serial};
 use crate::catalog::Catalog;
 use crate::command::Completion;
 use crate::disk_format::DiskFormat;
+use crate::emergency;
 use crate::files::Files;
 use crate::fs::is_full;
 use crate::journal::group_commit::{self, Layout};
@@ -31,7 +35,7 @@ use crate::journal::outline::Outline;
 use crate::journal::{BLOCK, OpenFile, keep_standby};
 use crate::name::{JournalId, JournalPosition, Name};
 use crate::pacer::Pacer;
-use crate::record::{Entry, Record};
+use crate::record::{Entry, LogEntry, Record};
 
 /// Keeps a group commit short and its buffer small. A single request may be larger.
 const USUAL_GROUP_COMMIT_BYTES: u64 = 4 << 20;
@@ -62,6 +66,7 @@ pub struct Commits {
     pub has_unsynced_outline: bool,
     /// Whether the disk is full, and much of its journal is no longer needed.
     must_free_space: bool,
+    pub brake: Brake,
     /// The ticks until an idle journal is ended with an empty group commit; see [`Self::tick`]. A
     /// group commit that has changes sets it.
     ticks_to_end_marker: Option<u8>,
@@ -88,6 +93,10 @@ pub struct Job {
     layout: Layout,
     buffer: BytesMut,
     kind: Kind,
+    /// What a job that takes new space must leave in the emergency file.
+    emergency_bytes: u64,
+    /// What such a job has left free.
+    pub free_bytes: Option<u64>,
 }
 
 enum Kind {
@@ -127,6 +136,7 @@ impl Commits {
             has_changes: catalog.head().byte > BLOCK,
             has_unsynced_outline: false,
             must_free_space: false,
+            brake: Brake::default(),
             ticks_to_end_marker: None,
             buffer: BytesMut::new(),
             level: catalog.contents.format.level,
@@ -187,7 +197,34 @@ impl Commits {
             catalog.garbage.push(Name::Index(spare));
         }
         let (open, head, buffer) = (self.open.clone(), catalog.head(), take(&mut self.buffer));
-        Some(Job { open, head, layout: Layout::default(), buffer, kind })
+        let emergency_bytes = match kind {
+            Kind::Reserve(_) | Kind::Seal { .. } => self.emergency_bytes(catalog),
+            Kind::Commit(_) | Kind::Raise(_) => 0,
+        };
+        let layout = Layout::default();
+        Some(Job { open, head, layout, buffer, kind, emergency_bytes, free_bytes: None })
+    }
+
+    /// A new leader serves no end offset until it has adopted its epoch, and starts no deletion.
+    fn emergency_bytes(&self, catalog: &Catalog) -> u64 {
+        let frees_space = |record: &Record| {
+            use LogEntry::{Adopt, Delete, Trim};
+            matches!(record.entry, Entry::Replica(_, Adopt(_) | Delete | Trim(_)))
+        };
+        let whole = |more_bytes| emergency::whole_bytes(catalog, catalog.head().byte + more_bytes);
+        match self.space == Space::Short && self.waiting().any(frees_space) {
+            true => emergency::sorting_share(whole(0)),
+            false => whole(self.first_bytes()),
+        }
+    }
+
+    fn first_bytes(&self) -> u64 {
+        self.waiting.front().map_or(0, |first| first.most_bytes)
+    }
+
+    /// The journal takes no group commit before this time.
+    pub fn next_commit_at(&self, pacer: &Pacer) -> Instant {
+        pacer.next_commit_at().max(self.brake.until)
     }
 
     /// Before any group commit, a file that is due is sealed and the reservation is extended.
@@ -199,8 +236,7 @@ impl Commits {
         }
         let previous_bytes = catalog.contents.sealed.values().next_back().copied().unwrap_or(0);
         let headroom_bytes = options.headroom_bytes(previous_bytes + head.byte);
-        let first_bytes = self.waiting.front().map_or(0, |first| first.most_bytes);
-        let needed = head.byte + group_commit_bytes(first_bytes) + TRAILING_BYTES;
+        let needed = head.byte + group_commit_bytes(self.first_bytes()) + TRAILING_BYTES;
         if self.space == Space::Enough {
             let is_old = self.has_changes && now - self.opened_at >= options.journal_file_age;
             // Deleted batches in the open file cannot be freed until it is sealed.
@@ -221,7 +257,7 @@ impl Commits {
         }
         let (format, next_file) = (catalog.contents.format, catalog.contents.next_file);
         let must_raise = format.level < self.level;
-        if self.waiting.is_empty() && !must_raise || now < pacer.next_commit_at() {
+        if self.waiting.is_empty() && !must_raise || now < self.next_commit_at(pacer) {
             return None;
         } else if self.open.reserved_bytes < needed {
             return Some(Kind::Reserve(needed));
@@ -278,6 +314,7 @@ impl Commits {
             }
             Kind::Commit(group) => {
                 pacer.note_commit(began_at, took, job.layout.end - job.head.byte);
+                self.brake.note_commit(began_at, job.layout.end - job.head.byte, &catalog.options);
                 if !group.records.is_empty() {
                     self.has_changes = true;
                     self.ticks_to_end_marker = Some(1);
@@ -307,12 +344,16 @@ fn group_commit_bytes(record_bytes: u64) -> u64 {
 
 impl Job {
     pub fn run(&mut self, files: &Files) -> io::Result<()> {
-        let Self { open, head, layout, buffer, kind } = self;
+        let Self { open, head, layout, buffer, kind, emergency_bytes, free_bytes } = self;
+        let takes_space = matches!(kind, Kind::Reserve(_) | Kind::Seal { .. });
         let mut write = |open: &mut OpenFile, records: &[Record]| {
             open.commit(&files.folder, *head, records, buffer)
         };
         match kind {
-            Kind::Reserve(bytes) => open.reserve(*bytes)?,
+            Kind::Reserve(bytes) => {
+                emergency::keep(&files.folder, *emergency_bytes)?;
+                emergency::spend_on(&files.folder, *emergency_bytes, || open.reserve(*bytes))?;
+            }
             Kind::Raise(format) => {
                 *layout = write(open, &[Record::bare(Entry::Raise(*format))])?;
                 files.folder.set_format(*format);
@@ -324,7 +365,12 @@ impl Job {
             }
             Kind::Seal { next, spare, headroom_bytes, may_use_standby } => {
                 let create = |from, bytes| OpenFile::create(&files.folder, *next, from, bytes);
-                let new = match create(spare.map(Name::Journal), *headroom_bytes) {
+                let usual = match *spare {
+                    Some(spare) => create(Some(Name::Journal(spare)), *headroom_bytes),
+                    None => emergency::keep(&files.folder, *emergency_bytes)
+                        .and_then(|()| create(None, *headroom_bytes)),
+                };
+                let new = match usual {
                     Err(error) if is_full(&error) && *may_use_standby => {
                         create(Some(Name::Standby), files.options.headroom_bytes(0))?
                     }
@@ -336,6 +382,9 @@ impl Job {
                 Outline::sync(&files.folder, head.file)?;
                 keep_standby(&files.folder, &files.options)?;
             }
+        }
+        if takes_space {
+            *free_bytes = Some(files.folder.fs.space()?.free_bytes);
         }
         Ok(())
     }

@@ -68,7 +68,7 @@ impl Key {
             Name::Segment(_, id) | Name::State(_, id) | Name::Twin(_, id) => {
                 (id >= self.files_from).then_some(0)
             }
-            Name::Index(_) | Name::ScrubBookmark | Name::Standby => None,
+            Name::Index(_) | Name::ScrubBookmark | Name::Standby | Name::Emergency => None,
         }
     }
 }

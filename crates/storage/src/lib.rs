@@ -44,6 +44,7 @@ mod command;
 mod commits;
 mod disk;
 mod disk_format;
+mod emergency;
 mod files;
 mod folder;
 mod frame;

@@ -142,7 +142,8 @@ impl Machine {
 
     pub fn finish(&mut self, job: Job, outcome: Outcome, out: &mut Vec<Completion>) {
         let Outcome { began, took, had_space } = outcome;
-        if !had_space {
+        let is_short = |free_bytes| free_bytes < self.catalog.options.reserve_bytes;
+        if !had_space || matches!(&job, Job::Journal(job) if job.free_bytes.is_some_and(is_short)) {
             self.maintenance.free_space.note_refusal();
         }
         match job {
@@ -177,7 +178,7 @@ impl Machine {
 
     /// The journal takes no group commit before this time.
     pub fn next_commit_at(&self) -> Instant {
-        self.pacer.next_commit_at()
+        self.commits.next_commit_at(&self.pacer)
     }
 
     pub fn next_maintenance_at(&self) -> Instant {

@@ -39,6 +39,7 @@ use crate::catalog::Catalog;
 use crate::checkpoint::CheckpointFiles;
 use crate::command::Completion;
 use crate::commits::Commits;
+use crate::emergency;
 use crate::files::Files;
 use crate::folder::Label;
 use crate::fs::Space;
@@ -66,6 +67,8 @@ pub struct Maintenance {
     resting: Vec<Task>,
     was_tick_last: bool,
     space: Space,
+    /// The size that the emergency file was last given, unless it may have been spent since.
+    emergency_bytes: Option<u64>,
     pub free_space: FreeSpace,
     pub retainer: Retainer,
     pub fills: Fills,
@@ -93,6 +96,8 @@ enum Work {
         has_index: bool,
         /// The journal file whose outline is to be fsynced.
         outline: Option<JournalId>,
+        /// The size to give the emergency file, unless it is known to have that.
+        emergency_bytes: Option<u64>,
     },
     Checkpoint(checkpointer::Job),
     Remove(removal::Job),
@@ -126,6 +131,7 @@ impl Maintenance {
             resting: Vec::new(),
             was_tick_last: false,
             space: Space { total_bytes: 0, free_bytes: 0 },
+            emergency_bytes: None,
             free_space: FreeSpace::default(),
             retainer: Retainer::default(),
             fills: Fills::default(),
@@ -170,7 +176,10 @@ impl Maintenance {
         let tick = || {
             let outline =
                 take(&mut cx.commits.has_unsynced_outline).then(|| cx.catalog.head().file);
-            let work = Work::Tick { space: self.space, has_index: false, outline };
+            let whole_bytes = emergency::whole_bytes(cx.catalog, cx.catalog.head().byte);
+            let has_changed = self.emergency_bytes.replace(whole_bytes) != Some(whole_bytes);
+            let emergency_bytes = (has_changed || cx.is_full).then_some(whole_bytes);
+            let work = Work::Tick { space: self.space, has_index: false, outline, emergency_bytes };
             Job { work, uses_share: false, cost: Cost::default() }
         };
         job.or_else(|| is_tick_due.then(tick))
@@ -218,12 +227,11 @@ impl Maintenance {
             Task::Compact => self.compactor.has_work(cx),
             Task::Scrub => self.scrub.has_work(cx.now.instant),
             Task::Reread => self.rereader.has_work() && self.fills.is_empty(),
-            // The files of one pass are freed before the next needs space.
+            // On a full disk the files of one pass are freed before the next needs space.
             Task::Sort => {
-                return self
-                    .sorter
-                    .urgency(cx)
-                    .filter(|_| !cx.is_full || cx.catalog.garbage.is_empty());
+                let is_freeing = !cx.catalog.garbage.is_empty()
+                    || !self.sorter.is_in_pass() && self.checkpointer.has_work(cx);
+                return self.sorter.urgency(cx).filter(|_| !cx.is_full || !is_freeing);
             }
         };
         has_work.then_some(Urgency::Needed)
@@ -261,6 +269,7 @@ impl Maintenance {
                 if matches!(job, checkpointer::Job::Catalog { .. }) {
                     rest(Task::Checkpoint);
                 }
+                self.emergency_bytes = None;
                 self.checkpointer.finish(job, had_space, cx);
             }
             Work::Remove(job) => {
@@ -308,6 +317,10 @@ impl Maintenance {
         self.checkpointer.is_wanted |= !survey.unused.is_empty();
         self.has_lost = survey.has_lost;
         self.sorter.review(&survey, self.space.free_bytes, cx);
+        let remaining_bytes =
+            self.space.free_bytes.saturating_sub(cx.catalog.options.reserve_bytes);
+        cx.commits.brake.remaining_bytes =
+            (self.sorter.is_pressed && !cx.is_full).then_some(remaining_bytes);
     }
 
     /// Marks spare journal files as garbage. As many as one pass of sorting frees are kept for reuse,
@@ -328,9 +341,14 @@ impl Maintenance {
 impl Job {
     pub fn run(&mut self, files: &Files) -> io::Result<()> {
         self.cost = match &mut self.work {
-            Work::Tick { space, has_index, outline } => {
+            Work::Tick { space, has_index, outline, emergency_bytes } => {
                 outline.map_or(Ok(()), |id| Outline::sync(&files.folder, id))?;
+                let is_whole =
+                    emergency_bytes.map_or(Ok(true), |it| emergency::fit(&files.folder, it))?;
                 (*space, *has_index) = (files.folder.inspect()?, files.indexes.has_any_to_store());
+                if !is_whole {
+                    space.free_bytes = 0;
+                }
                 Cost::default()
             }
             Work::Checkpoint(job) => job.run(files)?,

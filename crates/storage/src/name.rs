@@ -40,6 +40,8 @@ pub enum Name {
     ScrubBookmark,
     /// A small file that the journal can go on in when there is no space for a new one.
     Standby,
+    /// Space that only the work which frees space may use.
+    Emergency,
 }
 
 hawser_format::schema! {
@@ -78,12 +80,13 @@ impl Name {
             "state" => Self::State(replica_id.ok()?, FileId(number.ok()?)),
             "twin" => Self::Twin(replica_id.ok()?, FileId(number.ok()?)),
             _ if stem == "standby" => Self::Standby,
+            _ if stem == "emergency" => Self::Emergency,
             _ => Self::ScrubBookmark,
         };
         (name.to_string() == text).then_some(name)
     }
 
-    /// A number that no other file of the disk has, but for its twin.
+    /// A number that no other file of the disk has, but for its twin and the files without data.
     pub fn serial(self) -> u64 {
         match self {
             Self::Journal(file) => file.0 << 2,
@@ -91,7 +94,7 @@ impl Name {
             Self::Segment(_, file) | Self::State(_, file) | Self::Twin(_, file) => file.0 << 2 | 2,
             Self::Outline(file) => (file.0 + 2) << 2 | 3,
             Self::ScrubBookmark => 3,
-            Self::Standby => 7,
+            Self::Standby | Self::Emergency => 7,
         }
     }
 }
@@ -107,6 +110,7 @@ impl fmt::Display for Name {
             Self::Twin(replica_id, file) => write!(f, "{replica_id}-{:08}.twin", file.0),
             Self::ScrubBookmark => write!(f, "scrub"),
             Self::Standby => write!(f, "standby"),
+            Self::Emergency => write!(f, "emergency"),
         }
     }
 }

@@ -175,7 +175,7 @@ fn retire_ids(listed: &BTreeSet<Name>, catalog: &mut Catalog) -> JournalId {
             Name::Segment(_, id) | Name::State(_, id) | Name::Twin(_, id) => {
                 catalog.retire_file_id(id)
             }
-            Name::ScrubBookmark | Name::Standby => {}
+            Name::ScrubBookmark | Name::Standby | Name::Emergency => {}
         }
     }
     next
@@ -239,7 +239,7 @@ fn collect_garbage(mut listed: BTreeSet<Name>, catalog: &mut Catalog) {
     let logs = catalog.logs().iter().flat_map(|(&replica_id, log)| log.files(replica_id));
     journal
         .chain(logs)
-        .chain([Name::ScrubBookmark, Name::Standby])
+        .chain([Name::ScrubBookmark, Name::Standby, Name::Emergency])
         .for_each(|needed| _ = listed.remove(&needed));
     catalog.garbage = Vec::from_iter(listed);
 }

@@ -14,13 +14,9 @@ macro_rules! expected_failures {
 expected_failures! { expect_failure:
     fellow_writer_holds_up_a_transaction
     lossy_link_fences_a_broker
-    full_disk_stays_full_after_delete
-    full_disk_keeps_deleted_tenth
-    full_disk_stops_retention_for_an_hour
     many_segments_stall_the_disk
     given_up_batch_tears_a_transaction
 }
 
 expected_failures! { expect_failure_on_capped_devices:
-    busy_disk_fills_with_expired_records
 }

@@ -20,6 +20,7 @@ use crate::catalog::Log;
 use crate::checkpoint::CheckpointFiles;
 use crate::command::METADATA_COPY;
 use crate::disk_format::DiskFormat;
+use crate::emergency;
 use crate::files::Files;
 use crate::folder::Label;
 use crate::name::{JournalId, Name};
@@ -175,7 +176,7 @@ impl Job {
                 Ok(Cost::of_write(2 * body.len() as u64))
             }
             Self::Catalog { files, bytes, .. } => {
-                files.write(&*folder.fs, bytes)?;
+                emergency::spend_on(folder, 0, || files.write(&*folder.fs, bytes))?;
                 Ok(Cost { read_bytes: 0, written_bytes: 2 * bytes.len() as u64, operations: 6 })
             }
         }

@@ -3,7 +3,7 @@
 //! # Invariant
 //!
 //! A lack of free space is never a disk failure. The disk becomes full when its free space falls
-//! below the reserve, or a write fails for lack of space. It stays full until it has twice the
+//! below the reserve, the emergency file cannot be made whole, or a write fails for lack of space. It stays full until it has twice the
 //! reserve, has gone a whole tick without such a failure, and has journaled the trims and deletes
 //! that freed the space.
 
@@ -53,6 +53,9 @@ impl FreeSpace {
         // Until a trim is journaled, a crash leaves its replica with a gap, so it should not become
         // leader.
         let is_recovering = !cx.commits.has_applied(self.released_for);
+        if !is_recovering {
+            cx.catalog.early_starts.clear();
+        }
         let needed_bytes = cx.catalog.options.reserve_bytes * if self.is_full { 2 } else { 1 };
         cx.is_full =
             take(&mut self.was_refused) || is_recovering || space.free_bytes < needed_bytes;
@@ -73,6 +76,7 @@ impl FreeSpace {
             }));
         for (replica_id, start) in releases {
             self.released_for = cx.commits.submitted();
+            cx.catalog.early_starts.extend(start.map(|start| (replica_id, start)));
             cx.catalog.update(replica_id, |log| match start {
                 Some(start) => log.release_before(start),
                 None => {

@@ -129,7 +129,9 @@ impl Retainer {
         let compaction = policy
             .compaction
             .map(|it| judge_compaction(replica_id, log, &it, policy.segment_age(), &mut ages));
-        let expiry = judge_expiry(replica_id, log, &policy.retention, gaps, &mut ages);
+        let start =
+            catalog.early_starts.get(&replica_id).map_or(log.start, |it| log.start.max(*it));
+        let expiry = judge_expiry(replica_id, log, start, &policy.retention, gaps, &mut ages);
         if ages.has_met_the_future && self.now.is_some() {
             let newest = log.history.extents(log.start..log.committed).map(|(_, it)| it.id).max();
             self.undated.insert(replica_id, Part { end: log.committed, newest });
@@ -186,14 +188,16 @@ impl Ages {
     }
 }
 
+/// What lies before `start` is deleted already, and so is no gap.
 fn judge_expiry(
     replica_id: ReplicaId,
     log: &Log,
+    start: Offset,
     retention: &Retention,
     leader_gaps: LeaderGaps,
     ages: &mut Ages,
 ) -> Verdict {
-    let surplus_end = retention.bytes.map_or(log.start, |limit| surplus_end(log, limit));
+    let surplus_end = retention.bytes.map_or(start, |limit| surplus_end(log, limit).max(start));
     let (mut before, mut kept_for) = (surplus_end, Duration::MAX);
     let (mut held_end, mut follows_gap) = (before, false);
     for (extent, segment) in log.history.extents(before..log.committed) {
@@ -212,7 +216,7 @@ fn judge_expiry(
         }
         (before, follows_gap) = (extent.end, false);
     }
-    if before == log.start {
+    if before == start {
         return Verdict::Wait(kept_for);
     }
     Verdict::Now(Completion::Expired { replica_id, before, retention: *retention, leader_gaps })

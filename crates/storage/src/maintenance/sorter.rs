@@ -8,7 +8,8 @@
 //!
 //! Nothing waits for sorting, and nothing is lost if it never runs, so it gets only the bandwidth
 //! that is spare. The one exception is a journal with much *waste*: deleted batches in files that
-//! also hold live ones. Only sorting frees that space.
+//! also hold live ones. Only sorting frees that space. A pass of a full disk copies at most one
+//! file's worth before it frees any, and so can always end with what the emergency file holds.
 
 use std::collections::VecDeque;
 use std::io;
@@ -20,9 +21,11 @@ use hawser_model::{Instant, Offset, ReplicaId};
 use super::context::Context;
 use crate::catalog::{Catalog, Survey};
 use crate::command::Completion;
+use crate::emergency;
 use crate::files::Files;
 use crate::frame::Scanner;
 use crate::fs::Access;
+use crate::journal::BLOCK;
 use crate::name::{FileId, JournalId, Name};
 use crate::pacer::{Cost, Urgency};
 use crate::segment::{Segment, Sorted};
@@ -45,6 +48,8 @@ pub struct Sorter {
     /// The oldest file with batches to sort, as of the last survey.
     oldest: Option<JournalId>,
     pub is_wasteful: bool,
+    /// Whether it has more waste to free than the disk has free space.
+    pub is_pressed: bool,
     is_sparse: bool,
     /// The bytes that a pass may write before it frees any.
     affordable_bytes: u64,
@@ -58,13 +63,14 @@ struct Pass {
     to_read: VecDeque<(JournalId, Range<u64>)>,
     /// The segments that have batches in those files, the next one last.
     to_copy: Vec<(ReplicaId, FileId)>,
+    is_emergency: bool,
 }
 
 pub enum Job {
     /// Brings a piece of a journal file into the page cache.
     Read { file: JournalId, bytes: Range<u64> },
     /// Appends the walk's batches to the segment's file. Afterwards `sorted` describes that file.
-    Copy { segment: Segment, walk: Box<Walk>, sorted: Sorted },
+    Copy { segment: Segment, walk: Box<Walk>, sorted: Sorted, is_emergency: bool },
 }
 
 impl Sorter {
@@ -75,6 +81,7 @@ impl Sorter {
             head,
             oldest: None,
             is_wasteful: false,
+            is_pressed: false,
             is_sparse: false,
             affordable_bytes: 0,
             pass: None,
@@ -97,15 +104,22 @@ impl Sorter {
             .is_some()
         {}
         let waste_bytes = survey.kept_bytes.saturating_sub(survey.unsorted_bytes);
+        // Each new file takes whole blocks, so sorting many tiny segments may cost space.
+        let worthwhile_bytes =
+            (survey.segments_without_file * BLOCK).min(survey.kept_bytes / WASTE_TOLERATED);
         let tolerated_bytes = match cx.is_full {
-            true => survey.kept_bytes / WASTE_TOLERATED,
-            false => survey.stored_bytes / WASTE_TOLERATED + options.journal_file_bytes,
+            true => worthwhile_bytes,
+            false => {
+                let usual_bytes = survey.stored_bytes / WASTE_TOLERATED;
+                usual_bytes.min(free_bytes).max(worthwhile_bytes) + options.journal_file_bytes
+            }
         };
         self.oldest = survey.oldest_unsorted;
         // What a pass has copied so far looks like waste until it ends.
         if self.pass.is_none() {
             self.is_wasteful = waste_bytes > tolerated_bytes;
         }
+        self.is_pressed = self.is_wasteful && self.oldest.is_some() && waste_bytes > free_bytes;
         self.is_sparse = survey.unsorted_bytes < survey.kept_bytes / SPARSE;
         self.affordable_bytes = free_bytes.saturating_sub(options.reserve_bytes) / 2;
     }
@@ -131,7 +145,7 @@ impl Sorter {
         let (delay, now) = (cx.catalog.options.sort_delay, cx.now.instant);
         let is_older_than =
             |age| self.oldest.is_some_and(|it| it < self.first_younger_than(age, now));
-        let is_due = match cx.is_full {
+        let is_due = match cx.is_full || self.is_pressed {
             true => self.is_wasteful && is_older_than(Duration::ZERO),
             false => is_older_than(delay),
         };
@@ -142,9 +156,13 @@ impl Sorter {
         (is_due || self.pass.is_some()).then_some(urgency)
     }
 
+    pub fn is_in_pass(&self) -> bool {
+        self.pass.is_some()
+    }
+
     /// `None` when a pass has ended.
     pub fn next_job(&mut self, cx: &mut Context) -> Option<Job> {
-        let mut pass = self.pass.take().or_else(|| self.begin(cx.catalog))?;
+        let mut pass = self.pass.take().or_else(|| self.begin(cx.catalog, cx.is_full))?;
         let job = pass.next_read(cx.piece_bytes).or_else(|| pass.next_copy(cx));
         match job {
             Some(_) => self.pass = Some(pass),
@@ -154,7 +172,7 @@ impl Sorter {
     }
 
     pub fn finish(&mut self, job: Job, had_space: bool, cx: &mut Context) {
-        let Job::Copy { segment, mut walk, sorted } = job else { return };
+        let Job::Copy { segment, mut walk, sorted, .. } = job else { return };
         if !had_space {
             // The next pass knows that space is short, and takes fewer files.
             (self.pass, self.affordable_bytes) = (None, 0);
@@ -175,12 +193,13 @@ impl Sorter {
         self.sealed_at.iter().find(|(_, at)| now - *at < age).map_or(self.head, |&(file, _)| file)
     }
 
-    fn begin(&self, catalog: &Catalog) -> Option<Pass> {
+    fn begin(&self, catalog: &Catalog, is_emergency: bool) -> Option<Pass> {
+        let affordable_bytes = if is_emergency { 0 } else { self.affordable_bytes };
         let (mut to_read, mut total_bytes) = (VecDeque::new(), 0);
         let files = catalog.contents.sealed.range(self.oldest?..);
         for (&file, &bytes) in files.clone().take(FILES_PER_PASS) {
             total_bytes += bytes;
-            if to_read.is_empty() || total_bytes <= self.affordable_bytes {
+            if to_read.is_empty() || total_bytes <= affordable_bytes {
                 to_read.push_back((file, 0..bytes));
             }
         }
@@ -193,7 +212,7 @@ impl Sorter {
             to_copy.extend(due.map(|segment| (replica_id, segment.id)));
         }
         to_read.retain(|(_, bytes)| !self.is_sparse && !bytes.is_empty());
-        Some(Pass { before, to_read, to_copy })
+        Some(Pass { before, to_read, to_copy, is_emergency })
     }
 }
 
@@ -225,7 +244,8 @@ impl Pass {
                 own.and_then(|own| Walk::plan(log, replica_id, own, cx.piece_bytes))
             {
                 walk.purpose = Purpose::Sorting(self.before);
-                return Some(Job::Copy { segment, walk: Box::new(walk), sorted: segment.sorted });
+                let (walk, is_emergency) = (Box::new(walk), self.is_emergency);
+                return Some(Job::Copy { segment, walk, sorted: segment.sorted, is_emergency });
             }
             // Nothing of the segment is left to copy.
             let sorted = Sorted { end: segment.end, ..segment.sorted };
@@ -249,10 +269,12 @@ impl Job {
                 }
                 Ok(Cost::of_read(scanner.bytes(bytes.clone())?.len() as u64))
             }
-            Self::Copy { segment, walk, sorted } => {
+            Self::Copy { segment, walk, sorted, is_emergency } => {
                 let batches = walk.collect(files)?;
-                let grown =
-                    segment_file::append(&files.folder, walk.replica_id, segment, &batches)?;
+                let least_bytes = if *is_emergency { 0 } else { u64::MAX };
+                let grown = emergency::spend_on(&files.folder, least_bytes, || {
+                    segment_file::append(&files.folder, walk.replica_id, segment, &batches)
+                })?;
                 *sorted = Sorted { end: walk.range.start, ..grown };
                 Ok(Cost::of_write(walk.bytes))
             }

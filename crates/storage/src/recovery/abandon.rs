@@ -11,6 +11,7 @@ use std::io;
 
 use crate::catalog::Catalog;
 use crate::checkpoint::CheckpointFiles;
+use crate::emergency;
 use crate::files::Files;
 use crate::folder::Folder;
 use crate::frame::Scanner;
@@ -60,7 +61,7 @@ pub fn abandon_journal(
         (contents.position, contents.lossy) = (contents.position + POSITION_LEAP, true);
     }
     let encoded = checkpoint_files.encode(&folder.label, contents);
-    match checkpoint_files.write(&*folder.fs, &encoded) {
+    match emergency::spend_on(folder, 0, || checkpoint_files.write(&*folder.fs, &encoded)) {
         Err(error) if is_full(&error) => {
             open.file.resize(LEAST_RESERVED_BYTES)?;
             open.reserve(LEAST_RESERVED_BYTES)?;
@@ -120,7 +121,7 @@ fn copy_aside(folder: &Folder, from: JournalPosition) -> io::Result<bool> {
     let name = Name::Journal(from.file);
     let aside = format!("{name}.from-{}.aside", from.byte);
     let mut scanner = Scanner::open(folder, name, Access::Buffered, folder.size(name)?)?;
-    let mut copy = || {
+    let copy = || {
         let mut file = None;
         for position in (from.byte..scanner.end).step_by(PIECE_BYTES as usize) {
             let piece = scanner.bytes(position..position + PIECE_BYTES)?;
@@ -133,7 +134,7 @@ fn copy_aside(folder: &Folder, from: JournalPosition) -> io::Result<bool> {
         }
         file.map_or(Ok(()), |file| file.sync().and_then(|()| folder.fs.sync_folder()))
     };
-    match copy() {
+    match emergency::spend_on(folder, 0, copy) {
         Err(error) if is_full(&error) => if_found(folder.fs.remove(&aside)).map(|_| false),
         copied => copied.map(|()| true),
     }

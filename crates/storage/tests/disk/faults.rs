@@ -14,6 +14,12 @@ fn take_fullness(rig: &mut Rig) -> Vec<bool> {
     rig.take(|it| if let Completion::Full(is_full) = it { Some(is_full) } else { None })
 }
 
+/// With its emergency file the disk would free the padding in its journal, and so need no deletion.
+fn use_up_all_space(rig: &Rig) {
+    rig.memory.rename("emergency", "withheld").unwrap();
+    rig.take_all_free_space();
+}
+
 /// Holds 200 batches, has no free space at all, and has writes waiting up to offset `end`.
 fn jammed(place: &str, end: u64) -> Rig {
     jammed_after(2, place, end)
@@ -25,7 +31,7 @@ fn jammed_after(checkpoints: usize, place: &str, end: u64) -> Rig {
     (0..20).for_each(|n| rig.append(10 * n..10 * n + 10));
     rig.save(200, b"state");
     (0..checkpoints).for_each(|_| rig.checkpoint());
-    rig.memory.set_capacity(Some(rig.memory.used_bytes()));
+    use_up_all_space(&rig);
     (20..end / 10).for_each(|n| rig.append(10 * n..10 * n + 10));
     rig.pass(A_MOMENT);
     assert!(!rig.is_all_durable());
@@ -89,9 +95,11 @@ fn a_trim_or_a_delete_frees_a_full_disk_although_writes_are_stuck_ahead_of_it() 
         ] {
             // The trim frees the space of 182 batches, so the 150 that wait will fit.
             let mut rig = jammed_after(checkpoints, place, 350);
+            rig.memory.rename("withheld", "emergency").unwrap();
             rig.write(change);
             rig.pass(A_MOMENT);
             assert!(rig.is_all_durable());
+            assert_eq!(rig.try_find("", 100), None);
         }
     }
 }
@@ -163,7 +171,7 @@ fn saves_are_asked_for_in_time_for_a_trim_to_free_a_full_disk() {
             }
             rig.pass(rig.options.tick);
         }
-        rig.memory.set_capacity(Some(rig.memory.used_bytes()));
+        use_up_all_space(&rig);
         (100..140).for_each(|n| rig.append(10 * n..10 * n + 10));
         rig.save(1400, b"later state");
         rig.pass(A_MOMENT);
@@ -239,14 +247,15 @@ fn a_disk_that_its_own_data_has_filled_is_freed_by_sorting_what_a_delete_leaves(
     rig.memory.set_capacity(Some(32 << 20));
     rig.restart();
     rig.write(Change::Create { replica_id: neighbour, partition: partition(neighbour) });
-    let mut end = 0;
-    while take_fullness(&mut rig).is_empty() {
-        let (batches, committed) = (batches(end..end + 300), Offset::new(end + 300));
-        rig.queue(vec![Change::Append { replica_id: neighbour, batches, committed }]);
-        rig.append(end..end + 300);
-        rig.pass(rig.options.tick);
-        end += 300;
-    }
+    let end = 300
+        * rig.write_until_full(rig.options.tick, |rig, n| {
+            let (batches, committed) =
+                (batches(300 * n..300 * n + 300), Offset::new(300 * n + 300));
+            for replica_id in [neighbour, REPLICA] {
+                rig.queue(vec![Change::Append { replica_id, batches: batches.clone(), committed }]);
+            }
+        });
+    assert_eq!(take_fullness(&mut rig), [true]);
     assert!(rig.files(".segment").is_empty());
 
     rig.write(Change::Delete { replica_id: neighbour });

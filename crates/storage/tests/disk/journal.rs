@@ -36,7 +36,7 @@ fn all_that_has_arrived_takes_one_write_and_one_fsync() {
     assert_eq!(rig.restart().replicas.len(), 391);
     assert_eq!(
         rig.files("").len(),
-        2 * rig.files(".journal").len() + 3,
+        2 * rig.files(".journal").len() + 4,
         "empty replicas have no files"
     );
 }

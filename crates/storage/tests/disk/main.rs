@@ -5,6 +5,7 @@ mod corrupt;
 mod damage;
 mod faults;
 mod forgery;
+mod freeing;
 mod golden;
 mod journal;
 mod maintenance;

@@ -169,6 +169,28 @@ impl Rig {
         }
     }
 
+    pub fn is_full(&self) -> bool {
+        let said = |it: &Completion| if let Completion::Full(it) = it { Some(*it) } else { None };
+        self.heard.iter().rev().find_map(said).unwrap_or(false)
+    }
+
+    /// Queues writes, `pause` apart, and stops before the disk does anything about being full.
+    /// Returns their number.
+    pub fn write_until_full(&mut self, pause: Duration, write: impl Fn(&mut Self, u64)) -> u64 {
+        let mut count = 0;
+        while !self.is_full() {
+            write(self, count);
+            (count, self.now.instant) = (count + 1, self.now.instant + pause);
+            until_idle(|work_queue| !self.is_full() && self.work(work_queue));
+        }
+        count
+    }
+
+    /// As another program would.
+    pub fn take_all_free_space(&self) {
+        self.memory.set_capacity(Some(self.memory.used_bytes()));
+    }
+
     pub fn is_all_durable(&self) -> bool {
         let is_last =
             |it: &_| matches!(it, Completion::Durable { ticket, .. } if *ticket == self.ticket);

@@ -1,0 +1,164 @@
+//! Deletions and retention free a full disk, whatever has filled it, and a busy disk does not fill
+//! with what they have deleted.
+
+use std::time::Duration;
+
+use hawser_model::{LeaderEpoch, Offset, ReplicaId, Retention};
+use hawser_storage::{Change, Command, Completion, Options, SavedState, WorkQueue};
+
+use crate::rig::{REPLICA, Rig, batches, partition, quiet};
+
+const NEIGHBOUR: ReplicaId = ReplicaId::new(18);
+const MIB: u64 = 1 << 20;
+const A_WHILE: Duration = Duration::from_secs(10);
+
+/// Holds two empty replicas, and sorts nothing until it lacks space.
+fn shared_disk(capacity_bytes: u64) -> Rig {
+    let (journal_file_bytes, segment_bytes, reserve_bytes) = (MIB / 4, MIB / 4, MIB / 2);
+    let options = Options { journal_file_bytes, segment_bytes, reserve_bytes, ..quiet() };
+    let mut rig = Rig::keeping_in(".journal", options);
+    rig.memory.set_capacity(Some(capacity_bytes));
+    rig.restart();
+    rig.write(Change::Create { replica_id: NEIGHBOUR, partition: partition(NEIGHBOUR) });
+    rig
+}
+
+/// The nth write of so many batches to a replica, with a save after them.
+fn nth_write(replica_id: ReplicaId, n: u64, count: u64) -> Vec<Change> {
+    let (at, state) = (Offset::new((n + 1) * count), SavedState::Full("state".into()));
+    let batches = batches(n * count..at.get());
+    vec![
+        Change::Append { replica_id, batches, committed: at },
+        Change::Save { replica_id, at, state },
+    ]
+}
+
+fn write_both(rig: &mut Rig, n: u64, (own, neighbours): (u64, u64)) {
+    rig.queue([nth_write(REPLICA, n, own), nth_write(NEIGHBOUR, n, neighbours)].concat());
+}
+
+#[test]
+fn a_delete_frees_shared_journal_files_although_there_is_no_free_space_to_sort_them() {
+    let mut rig = shared_disk(32 * MIB);
+    let count = rig.write_until_full(Duration::ZERO, |rig, n| {
+        write_both(rig, n, (750, 250));
+        if n == 20 {
+            rig.take_all_free_space();
+        }
+    });
+
+    rig.write(Change::Delete { replica_id: NEIGHBOUR });
+    rig.pass(A_WHILE);
+
+    assert!(!rig.is_full() && rig.is_all_durable());
+    assert_eq!(rig.read(0..750 * count), Ok(batches(0..750 * count)));
+}
+
+#[test]
+fn a_delete_frees_a_full_disk_although_it_is_a_small_part_of_the_journal() {
+    let mut rig = shared_disk(32 * MIB);
+    let count = rig.write_until_full(rig.options.tick, |rig, n| write_both(rig, n, (470, 30)));
+
+    rig.write(Change::Delete { replica_id: NEIGHBOUR });
+    rig.pass(A_WHILE);
+
+    assert!(!rig.is_full());
+    assert_eq!(rig.read(0..470 * count), Ok(batches(0..470 * count)));
+}
+
+#[test]
+fn a_disk_that_fills_between_two_ticks_says_so_while_it_can_still_write() {
+    let mut rig = shared_disk(16 * MIB);
+
+    rig.write_until_full(Duration::ZERO, |rig, n| write_both(rig, n, (150, 50)));
+
+    assert!(rig.memory.used_bytes() < 16 * MIB - MIB / 8);
+}
+
+/// Has one write that waits for space, and no save since offset 0.
+fn jammed_without_a_save() -> (Rig, Offset) {
+    let (mut rig, mut end) = (shared_disk(32 * MIB), 20_000);
+    (0..20).for_each(|n| rig.append(1000 * n..1000 * n + 1000));
+    while rig.is_all_durable() {
+        rig.take_all_free_space();
+        rig.append(end..end + 100);
+        rig.pass(A_WHILE);
+        end += 100;
+    }
+    (rig, Offset::new(end))
+}
+
+#[test]
+fn a_trim_frees_what_follows_the_last_durable_save_although_the_next_is_stuck() {
+    let (mut rig, end) = jammed_without_a_save();
+
+    rig.save(end.get(), b"state");
+    rig.write(Change::Trim { replica_id: REPLICA, start: end });
+    rig.pass(A_WHILE);
+
+    assert!(rig.is_all_durable());
+    assert_eq!(rig.try_find("", 1000), None);
+}
+
+#[test]
+fn a_new_leader_can_adopt_its_epoch_although_a_write_is_stuck() {
+    let (mut rig, _) = jammed_without_a_save();
+
+    rig.write(Change::Adopt { replica_id: REPLICA, epoch: LeaderEpoch::new(2) });
+    rig.pass(A_WHILE);
+
+    assert!(rig.is_all_durable());
+}
+
+#[test]
+fn retention_goes_on_from_a_trim_that_could_not_be_journaled() {
+    let mut rig = Rig::new();
+    rig.append(0..200);
+    rig.save(200, b"state");
+    rig.checkpoint();
+    rig.memory.set_capacity(Some(0));
+    rig.append(200..2000);
+    rig.write(Change::Trim { replica_id: REPLICA, start: Offset::new(50) });
+    rig.pass(A_WHILE);
+    assert!(!rig.is_all_durable());
+
+    let (age, segment_age) = (Some(Duration::from_secs(1)), Duration::from_secs(1));
+    let retention = Retention { age, bytes: None, segment_age, segment_bytes: MIB };
+    rig.submit(Command::Retain { replica_id: REPLICA, retention, compaction: None });
+    rig.pass(A_WHILE);
+
+    let expired = rig.take(|it| match it {
+        Completion::Expired { before, .. } => Some(before.get()),
+        _ => None,
+    });
+    assert_eq!(expired.last(), Some(&200));
+}
+
+#[test]
+fn a_saturated_disk_slows_its_writes_rather_than_fill_with_what_has_expired() {
+    const STEP: Duration = Duration::from_millis(5);
+    const WRITES_RETAINED: u64 = 150;
+    let (mut rig, mut n) = (shared_disk(16 * MIB), 0);
+    rig.options.sort_delay = Options::tiny().sort_delay;
+    rig.restart();
+    rig.write(Change::Adopt { replica_id: REPLICA, epoch: LeaderEpoch::new(1) });
+
+    // The device does one job in each step, and writes go first in nine steps of ten.
+    for step in 0..20_000 {
+        if rig.is_all_durable() {
+            write_both(&mut rig, n, (50, 150));
+            let trim = |replica_id, start| Change::Trim { replica_id, start: Offset::new(start) };
+            let own = trim(REPLICA, 50 * n.saturating_sub(WRITES_RETAINED));
+            rig.queue(vec![own, trim(NEIGHBOUR, 150 * n)]);
+            n += 1;
+        }
+        rig.now.instant = rig.now.instant + STEP;
+        if step % 10 == 0 || !rig.work(WorkQueue::Journal) {
+            rig.work(WorkQueue::Maintenance);
+        }
+        assert!(!rig.is_full(), "full after {n} writes");
+        rig.heard.retain(|it| matches!(it, Completion::Durable { .. }));
+    }
+
+    assert!(n > 1000, "only {n} writes");
+}
