@@ -9,7 +9,9 @@ Fixed. Lost data, if no other replica had them. Found by `one_damaged_file_costs
 **Fix.** Recovery puts such group commits together in memory, from the outline and what is left in the file, and replays them. It mends the file only after a checkpoint has recorded the damage.
 The disk is still reported as lossy or as having a damaged end. A batch that was hit is a gap with a known header, as anywhere else in the journal.
 
-**Cost.** A replica whose uncommitted batch is hit now has a [lost tail](corrupt-uncommitted-batch-ends-the-log.md), where it used to have only a damaged end. So it is no holder until it has caught up.
+A replica whose uncommitted batch is hit [ends before it](corrupt-uncommitted-batch-ends-the-log.md), and is reported to the controller as it was before: as part of a disk with a damaged end, at the position before the damage.
+
+**Cost.** If the broker restarts again before the controller has heard of that, or the replica adopted an epoch within the damage, it counts as having a lost tail, and is no holder until it has caught up.
 
 **Tests.** `a_cut_within_a_group_commit_costs_only_the_batches_beyond_it` and `a_bad_sector_in_the_last_group_commit_costs_only_the_batches_in_it` were expected failures, and now also lose the power at each step of the recovery.
 `one_damaged_file_costs_only_the_batches_that_are_hit` no longer allows for the cut.

@@ -37,6 +37,7 @@ impl RecoveredDisk {
             witness,
             lossy,
             damaged_end,
+            cut,
             replicas: all_found,
             metadata,
         } = recovered;
@@ -54,6 +55,8 @@ impl RecoveredDisk {
             without_state.extend(log.producer_state_is_lost().then_some(replica_id));
             replicas.push((LocalReplica::new(replica_id, partition, log), bytes));
         }
+        corrupt.retain(|it| cut.as_ref().is_none_or(|cut| !cut.replicas.contains(it)));
+        let position = cut.map_or(position, |cut| cut.position);
         let metadata = metadata_copy::decode(&metadata).map(Arc::new);
         Ok(Self {
             disk,

@@ -57,6 +57,8 @@ pub struct Catalog {
     pub growing: Vec<Name>,
     /// The sealed journal files that still have an outline.
     pub outlined: BTreeSet<JournalId>,
+    /// How many segments there were at the last survey.
+    pub segments: u64,
     /// Set while recovery applies the group commits of an earlier run.
     pub is_replaying: bool,
 }
@@ -121,6 +123,7 @@ pub struct Survey {
     pub oldest_unsorted: Option<JournalId>,
     /// The size of the committed batches that are only in the journal.
     pub unsorted_bytes: u64,
+    pub segments: u64,
     /// How many segments are wholly in the journal.
     pub segments_without_file: u64,
     /// The size of all segments, sorted or not.
@@ -175,6 +178,7 @@ impl Catalog {
             garbage: Vec::new(),
             growing: Vec::new(),
             outlined: BTreeSet::new(),
+            segments: 0,
             is_replaying: false,
         }
     }
@@ -189,6 +193,13 @@ impl Catalog {
 
     pub fn policy(&self, replica_id: ReplicaId) -> Policy {
         self.policies.get(&replica_id).copied().unwrap_or(Policy::UNKNOWN)
+    }
+
+    /// How many segments the disk has. Zero for a replica with under half of the average, so that
+    /// another topic's settings do not override its own.
+    pub fn crowd_around(&self, replica_id: ReplicaId) -> u64 {
+        let own = self.logs().get(&replica_id).map_or(0, |log| log.history.segments().len());
+        if 2 * (own * self.logs().len()) as u64 >= self.segments { self.segments } else { 0 }
     }
 
     /// An id for a file that only a checkpoint will name. These are even.
@@ -330,6 +341,7 @@ impl Catalog {
         for log in self.logs().values() {
             survey.has_lost |= !log.lost.is_empty();
             with_lost.extend(log.lost.iter().filter_map(Lost::journal_file));
+            survey.segments += log.history.segments().len() as u64;
             survey.stored_bytes += log.history.bytes();
             for segment in log.history.segments().values() {
                 let Some(unsorted) = segment.unsorted else { continue };
@@ -370,7 +382,7 @@ impl Catalog {
         // The more files there are, the more a segment spans, so that the number of segments grows
         // only slowly on a disk that never has the bandwidth to sort.
         let most_files = (self.contents.sealed.len() as u64 / 16).clamp(8, MOST_JOURNAL_FILES);
-        let limits = self.policy(replica_id).limits(&self.options);
+        let limits = self.policy(replica_id).limits(&self.options, self.crowd_around(replica_id));
         let (is_replaying, next_file) = (self.is_replaying, self.contents.next_file);
         let keyed_from = self.contents.format.key.map(|key| key.files_from).unwrap_or_default();
         let mut new = NewSegments { limits, most_files, is_replaying, keyed_from, next_file };

@@ -315,7 +315,7 @@ impl Maintenance {
     fn survey(&mut self, cx: &mut Context) {
         let survey = cx.catalog.survey();
         self.checkpointer.is_wanted |= !survey.unused.is_empty();
-        self.has_lost = survey.has_lost;
+        (self.has_lost, cx.catalog.segments) = (survey.has_lost, survey.segments);
         self.sorter.review(&survey, self.space.free_bytes, cx);
         let remaining_bytes =
             self.space.free_bytes.saturating_sub(cx.catalog.options.reserve_bytes);

@@ -11,6 +11,10 @@ use crate::segment::Segment;
 /// Each segment costs a file and an fsync. A topic with tiny limits must not get one for every batch
 /// of a burst.
 const BURST: Duration = Duration::from_secs(1);
+/// Each segment is also in every checkpoint. So for each so many on a disk, the least age and size of
+/// a new one double: with 200,000 they are 17 minutes and 32 MiB.
+const SEGMENTS_PER_DOUBLING: u64 = 20_000;
+const MOST_DOUBLINGS: u64 = 24;
 
 #[derive(Clone, Copy)]
 pub struct Policy {
@@ -22,8 +26,9 @@ pub struct Policy {
 pub struct SegmentLimits {
     bytes: u64,
     age: Duration,
-    /// Regardless of those limits, a segment takes what arrives within [`BURST`] until it has this
-    /// size.
+    /// Regardless of those limits, a segment takes what arrives within this time, until it has
+    /// `least_bytes`.
+    least_age: Duration,
     least_bytes: u64,
 }
 
@@ -44,16 +49,21 @@ impl Policy {
         self.compaction.map_or(Duration::MAX, |it| it.max_age).min(self.retention.segment_age)
     }
 
-    pub fn limits(&self, options: &Options) -> SegmentLimits {
+    /// `crowd` is the number of the disk's segments, or zero for a replica that has few of them.
+    pub fn limits(&self, options: &Options, crowd: u64) -> SegmentLimits {
         let bytes = self.retention.segment_bytes.min(options.segment_bytes);
-        SegmentLimits { bytes, age: self.segment_age(), least_bytes: options.piece_bytes() / 32 }
+        let factor = 1_u32 << (crowd / SEGMENTS_PER_DOUBLING).min(MOST_DOUBLINGS);
+        let usual_least_bytes = options.piece_bytes() / 32;
+        let least_bytes = (usual_least_bytes * u64::from(factor))
+            .min(options.segment_bytes.max(usual_least_bytes));
+        SegmentLimits { bytes, age: self.segment_age(), least_age: BURST * factor, least_bytes }
     }
 
     /// Compaction merges old and new segments, unless that would keep the old records from
     /// expiring.
-    pub fn limits_when_compacting(&self, options: &Options) -> SegmentLimits {
+    pub fn limits_when_compacting(&self, options: &Options, crowd: u64) -> SegmentLimits {
         let age = if self.retention.age.is_some() { self.segment_age() } else { Duration::MAX };
-        SegmentLimits { age, ..self.limits(options) }
+        SegmentLimits { age, ..self.limits(options, crowd) }
     }
 }
 
@@ -65,8 +75,12 @@ impl SegmentLimits {
         let age = header.appended_at.distance(segment.first_appended_at);
         let bytes = segment.batch_bytes + batch_bytes;
         let is_within = |most_age, most_bytes| age < most_age && bytes <= most_bytes;
+        // On a crowded disk neither limit may end a segment early, whatever the other is.
+        let is_crowded = self.least_age > BURST;
         segment.batch_bytes == 0
             || is_within(self.age, self.bytes)
-            || is_within(BURST, self.least_bytes)
+            || is_within(self.least_age, self.least_bytes)
+            || is_crowded
+                && is_within(self.age.max(self.least_age), self.bytes.max(self.least_bytes))
     }
 }

@@ -31,10 +31,20 @@ pub struct Recovered {
     /// writes, as after any crash, but the next ones may have been reported durable. It is repeated
     /// like `lossy`, which takes its place below feature level 3.
     pub damaged_end: bool,
+    /// Set if this recovery has ended logs within the damage at the journal's end.
+    pub cut: Option<Cut>,
     pub replicas: Vec<RecoveredReplica>,
     /// The last full copy of the metadata, then each delta since. Empty if there is none, or it is
     /// corrupt.
     pub metadata: Vec<Bytes>,
+}
+
+/// These replicas have a lost tail, but it leaves each with a prefix of its writes. So they are no
+/// worse off than if the journal had ended at `position`, before the damage.
+#[derive(Clone, Debug)]
+pub struct Cut {
+    pub position: u64,
+    pub replicas: Vec<ReplicaId>,
 }
 
 #[derive(Clone, Debug)]

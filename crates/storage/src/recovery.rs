@@ -8,6 +8,7 @@
 
 mod abandon;
 mod report;
+mod unmended;
 mod verify;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,6 +20,7 @@ use hawser_model::{DiskId, Now};
 use self::abandon::{
     abandon_journal, mend_abandoned, set_later_files_aside, set_unknown_segments_aside,
 };
+use self::unmended::Unmended;
 pub use self::verify::walk_past_gaps;
 use crate::catalog::{Catalog, Log};
 use crate::checkpoint::{CheckpointFiles, Loaded};
@@ -81,11 +83,10 @@ pub fn open(
     let mut next_file = retire_ids(&listed, &mut catalog);
 
     catalog.is_replaying = true;
-    let replay = replay(folder, &listed, &mut catalog)?;
+    let (replay, unmended) = replay(folder, &listed, &mut catalog)?;
     catalog.is_replaying = false;
     checkpoint_files.make_durable(&*folder.fs, &bytes)?;
-    let (ending, unmended_from) = (replay.ending, replay.unmended_from);
-    let outline = replay.make_durable()?;
+    let (ending, outline) = (replay.ending, replay.make_durable()?);
     let replayed = catalog.contents.sealed.range(checkpointed..).map(|(&file, &end)| file.at(end));
     for end in replayed.chain([catalog.head()]) {
         let file = folder.open(Name::Journal(end.file), Access::Buffered)?;
@@ -107,8 +108,8 @@ pub fn open(
         let file = folder.open_or_create(Name::Journal(catalog.head().file))?;
         OpenFile { reserved_bytes: file.size()?, file, outline }
     };
-    if let Some(first) = unmended_from {
-        mend_abandoned(&files, &catalog, first)?;
+    if let Some(unmended) = &unmended {
+        mend_abandoned(&files, &catalog, unmended.from.file)?;
     }
     if catalog.contents.lossy {
         set_later_files_aside(folder, &listed, &catalog)?;
@@ -117,7 +118,9 @@ pub fn open(
     files.indexes.ends = ends(&listed, &catalog);
     verify::check_files(&files, &mut catalog, &listed, abandoned)?;
     let lost_tails = verify::load_tails(&files, &mut catalog)?;
-    let recovered = report::report(&files, &mut catalog, checkpointed)?;
+    let cut =
+        unmended.filter(|_| !catalog.contents.lossy).and_then(|it| it.cut(&lost_tails, &catalog));
+    let recovered = Recovered { cut, ..report::report(&files, &mut catalog, checkpointed)? };
     catalog.unreported.clear();
     collect_garbage(listed, &mut catalog);
     if catalog.contents.lossy || catalog.contents.damaged_end {
@@ -126,7 +129,7 @@ pub fn open(
     keep_standby(folder, &files.options)?;
 
     let mut commits = Commits::new(open, checkpointed, next_file, &catalog, now.instant);
-    commits.submit(Request::internal(lost_tails, None));
+    commits.submit(Request::internal(lost_tails.into_iter().map(|it| it.0).collect(), None));
     let maintenance = Maintenance::new(
         &catalog,
         &folder.label,
@@ -200,10 +203,14 @@ fn replay<'a>(
     folder: &'a Folder,
     listed: &BTreeSet<Name>,
     catalog: &mut Catalog,
-) -> Result<Replay<'a>, OpenError> {
+) -> Result<(Replay<'a>, Option<Unmended>), OpenError> {
     let outlines = mend(folder, files_to_read(listed, catalog))?;
     let mut replay = Replay::open(folder, catalog.head().file, outlines)?;
+    let mut unmended = None;
     while let Some((records, layout)) = replay.read(catalog.head())? {
+        if replay.ending != Ending::Whole {
+            unmended.get_or_insert_with(|| Unmended::at_head(catalog)).note(&records);
+        }
         let key = catalog.contents.format.key;
         if let Err(illegal) = catalog.apply(records, &layout) {
             tracing::error!(disk = %folder.label.disk, "journal abandoned: {illegal}");
@@ -217,7 +224,7 @@ fn replay<'a>(
             replay.note_mended(mend(folder, files_to_read(listed, catalog))?)?;
         }
     }
-    Ok(replay)
+    Ok((replay, unmended))
 }
 
 /// Where each journal file but the head's ends. One that is not in the journal's chain ends at 0.

@@ -43,8 +43,6 @@ pub struct Replay<'a> {
     /// Whether the present file has the empty group commit that it began with.
     has_first_block: bool,
     pub ending: Ending,
-    /// The first file from which a group commit could be read only with the help of its outline.
-    pub unmended_from: Option<JournalId>,
     /// What is left of the present file's outline, once that has been needed.
     outlined: Option<VecDeque<Outlined>>,
     /// The group commits in which a bit was corrected, and the last one.
@@ -70,7 +68,6 @@ impl<'a> Replay<'a> {
             is_written: has_first_block,
             has_first_block,
             ending: Ending::Whole,
-            unmended_from: None,
             outlined: None,
             to_rewrite: Vec::new(),
             outlines,
@@ -95,8 +92,7 @@ impl<'a> Replay<'a> {
         if at.file != self.file {
             let next = Self::open(self.folder, at.file, take(&mut self.outlines))?;
             let (to_rewrite, to_outline) = (take(&mut self.to_rewrite), take(&mut self.to_outline));
-            let Self { ending, unmended_from, .. } = *self;
-            *self = Self { to_rewrite, to_outline, ending, unmended_from, ..next };
+            *self = Self { to_rewrite, to_outline, ending: self.ending, ..next };
         }
         // The group commit before may have brought the key.
         self.scanner.salt = self.folder.salt(Name::Journal(at.file));
@@ -144,7 +140,6 @@ impl<'a> Replay<'a> {
         let next = std::iter::from_fn(|| rest.pop_front()).find(|it| it.bytes.start == at.byte);
         let Some(outlined) = next else { return Ok(None) };
         let bytes = outlined.laid_over(&self.scanner.bytes(outlined.bytes.clone())?);
-        self.unmended_from.get_or_insert(at.file);
         let found = Found { position: at.byte, bytes, condition: Condition::Flawed };
         Ok(found.records(self.scanner.salt)?)
     }

@@ -101,7 +101,9 @@ impl Compactor {
             let lookback =
                 if order.purge_before > log.start { LAST_RECORD_LOOKBACK_OFFSETS } else { 0 };
             let next = order.dirty.start.min(Offset::new(end.get().saturating_sub(lookback)));
-            let limits = cx.catalog.policy(replica_id).limits_when_compacting(&cx.catalog.options);
+            let (policy, crowd) =
+                (cx.catalog.policy(replica_id), cx.catalog.crowd_around(replica_id));
+            let limits = policy.limits_when_compacting(&cx.catalog.options, crowd);
             let (cursor, output, kept) = Default::default();
             Box::new(Pass {
                 replica_id,

@@ -163,7 +163,10 @@ impl Fills {
 
 /// Finds the gaps that the chunk covers, and chooses a segment for each.
 fn plan(replica_id: ReplicaId, chunk: &Chunk, cx: &mut Context) -> Vec<Part> {
-    let limits = cx.catalog.policy(replica_id).limits(&cx.catalog.options);
+    let limits = cx
+        .catalog
+        .policy(replica_id)
+        .limits(&cx.catalog.options, cx.catalog.crowd_around(replica_id));
     let gaps = cx.catalog.logs().get(&replica_id).map(|log| log.missing(chunk.range.clone()));
     let part = |range: Range<Offset>| {
         let new = Segment::empty(cx.catalog.new_stored_file_id(), Origin::Fill, range.start);

@@ -50,6 +50,7 @@ pub fn report(
         witness: contents.witness,
         lossy: contents.lossy,
         damaged_end: contents.damaged_end,
+        cut: None,
         replicas,
         metadata: copy.into_iter().filter_map(|it| it.state).flat_map(|it| it.saved).collect(),
     })

@@ -13,7 +13,7 @@ use crate::folder::Folder;
 use crate::frame::Scanner;
 use crate::fs::{Access, unless_full};
 use crate::maintenance::SegmentCheck;
-use crate::name::{JournalId, Name};
+use crate::name::{JournalId, JournalPosition, Name};
 use crate::record::{LogEntry, Record};
 use crate::walk::{Flow, Purpose, Walk};
 
@@ -64,8 +64,12 @@ pub fn check_files(
 }
 
 /// Reads the uncommitted batches that the checkpoint left in the journal, and ends each log before
-/// the first that is corrupt. Returns the records that say so, to be journaled before any write.
-pub fn load_tails(files: &Files, catalog: &mut Catalog) -> io::Result<Vec<Record>> {
+/// the first that is corrupt. Returns the records that say so, to be journaled before any write,
+/// each with the place of that batch.
+pub fn load_tails(
+    files: &Files,
+    catalog: &mut Catalog,
+) -> io::Result<Vec<(Record, JournalPosition)>> {
     let mut records = Vec::new();
     for (&replica_id, log) in &mut catalog.contents.logs {
         for batch in log.uncommitted.iter_mut().filter(|batch| batch.body.0.is_none()) {
@@ -80,12 +84,13 @@ pub fn load_tails(files: &Files, catalog: &mut Catalog) -> io::Result<Vec<Record
             batch.batch_bytes = batch.batch_bytes.or(marker.map(|it| it.size() as u64));
         }
         let end = log.tail().last().map_or(log.committed, |batch| batch.header.end());
-        if end < log.end() {
+        if let Some(corrupt) = log.uncommitted.iter().find(|it| it.header.base == end) {
             unless_full(set_tail_aside(&files.folder, replica_id, log, end))?;
-            records.push(Record::of_replica(replica_id, LogEntry::LostTail(end)));
+            records
+                .push((Record::of_replica(replica_id, LogEntry::LostTail(end)), corrupt.position));
         }
     }
-    for record in &records {
+    for (record, _) in &records {
         let replica_id = record.entry.replica_id().expect("it is a replica's");
         catalog.apply_to(replica_id, record.clone()).expect("any tail may be cut");
     }

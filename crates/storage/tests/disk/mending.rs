@@ -293,6 +293,25 @@ fn a_bad_sector_in_the_last_group_commit_costs_only_the_batches_in_it() {
 }
 
 #[test]
+fn an_uncommitted_batch_that_is_hit_at_the_end_leaves_a_prefix_unless_an_adoption_follows() {
+    for has_adopted in [false, true] {
+        let mut rig = Rig::with(one_large_file());
+        let (replica_id, committed) = (REPLICA, Offset::ZERO);
+        let adoption =
+            has_adopted.then_some(Change::Adopt { replica_id, epoch: LeaderEpoch::new(2) });
+        rig.queue(vec![Change::Append { replica_id, batches: batches(0..5), committed }]);
+        rig.write(adoption.unwrap_or(Change::Trim { replica_id, start: committed }));
+        rig.corrupt_record(".journal", 3);
+
+        let found = rig.restart_after_kill();
+
+        assert_eq!(found.replicas[0].uncommitted, batches(0..3));
+        let cut = found.cut.map(|it| (it.position, it.replicas));
+        assert_eq!(cut, (!has_adopted).then_some((1, vec![REPLICA])));
+    }
+}
+
+#[test]
 fn a_journal_is_mended_although_no_checkpoint_has_its_key_yet() {
     let mut rig = Rig::at_level(FeatureLevel::OLDEST, quiet());
     append_singly(&mut rig, 0..3);

@@ -167,6 +167,7 @@ impl Rig {
             witness: None,
             lossy: false,
             damaged_end: false,
+            cut: None,
             replicas,
             metadata: Vec::new(),
         };
