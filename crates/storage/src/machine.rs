@@ -76,7 +76,8 @@ impl Machine {
                 self.maintenance.fills.add(replica_id, chunk, after)
             }
             Command::Compact { replica_id, order } => {
-                self.maintenance.compactor.add(replica_id, order, after)
+                let topic = self.catalog.logs().get(&replica_id).map(|log| log.partition.topic);
+                self.maintenance.compactor.add(replica_id, topic, order, after)
             }
             Command::SetLevel(level) => self.commits.raise_to(level),
             Command::SetTime(time) => self.maintenance.retainer.set_time(time),

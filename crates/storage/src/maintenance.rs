@@ -5,7 +5,8 @@
 //!
 //! One job runs at a time, and only these jobs remove files or write segments. The tasks that are
 //! needed take [`Turns`], so none starves another, and stay within what the [`Pacer`] allows, but for a
-//! late checkpoint and small fills. A job that runs out of free space leaves things as they were, and its task rests until the next tick.
+//! late checkpoint, small fills, and a disk that is filling with waste. A job that runs out of free space
+//! leaves things as they were, and its task rests until the next tick.
 
 mod checkpointer;
 mod compaction;
@@ -213,6 +214,8 @@ impl Maintenance {
                 Pacing::Unpaced
             }
             Task::Fill if self.fills.is_small() => Pacing::Unpaced,
+            // Writes are being slowed to leave bandwidth for freeing space.
+            _ if self.sorter.is_pressed => Pacing::Unpaced,
             _ => Pacing::Paced,
         }
     }

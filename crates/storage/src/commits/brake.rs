@@ -11,8 +11,8 @@ use hawser_model::Instant;
 use crate::options::Options;
 
 /// At the permitted rate the remaining space would last for this many ticks.
-const TICKS_TO_FULL: f64 = 10.0;
-const LONGEST_WAIT_TICKS: f64 = 0.25;
+const TICKS_TO_FULL: f64 = 20.0;
+const LONGEST_WAIT_TICKS: f64 = 0.4;
 
 #[derive(Default)]
 pub struct Brake {

@@ -1,4 +1,5 @@
-//! Compacts one replica at a time, a piece on each turn.
+//! Compacts a few replicas of different topics side by side, a piece of one on each turn. So a topic
+//! that is slow to compact holds up no other.
 //!
 //! A pass first builds a map of each key's latest offset in the dirty range, as far as memory
 //! allows. It then copies the log up to there into new segments, leaving out superseded and aborted
@@ -16,7 +17,7 @@ mod sieve;
 use std::collections::VecDeque;
 use std::io;
 
-use hawser_model::{Offset, ReplicaId};
+use hawser_model::{Offset, ReplicaId, TopicId};
 use hawser_protocol::batch::Batch;
 
 use self::sieve::Sieve;
@@ -37,20 +38,26 @@ use crate::walk::{Cursor, Flow, Walk};
 const DECODED_BYTES_PER_TURN: usize = 16 << 20;
 /// A purge looks this far back for the last record, which transaction markers may follow.
 const LAST_RECORD_LOOKBACK_OFFSETS: u64 = 1000;
+/// Each pass has a map of keys in memory.
+const MOST_PASSES: usize = 4;
 
 #[derive(Default)]
 pub struct Compactor {
     waiting: VecDeque<Order>,
-    /// The pass for the first order, between its turns.
-    pass: Option<Box<Pass>>,
+    /// The orders whose passes take turns. A job is always of the first.
+    begun: VecDeque<Order>,
 }
 
 struct Order {
     replica_id: ReplicaId,
+    /// `None` if the replica's creation is not durable yet.
+    topic: Option<TopicId>,
     order: CompactionOrder,
     /// The pass begins once the journal has applied this request.
     after: Serial,
     is_cancelled: bool,
+    /// Its pass, between two turns.
+    pass: Option<Box<Pass>>,
 }
 
 struct Pass {
@@ -73,29 +80,50 @@ pub struct Job {
 }
 
 impl Compactor {
-    pub fn add(&mut self, replica_id: ReplicaId, order: CompactionOrder, after: Serial) {
-        self.waiting.push_back(Order { replica_id, order, after, is_cancelled: false });
+    pub fn add(
+        &mut self,
+        replica_id: ReplicaId,
+        topic: Option<TopicId>,
+        order: CompactionOrder,
+        after: Serial,
+    ) {
+        let (is_cancelled, pass) = (false, None);
+        self.waiting.push_back(Order { replica_id, topic, order, after, is_cancelled, pass });
     }
 
     pub fn cancel(&mut self, replica_id: ReplicaId) {
-        self.waiting.iter_mut().for_each(|it| it.is_cancelled |= it.replica_id == replica_id);
+        let all = self.waiting.iter_mut().chain(&mut self.begun);
+        all.for_each(|it| it.is_cancelled |= it.replica_id == replica_id);
     }
 
     pub fn is_empty(&self) -> bool {
-        self.waiting.is_empty()
+        self.waiting.is_empty() && self.begun.is_empty()
     }
 
     pub fn has_work(&self, cx: &Context) -> bool {
-        self.waiting.front().is_some_and(|first| cx.commits.has_applied(first.after))
+        !self.begun.is_empty()
+            || self.waiting.front().is_some_and(|first| cx.commits.has_applied(first.after))
     }
 
-    /// `None` if the pass has been abandoned.
+    /// Begins the oldest order whose topic has no pass under way, if there is room for it.
+    fn begin_another(&mut self, cx: &Context) {
+        let is_alone = |order: &Order| {
+            self.begun.iter().all(|it| it.topic != order.topic && it.replica_id != order.replica_id)
+        };
+        let may_begin =
+            |it: &&Order| self.begun.len() < MOST_PASSES && cx.commits.has_applied(it.after);
+        let place = self.waiting.iter().take_while(may_begin).position(is_alone);
+        self.begun.extend(place.and_then(|place| self.waiting.remove(place)));
+    }
+
+    /// `None` if a pass has been abandoned.
     pub fn next_job(&mut self, cx: &mut Context) -> Option<Job> {
-        let first = self.waiting.front_mut()?;
+        self.begin_another(cx);
+        let first = self.begun.front_mut()?;
         let replica_id = first.replica_id;
         let log = cx.catalog.logs().get(&replica_id).filter(|_| !first.is_cancelled && !cx.is_full);
         let Some(log) = log else { return self.abandon(cx) };
-        let pass = self.pass.get_or_insert_with(|| {
+        let pass = first.pass.get_or_insert_with(|| {
             let order = std::mem::take(&mut first.order);
             let end = order.dirty.end.min(log.saved.at);
             let lookback =
@@ -123,15 +151,15 @@ impl Compactor {
             let Some(walk) = &mut walk else { return self.abandon(cx) };
             (walk.access, walk.cursor) = (Access::Direct, pass.cursor);
         }
-        Some(Job { pass: self.pass.take()?, walk })
+        Some(Job { pass: first.pass.take()?, walk })
     }
 
     pub fn finish(&mut self, Job { pass, walk }: Job, had_space: bool, cx: &mut Context) {
         if let Some(mut walk) = walk {
             walk.report_corruption(cx.catalog);
         }
-        let is_cancelled = self.waiting.front().is_none_or(|first| first.is_cancelled);
-        let pass = self.pass.insert(pass);
+        let first = self.begun.front_mut().expect("a job is of the first pass");
+        let (is_cancelled, pass) = (first.is_cancelled, first.pass.insert(pass));
         let log = cx.catalog.logs().get(&pass.replica_id).filter(|_| had_space && !is_cancelled);
         let Some(start) = log.map(|log| log.start) else { return drop(self.abandon(cx)) };
         let mut begin_at = |start| {
@@ -161,16 +189,16 @@ impl Compactor {
                     records,
                     Some(Answer::Compacted(pass.replica_id, done)),
                 ));
-                self.waiting.pop_front();
-                self.pass = None;
+                return drop(self.begun.pop_front());
             }
             _ => {}
         }
+        self.begun.rotate_left(1);
     }
 
     fn abandon(&mut self, cx: &mut Context) -> Option<Job> {
-        let replica_id = self.waiting.pop_front()?.replica_id;
-        let output = self.pass.take().and_then(|pass| pass.output);
+        let Order { replica_id, pass, .. } = self.begun.pop_front()?;
+        let output = pass.and_then(|pass| pass.output);
         cx.catalog.garbage.extend(output.map(|segment| segment.name(replica_id)));
         cx.out.push(Completion::Compacted { replica_id, done: None });
         None

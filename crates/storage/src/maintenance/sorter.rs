@@ -48,7 +48,7 @@ pub struct Sorter {
     /// The oldest file with batches to sort, as of the last survey.
     oldest: Option<JournalId>,
     pub is_wasteful: bool,
-    /// Whether it has more waste to free than the disk has free space.
+    /// Whether it has more waste to free than half of the free space.
     pub is_pressed: bool,
     is_sparse: bool,
     /// The bytes that a pass may write before it frees any.
@@ -111,7 +111,7 @@ impl Sorter {
             true => worthwhile_bytes,
             false => {
                 let usual_bytes = survey.stored_bytes / WASTE_TOLERATED;
-                usual_bytes.min(free_bytes).max(worthwhile_bytes) + options.journal_file_bytes
+                usual_bytes.min(free_bytes / 2).max(worthwhile_bytes) + options.journal_file_bytes
             }
         };
         self.oldest = survey.oldest_unsorted;
@@ -119,7 +119,7 @@ impl Sorter {
         if self.pass.is_none() {
             self.is_wasteful = waste_bytes > tolerated_bytes;
         }
-        self.is_pressed = self.is_wasteful && self.oldest.is_some() && waste_bytes > free_bytes;
+        self.is_pressed = self.is_wasteful && self.oldest.is_some() && waste_bytes > free_bytes / 2;
         self.is_sparse = survey.unsorted_bytes < survey.kept_bytes / SPARSE;
         self.affordable_bytes = free_bytes.saturating_sub(options.reserve_bytes) / 2;
     }

@@ -3,10 +3,14 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use hawser_model::{CompactionMarks, LeaderEpoch, Offset, ProducerEpoch, ProducerId, Timestamp};
+use hawser_model::{
+    CompactionMarks, LeaderEpoch, Offset, PartitionId, ProducerEpoch, ProducerId, ReplicaId,
+    Timestamp, TopicId,
+};
 use hawser_protocol::batch::{Batch, Builder, Compression, Kind, Outcome, Stamp, Submitted};
 use hawser_storage::{
-    Change, Command, Compacted, CompactionOrder, Completion, Options, ReadError, WorkQueue,
+    Change, Command, Compacted, CompactionOrder, Completion, Options, ReadError, SavedState,
+    WorkQueue,
 };
 
 use crate::rig::{PLACES, REPLICA, Rig, offsets, quiet};
@@ -293,4 +297,32 @@ fn passes_over_tiny_segments_write_few_in_a_turn_and_leave_no_growing_pile_of_fi
     }
 
     assert_eq!(contents(&mut rig, end), log);
+}
+
+#[test]
+fn a_topic_that_is_slow_to_compact_does_not_hold_up_another() {
+    let (mut rig, slow, quick) = (Rig::new(), 100..108, 108);
+    let mut compact = |id: u64, topic, end: u64| {
+        let (replica_id, at) = (ReplicaId::new(id), Offset::new(end));
+        let partition = PartitionId { topic: TopicId::new(topic), index: id as u32 };
+        let place = |offset| parse("a=1").place(Offset::new(offset), LeaderEpoch::new(1), TIME);
+        rig.queue(vec![
+            Change::Create { replica_id, partition },
+            Change::Append { replica_id, batches: (0..end).map(place).collect(), committed: at },
+            Change::Save { replica_id, at, state: SavedState::Full("state".into()) },
+        ]);
+        rig.run();
+        Command::Compact { replica_id, order: order(0..end, 0) }
+    };
+    let mut orders = Vec::from_iter(slow.map(|id| compact(id, 2, 300)));
+    orders.push(compact(quick, 3, 2));
+
+    orders.into_iter().for_each(|order| rig.submit(order));
+    rig.run();
+
+    let done = rig.take(|it| match it {
+        Completion::Compacted { replica_id, done: Some(_) } => Some(replica_id.get()),
+        _ => None,
+    });
+    assert_eq!(done, [108, 100, 101, 102, 103, 104, 105, 106, 107]);
 }

@@ -1,8 +1,9 @@
 //! Maintenance's turns, when writes are waiting for it.
 
+use std::ops::Range;
 use std::time::Duration;
 
-use hawser_model::{Offset, ReplicaId};
+use hawser_model::{Offset, ReplicaId, Retention};
 use hawser_protocol::peer::backfill::Chunk;
 use hawser_storage::{Change, Command, Completion, Options, SavedState, WorkQueue};
 
@@ -97,4 +98,32 @@ fn an_idle_disk_comes_to_rest_even_with_an_uncommitted_batch() {
         // The broker may know the last batches to be committed, so it is still reminded to save.
         assert!(rig.heard.iter().all(|it| matches!(it, Completion::SaveDue { .. })));
     }
+}
+
+#[test]
+fn a_topic_with_tiny_segments_does_not_make_the_checkpoint_grow_without_bound() {
+    let mut rig = Rig::keeping_in(".journal", Options::default());
+    let crowd = Vec::from_iter((100..2100).map(ReplicaId::new));
+    let (segment_age, segment_bytes) = (Duration::from_millis(1), 1 << 30);
+    let retention = Retention { age: None, bytes: None, segment_age, segment_bytes };
+    for &replica_id in &crowd {
+        rig.queue(vec![Change::Create { replica_id, partition: partition(replica_id) }]);
+        rig.submit(Command::Retain { replica_id, retention, compaction: None });
+    }
+    let mut write_for = |seconds: Range<u64>| {
+        for second in seconds {
+            let batches = vec![batch(Offset::new(second), &[1000 * second as i64], b"v")];
+            let committed = Offset::new(second + 1);
+            let append =
+                |&replica_id| Change::Append { replica_id, batches: batches.clone(), committed };
+            rig.queue(crowd.iter().map(append).collect());
+            rig.pass(rig.options.tick);
+        }
+        rig.seal();
+        u64::from_le_bytes(rig.contents("a.checkpoint")[16..24].try_into().unwrap())
+    };
+
+    let (early_bytes, late_bytes) = (write_for(0..100), write_for(100..200));
+
+    assert!(late_bytes < early_bytes * 3 / 2, "it grew from {early_bytes} to {late_bytes}");
 }
