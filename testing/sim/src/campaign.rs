@@ -23,6 +23,7 @@ const RARE_EVENTS: &[&str] = &[
     "client: restarted its sequence",
     "client: retried a batch from before its last five",
     "client: reused a sequence for other records",
+    "client: sent a disk's own frames",
     "client: sent old records",
     "client: sent records dated in the future",
     "client: sent records without timestamps",

@@ -9,6 +9,7 @@ mod damage;
 
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -133,6 +134,12 @@ impl MemoryFileSystem {
         let folder = self.folder.lock();
         let size = |inode: &Inode| inode.lock().cached.len() as u64;
         folder.names.iter().map(|(name, inode)| (name.clone(), size(inode))).collect()
+    }
+
+    /// A file's bytes in this range, as far as it has them. This counts as no operation.
+    pub fn peek(&self, name: &str, range: Range<usize>) -> Vec<u8> {
+        let Ok(inode) = self.folder.lock().find(name) else { return Vec::new() };
+        inode.lock().cached.iter().take(range.end).skip(range.start).copied().collect()
     }
 
     /// Flips one bit, in the page cache and on the device alike.

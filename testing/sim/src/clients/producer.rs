@@ -22,6 +22,8 @@ use crate::dice::Dice;
 use crate::world::{CallId, Reply, Sim};
 
 const IN_FLIGHT: usize = 5;
+/// One batch in so many is filled with bytes from its leader's disk.
+const BATCHES_PER_FORGERY: u64 = 8;
 
 const RETRIABLE: [ErrorCode; 7] = [
     ErrorCode::RequestTimedOut,
@@ -166,6 +168,9 @@ impl Producer {
         let id = port.sim.id_of(target);
         let keys: Vec<_> = (0..count).map(|_| port.draw_key(id?)).collect();
         let date = self.draw_date(port.sim);
+        let copies_frames = self.batches_made % BATCHES_PER_FORGERY == BATCHES_PER_FORGERY - 1;
+        let frames = id.filter(|_| copies_frames).map(|id| port.sim.frames_of_leader(id));
+        let frames = frames.unwrap_or_default();
         let dice = &mut port.sim.dice;
         let mut builder = stamp.map_or_else(Builder::new, |stamp| Builder::new().producer(stamp));
         if dice.chance(0.05) {
@@ -173,7 +178,8 @@ impl Producer {
         }
         self.batches_made += 1;
         for record in 0..count {
-            let mut value = format!("{}-{}-{record}", port.id.0, self.batches_made).into_bytes();
+            let mut value = format!("{}-{}-{record}.", port.id.0, self.batches_made).into_bytes();
+            value.extend(&frames);
             value.resize(dice.size(16..=self.habits.max_value_bytes) as usize, b'.');
             let time = Timestamp::new(date.map_or(-1, |date| date - dice.number(0..=500)));
             let key = keys[record as usize].as_deref();

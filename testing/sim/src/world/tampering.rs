@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use hawser_model::{DiskId, NodeId};
-use hawser_storage::fs::{Access, Damage, Fault, FileSystem, Image};
+use hawser_model::{DiskId, NodeId, PartitionId};
+use hawser_storage::fs::{Access, BLOCK_BYTES, Damage, Fault, FileSystem, Image};
 use tracing::info;
 
 use super::{Bay, Death, Sim};
@@ -129,6 +129,24 @@ impl Sim {
         } else {
             self.coverage().count("fault: index lost");
         }
+    }
+
+    /// The start of some journal file or segment on the disk of a partition's leader. A client
+    /// could not have these bytes, but the disk must not take even them for its own frames.
+    pub fn frames_of_leader(&mut self, id: PartitionId) -> Vec<u8> {
+        const MOST_BYTES: usize = 6000;
+        let replica = self.leader(id).and_then(|node| self.replica_on(id, node));
+        let Some(bay) = replica.and_then(|it| self.bay_of(it.node, it.disk)) else { return vec![] };
+        let files = self.drive(bay).files.clone();
+        let has_frames = |name: &str| name.ends_with(".journal") || name.ends_with(".segment");
+        let named = Vec::from_iter(files.files().into_iter().filter(|it| has_frames(&it.0)));
+        let turn = self.true_wall_time().get() as usize;
+        let Some((name, _)) = named.get(turn % named.len().max(1)) else { return vec![] };
+        // A journal file's first block is an empty group commit.
+        let from = if name.ends_with(".journal") { BLOCK_BYTES } else { 0 };
+        let frames = files.peek(name, from..from + MOST_BYTES);
+        self.coverage().count_if(!frames.is_empty(), "client: sent a disk's own frames");
+        frames
     }
 
     fn pick_byte(&mut self, bay: Bay, kind: &str) -> Option<(String, usize)> {
