@@ -75,6 +75,6 @@ These were found by reading, and have no test.
 - A trim that is stuck on a full disk frees batches only up to the last durable save of the producer state. The old design could free
   the rest too. The disk asks for a save every file or two, so little is held back.
 - Journal files are freed by a checkpoint, and shared ones only after sorting. If another program takes the last byte of a disk on which
-  nothing is sorted, a delete frees nothing until there is space to sort the oldest file.
+  nothing is sorted, a delete frees nothing until there is space to sort the oldest file. This and the stuck trim [have been fixed since](bugs/full-disk-has-no-room-to-sort.md).
 - The scrub goes by a journal file's index. If a file and its index are both lost while the disk is open, only a read, sorting or a restart notices.
 - A survey, which runs on each tick with changes, and the encoding of a checkpoint go through every segment under the state machine's lock.

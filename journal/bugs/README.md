@@ -87,6 +87,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Fixed: stalls, crashes and other broken promises
 
+- [The reads of clients that had gone held up all others](abandoned-reads-hold-up-a-disk.md)
 - [aiokafka was refused for good if the leader changed right after a batch that was too large](aiokafka-refused-after-change-of-leader.md)
 - [aiokafka was refused for good after a batch that was too large](aiokafka-refused-for-good.md)
 - [A backfill crawled through offsets that compaction had emptied](backfill-crawls-through-removed-offsets.md)
@@ -129,6 +130,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [KafkaJS was refused for good after one failed send](kafkajs-refused-for-good.md)
 - [A large batch was never delivered in a busy fetch session](large-batch-starves-in-session.md)
 - [A record that its topic allowed got no answer if it was over `clients.max_request_bytes`](large-record-is-never-answered.md)
+- [Millions of segments stalled a healthy disk at every checkpoint](many-segments-stall-a-disk.md)
 - [A marker that had outlived an unclean election could be lost from the leader alone](marker-lost-from-one-replica.md)
 - [Many wide transactions that timed out together exhausted the brokers](markers-without-a-window.md)
 - [A shortage of memory for two seconds failed sound disks for good](memory-shortage-failed-disks-for-good.md)
@@ -154,6 +156,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A second process took the id of a broker that was only paused](second-process-displaces-a-paused-broker.md)
 - [Small answers that were never read escaped the memory budget](small-unread-answers.md)
 - [Requests that stalled halfway stopped all large writes](stalled-requests-stop-large-writes.md)
+- [A topic that was slow to compact held up the compaction of all others](slow-topic-delays-compaction.md)
 - [The status offered a loss where removing a broker would have lost nothing](status-offers-a-needless-loss.md)
 - [A stranger without a password stopped a broker's writes](stranger-stops-writes.md)
 - [Torture stopped a cluster in the middle of a move, and called the unfinished replicas broken](torture-stops-a-cluster-that-is-moving.md)
@@ -182,6 +185,5 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A user of the same topic can hold up another's transaction until it times out](fellow-writer-holds-up-a-transaction.md)
 - [Two histories of the metadata that both changed topics cannot be joined](diverged-metadata.md)
 - [Emptied controllers found a second cluster if an emptied broker reaches them first](empty-broker-founds-a-second-cluster.md)
-- [Millions of segments stall a healthy disk at every checkpoint](many-segments-stall-a-disk.md)
 - [Each skip of offsets makes later backfills of its partition slower](skips-slow-later-backfills.md)
 - [A link that drops many packets gets a running broker fenced](lossy-link-fences-a-broker.md)

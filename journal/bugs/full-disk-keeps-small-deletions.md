@@ -6,7 +6,7 @@ Fixed. A stop. The review's storage 4.
 
 **Cause.** A full disk sorted only if the waste was over an eighth of the journal, however little space it lacked.
 
-**Fix.** A full disk sorts whenever the waste is more than the new files would lose by taking whole blocks. A disk that is not full yet begins once the waste exceeds its free space.
+**Fix.** A full disk sorts whenever the waste is more than the new files would lose by taking whole blocks. A disk that is not full yet begins once the waste exceeds half of its free space.
 
 **Cost.** Sorting goes oldest first. Waste that lies only in the newest files is freed after all the older ones have been copied, which takes hours for a terabyte.
 

@@ -96,6 +96,7 @@ impl Broker {
             }
             Event::Disconnected(connection) => {
                 self.requests.disconnect(env.out, connection);
+                self.replicas.withdraw_reads(env, connection);
                 self.coordinators.disconnect(connection);
             }
             Event::Ask { id, .. } if self.access_watch.is_in_doubt() => {

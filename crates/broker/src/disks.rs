@@ -28,7 +28,7 @@ use hawser_storage::{Command, Priority, ReadError, TimeQuery};
 
 use crate::clock::Every;
 use crate::env::Env;
-use crate::event::{DiskSlot, Effect};
+use crate::event::{ConnectionId, DiskSlot, Effect};
 use crate::metadata_copy::MetadataCopy;
 use crate::outbox::Outbox;
 use crate::replicas::Hosted;
@@ -55,6 +55,11 @@ pub enum Query {
     Batches {
         max_bytes: u32,
         priority: Priority,
+    },
+    /// The same for a consumer, whose reads take turns with those of other connections.
+    Fetch {
+        max_bytes: u32,
+        connection: ConnectionId,
     },
     Headers,
     Time(TimeQuery),
@@ -216,15 +221,26 @@ impl Disks {
             Ok(readable) => readable,
             Err(error) => return env.out.wake(waiter, Outcome::ReadFailed(error)),
         };
-        let (id, replica_id) = (self.get_mut(hosted.slot).begin_read(waiter), hosted.replica.id);
+        let (reads, replica_id) = (self.get_mut(hosted.slot).reads(), hosted.replica.id);
         let command = match query {
-            Query::Batches { max_bytes, priority } => {
-                Command::Read { id, replica_id, range, max_bytes, priority }
+            Query::Fetch { max_bytes, connection } => {
+                let priority = Priority::Client;
+                let read = |id| Command::Read { id, replica_id, range, max_bytes, priority };
+                return reads.hold(connection, waiter, read);
             }
-            Query::Headers => Command::ReadHeaders { id, replica_id, range },
-            Query::Time(query) => Command::FindTime { id, replica_id, range, query },
+            Query::Batches { max_bytes, priority } => {
+                Command::Read { id: reads.begin(waiter), replica_id, range, max_bytes, priority }
+            }
+            Query::Headers => Command::ReadHeaders { id: reads.begin(waiter), replica_id, range },
+            Query::Time(query) => {
+                Command::FindTime { id: reads.begin(waiter), replica_id, range, query }
+            }
         };
         self.command(hosted.slot, command);
+    }
+
+    pub fn withdraw_reads(&mut self, out: &mut Outbox, connection: ConnectionId) {
+        self.disks.values_mut().for_each(|disk| disk.reads().withdraw(out, connection));
     }
 
     /// The wait ends with `Outcome::ReadPage` or `Outcome::ReadFailed`.
@@ -232,7 +248,7 @@ impl Disks {
         if self.get(hosted.slot).are_reads_hung(env.view) {
             return env.out.wake(waiter, Outcome::ReadFailed(ReadError::Missing));
         }
-        let (id, replica_id) = (self.get_mut(hosted.slot).begin_read(waiter), hosted.replica.id);
+        let (id, replica_id) = (self.get_mut(hosted.slot).reads().begin(waiter), hosted.replica.id);
         self.command(hosted.slot, Command::ReadPage { id, replica_id, number });
     }
 
@@ -282,6 +298,9 @@ impl Disks {
                     slot,
                     command: Command::Write { ticket, witness, changes },
                 });
+            }
+            while let Some(read) = disk.reads().release() {
+                self.commands.push((slot, read));
             }
         }
         for (slot, command) in self.commands.drain(..) {

@@ -36,6 +36,7 @@ use crate::backfills::Backfills;
 use crate::confirmation::Confirmations;
 use crate::disks::{Disks, Query};
 use crate::env::Env;
+use crate::event::ConnectionId;
 use crate::log_start::StartProposals;
 use crate::metrics::WaitHistogram;
 use crate::overload_detector::OverloadDetector;
@@ -161,6 +162,10 @@ impl ReplicaManager {
     /// When a request was last refused because a leader could not confirm that it leads.
     pub fn last_unconfirmed_leader(&self) -> Option<Instant> {
         self.confirmations.last_failure()
+    }
+
+    pub fn withdraw_reads(&mut self, env: &mut Env, connection: ConnectionId) {
+        self.disks.withdraw_reads(env.out, connection);
     }
 
     /// See [`Disks::read`].

@@ -56,14 +56,6 @@ pub fn expect_failure(name: &str) -> Result<()> {
     )
 }
 
-/// For the scripts that cap a device's bandwidth.
-pub fn expect_failure_on_capped_devices(name: &str) -> Result<()> {
-    match Path::new("/sys/fs/cgroup/blkio").exists() {
-        true => expect_failure(name),
-        false => skip("capping a device needs version 1 of control groups"),
-    }
-}
-
 /// Returns all that the script printed. Its namespace of process ids ends whatever it leaves running.
 fn run(name: &str, hawser: &Path, clients: &Path) -> Result<String> {
     let scratch = tempfile::Builder::new().prefix("hawser-known-bug-").tempdir_in(SCRATCH)?;

@@ -6,7 +6,7 @@ use hawser_model::metadata::DiskState;
 use hawser_model::{DiskId, Instant, Nonce, ReplicaId};
 use hawser_protocol::peer::control::{DiskReport, FinalCommit};
 use hawser_replication::{LocalReplica, Log};
-use hawser_storage::{Completion, ReadError, ReadId, Ticket};
+use hawser_storage::{Completion, ReadError, Ticket};
 
 use super::health::Health;
 use super::reads::Reads;
@@ -16,7 +16,7 @@ use crate::metrics::DiskMetrics;
 use crate::outbox::Outbox;
 use crate::recovered_disk::RecoveredDisk;
 use crate::view::View;
-use crate::waiter::{Outcome, Waiter};
+use crate::waiter::Outcome;
 
 /// For this long after a shortage of file descriptors or memory, a stall is attributed to the
 /// shortage. This covers the time that the disk takes to recover.
@@ -209,8 +209,8 @@ impl Disk {
         &mut self.writes
     }
 
-    pub fn begin_read(&mut self, waiter: Waiter) -> ReadId {
-        self.reads.begin(waiter)
+    pub fn reads(&mut self) -> &mut Reads {
+        &mut self.reads
     }
 
     pub fn are_reads_hung(&self, view: &View) -> bool {

@@ -80,3 +80,22 @@ fn a_fetch_does_not_count_thousands_of_batches_again_at_every_append() {
     write(&mut sim, 900..1100);
     assert!(pending.is_answered());
 }
+
+#[test]
+fn the_reads_of_clients_that_have_gone_do_not_hold_up_the_next() {
+    let (mut sim, scans, mut truck) = three_replicas_in(short_memory(3));
+    write_history(&mut sim, &mut truck, 10);
+    let disk = sim.disk_holding(scans, A);
+    sim.drive(disk).pace = Pace::Slow(millis(20));
+    let want = Want { offset: Offset::ZERO, leader_epoch: NO_EPOCH, max_bytes: 1 };
+    let request: FetchRequest = requests::fetch(&[(&sim.target(scans), want)], millis(100));
+    sim.weather.breaks = 1.0;
+    (0..1000).for_each(|_| _ = sim.begin(A, &request, 16));
+    sim.weather.breaks = 0.0;
+    sim.run_for(millis(100));
+
+    assert_eq!(sim.fetch_at(A, scans, 0).map(|batches| batches.is_empty()), Ok(false));
+
+    let reads = sim.coverage().times("disk: history read");
+    assert!((50..200).contains(&reads), "{reads} reads");
+}

@@ -11,7 +11,7 @@ use hawser_model::{Offset, ReplicaId};
 use hawser_protocol::batch::{Batch, up_to_bytes};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::fetch::{Bounds, Fetched, PartitionResult, Refusal, Response};
-use hawser_storage::{Priority, ReadError};
+use hawser_storage::ReadError;
 
 use super::look::{Look, Records, look};
 use super::session::{Fetches, Open, Place, Reader, Session, Wanted};
@@ -87,9 +87,9 @@ impl Answer {
                     result
                 }
                 Source::Disk(records, share) => {
-                    let query = Query::Batches {
+                    let query = Query::Fetch {
                         max_bytes: share.bytes as u32,
-                        priority: Priority::Client,
+                        connection: open.id.connection,
                     };
                     cx.read(place, records.replica_id, records.range.clone(), query);
                     reads.insert(place, (records, share));
