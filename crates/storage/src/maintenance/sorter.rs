@@ -63,6 +63,7 @@ struct Pass {
     to_read: VecDeque<(JournalId, Range<u64>)>,
     /// The segments that have batches in those files, the next one last.
     to_copy: Vec<(ReplicaId, FileId)>,
+    copied_bytes: u64,
     is_emergency: bool,
 }
 
@@ -115,10 +116,12 @@ impl Sorter {
             }
         };
         self.oldest = survey.oldest_unsorted;
-        // What a pass has copied so far looks like waste until it ends.
-        if self.pass.is_none() {
-            self.is_wasteful = waste_bytes > tolerated_bytes;
-        }
+        self.is_wasteful = match &self.pass {
+            None => waste_bytes > tolerated_bytes,
+            // What a pass has copied so far looks like waste until it ends. But a pass that gets no
+            // bandwidth does not end, while the true waste grows.
+            Some(pass) => self.is_wasteful || waste_bytes > tolerated_bytes + pass.copied_bytes,
+        };
         self.is_pressed = self.is_wasteful && self.oldest.is_some() && waste_bytes > free_bytes / 2;
         self.is_sparse = survey.unsorted_bytes < survey.kept_bytes / SPARSE;
         self.affordable_bytes = free_bytes.saturating_sub(options.reserve_bytes) / 2;
@@ -178,6 +181,9 @@ impl Sorter {
             (self.pass, self.affordable_bytes) = (None, 0);
             return;
         }
+        if let Some(pass) = &mut self.pass {
+            pass.copied_bytes += sorted.bytes - segment.sorted.bytes;
+        }
         // The walk's cursor has come to the first journal file that may have more of this segment.
         let rest = JournalId(walk.cursor.map_or(0, |cursor| cursor.low));
         cx.catalog.update(walk.replica_id, |log| {
@@ -212,7 +218,7 @@ impl Sorter {
             to_copy.extend(due.map(|segment| (replica_id, segment.id)));
         }
         to_read.retain(|(_, bytes)| !self.is_sparse && !bytes.is_empty());
-        Some(Pass { before, to_read, to_copy, is_emergency })
+        Some(Pass { before, to_read, to_copy, copied_bytes: 0, is_emergency })
     }
 }
 

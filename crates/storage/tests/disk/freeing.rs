@@ -162,3 +162,28 @@ fn a_saturated_disk_slows_its_writes_rather_than_fill_with_what_has_expired() {
 
     assert!(n > 1000, "only {n} writes");
 }
+
+#[test]
+fn writes_are_slowed_for_waste_that_arises_while_a_pass_of_sorting_crawls() {
+    let mut rig = shared_disk(16 * MIB);
+    for n in 0..40 {
+        write_both(&mut rig, n, (250, 750));
+        rig.run();
+    }
+    rig.options.sort_delay = Duration::ZERO;
+    rig.restart();
+    (0..10).for_each(|_| _ = rig.work(WorkQueue::Maintenance));
+
+    rig.queue(vec![Change::Delete { replica_id: NEIGHBOUR }]);
+    while rig.work(WorkQueue::Journal) {}
+    rig.now.instant = rig.now.instant + rig.options.tick;
+    (0..2).for_each(|_| _ = rig.work(WorkQueue::Maintenance));
+    for n in 40..42 {
+        rig.queue(nth_write(REPLICA, n, 250));
+        while rig.work(WorkQueue::Journal) {}
+    }
+
+    assert!(!rig.is_all_durable());
+    rig.pass(rig.options.tick);
+    assert!(rig.is_all_durable());
+}
