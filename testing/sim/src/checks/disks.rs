@@ -3,7 +3,8 @@
 //! # Invariant
 //!
 //! A disk reopens with all that it had called durable, followed by a prefix of the rest. If
-//! corruption has cost it any of that, it says so. It serves exactly the committed history.
+//! corruption has cost it any of that, it says so, and while its outline is whole that is no more
+//! than gaps and uncommitted batches. It serves exactly the committed history.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -66,12 +67,25 @@ pub struct Reach {
 }
 
 impl Shadow {
+    fn has_whole_outline(&self) -> bool {
+        !self.may_lack_outline && !self.was_ever_full && self.tampering != Tampering::Anything
+    }
+
+    /// A replica that has lost its tail or its producer state still has all that was committed.
+    fn check_hurt_replicas(&self, found: &BTreeMap<ReplicaId, Log>, hurt: &[ReplicaId]) {
+        for (replica_id, was) in self.durable.iter().filter(|it| hurt.contains(it.0)) {
+            let is = &found[replica_id];
+            assert!(
+                is.committed >= was.committed,
+                "replica {replica_id} went from {was:?} to {is:?}"
+            );
+        }
+    }
+
     fn check_reopening(&self, found: &BTreeMap<ReplicaId, Log>, hurt: &[ReplicaId]) {
         let (mut logs, last_round) = match self.tampering {
             Tampering::Anything => return,
-            _ if !self.may_lack_outline && !self.was_ever_full => {
-                (self.durable.clone(), Vec::new())
-            }
+            _ if self.has_whole_outline() => (self.durable.clone(), Vec::new()),
             Tampering::JournalFlaws => return,
             Tampering::JournalCorruption => self.last_round.clone(),
             _ => (self.durable.clone(), Vec::new()),
@@ -181,8 +195,12 @@ impl Checks {
         let has_lost_end = recovered.lossy || recovered.damaged_end;
         let hurt = has_lost_end || !hurt_replicas.is_empty();
         assert!(!hurt || shadow.tampering > Tampering::None, "a crash alone corrupt {recovered:?}");
-        if !has_lost_end {
+        if !has_lost_end || shadow.has_whole_outline() {
             shadow.check_reopening(&found, &hurt_replicas);
+            self.coverage.count_if(has_lost_end, "disk: replayed a damaged end from its outline");
+        }
+        if shadow.has_whole_outline() {
+            shadow.check_hurt_replicas(&found, &hurt_replicas);
         }
         // Recovery has completed the outline.
         shadow.may_lack_outline = false;
