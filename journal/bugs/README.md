@@ -175,6 +175,8 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Open
 
+- [A bad sector still costs the rest of a journal that the previous release wrote last](journal-without-an-outline-is-not-mended.md)
+- [Retention frees nothing of a partition that has no leader](offline-partition-keeps-expired-records.md)
 - [A corrupt batch that the last replica did not know to be committed ends its log](corrupt-uncommitted-batch-ends-the-log.md)
 - [Equal records are acknowledged and dropped if a client of Produce version 7 restarts its sequence after one batch](equal-first-batch-dropped-in-old-versions.md)
 - [Under restored controllers, replicas that had been released lead, and use offsets again](records-committed-on-two-branches.md)

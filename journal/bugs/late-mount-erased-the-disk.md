@@ -10,6 +10,7 @@ Fixed. Lost data. The review's devices 1.
 The guide to deploying and the unit file now say how to order the service after `nofail` mounts.
 
 **Cost.** Three `stat` calls for each fsync. A broker still cannot tell a writable, empty mount point from a new disk. What it writes there is hidden by the mount, and counts as a failed disk's.
+That is no bug: a disk that was emptied or replaced looks just the same, and must be used without an operator. Nothing is lost by it, and a mount point that belongs to root avoids it.
 
 **Tests.** `a_disk_that_is_mounted_over_an_open_one_is_not_touched`, which fails if files are opened by path.
 

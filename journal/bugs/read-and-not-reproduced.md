@@ -5,7 +5,6 @@ Listed. None has a test yet. Each gets a file of its own once it has been reprod
 | the review's | what may happen |
 |---|---|
 | R2 | A backfill of unsorted history on a slow disk is very slow |
-| R10 | A full replica of a partition that has no leader frees nothing by retention |
 | R19 | Creating tens of thousands of partitions, or changing many configs, holds up other writes for seconds |
 | R19 | Creating tens of thousands of partitions, changing many configs, or a flood of empty batches holds up other writes for seconds. A creation is still one step: 45,000 partitions on three brokers took 0.2 s of the controller's processor time and 0.3 s of each broker's, and `controller.max_replicas_per_broker` allows little more |
 | R21 | Metadata for all topics and DescribeAcls take the broker's thread, and the node's budgets are shared by connection and not by user |
@@ -14,8 +13,6 @@ Listed. None has a test yet. Each gets a file of its own once it has been reprod
 Those who wrote or attacked the fixes since have named these, which have no test either:
 
 - A cut-off broker keeps a revoked user's rights for about 10 s.
-- A journal that was damaged before its disk was first opened by a build with outlines is not mended. With that on all three disks, a partition stayed offline.
-- A writable, empty mount point is still used as a new disk.
 - A returning replica with further records is cut if its disk never noted that they were committed. A complete replica is still passed over if its leader died before the followers heard of the last commit.
 - **Offsets may be used twice** if every holder's disk went back, only a move's new replica knows of the later commit, and the move is cancelled during the comparison. Likewise if that replica had been released, and has a gap.
 - A leader may ignore a follower for good if restored controllers give that broker the very epoch that it had before.

@@ -17,6 +17,6 @@ once for each start of the broker, until the segment expires. At level 2 each jo
 
 **Tests.** `frames_in_a_record_never_replace_the_history_before_it` and `group_commits_in_a_record_are_never_replayed_from_a_reused_file`, at both levels. Each fails when files
 without a key are bisected or reused, and at level 3 when the forger is given the secret. `a_disk_keeps_its_level_and_all_its_batches_through_a_power_loss_at_any_step_of_the_raise`.
-The model test raises the level at a random moment, and fills records with the disk's own frames.
+The model test raises the level at a random moment, and fills records with the disk's own frames. So do the simulator's producers, in one batch of eight.
 
 **Review.** Three rolling upgrades from the previous release, each with a rollback, a second upgrade, the rise to level 3 and `kill -9` throughout, lost and doubled no record, transaction, offset or retry. The tags were only read.

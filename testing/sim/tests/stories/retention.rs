@@ -309,3 +309,29 @@ fn a_power_cut_while_jammed_disks_are_making_room_needs_no_operator() {
         sim.audit();
     }
 }
+
+// A known bug: journal/bugs/offline-partition-keeps-expired-records.md
+#[test]
+#[should_panic(expected = "the expired records are still there")]
+fn a_full_disk_is_freed_of_expired_records_although_their_partition_is_offline() {
+    let mut sim = Sim::with_brokers(3);
+    let scans = sim.create_partition_with([A, B, C], &[("retention.ms", "20000")]);
+    let mut truck = sim.sender(scans);
+    write_history(&mut sim, &mut truck, 30);
+    sim.run_for(seconds(3));
+    lose_follower(&mut sim, scans, C);
+    sim.write(&truck.pack("too new for the third replica"));
+    sim.kill(A, Crash);
+    sim.kill(B, Crash);
+    sim.start(C);
+    let disk = sim.disk_holding(scans, C);
+    sim.drive(disk).files.set_capacity(Some(0));
+
+    sim.run_for(seconds(60));
+
+    assert_eq!(sim.leader(scans), None);
+    assert!(
+        sim.partition(scans).start.offset > Offset::ZERO,
+        "the expired records are still there"
+    );
+}
