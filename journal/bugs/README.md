@@ -110,6 +110,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A controller that the brokers could not reach took over, and stayed](cut-off-standby-stays.md)
 - [A broker's restart or death could hang librdkafka's transactions and consumers](dead-broker-leaves-metadata-at-once.md)
 - [A dead group member stayed while coordinators kept changing](dead-member-outlives-coordinator-changes.md)
+- [Requests that waited took far more memory than they were charged for](decoded-requests-escape-the-budget.md)
 - [Many large DescribeConfigs held up all writes](describing-configs-holds-up-writes.md)
 - [A journal file of size zero crashed its broker at every start](empty-journal-file-crashed-the-broker.md)
 - [A client that feigned a saturated link kept new producers out](feigned-jam.md)

@@ -8,7 +8,8 @@ Fixed. A stall. The review's shell 5, and a part of R19.
 write window while it waited there. Nothing bounded what an I/O thread decompressed for all its connections together.
 
 **Fix.** A batch is refused unread if its user may not write it. That alone would not help without authentication, so the work is shared out too: an I/O thread decodes
-4 MiB in a round, and connections take turns in the pool. A request is tried there with an allowance of 128 KiB, then an ordinary one, then the full one, and waits for a turn of that size.
+4 MiB in a round, and connections take turns in the pool. A request is tried there with an allowance of 128 KiB, and then an ordinary one. The try with the full allowance has two threads of its own.
+Fair turns in one pool were tried first, and failed: jobs of 64 MiB made the queue's virtual time leap, and a user with the right to write still held up a large batch for 15 s.
 A write is admitted only after it is decoded, and each of its batches then counts as at least 256 bytes, so a flood of empty batches fills the window sooner.
 
 **Cost.** A request that expands to over 2 MiB and 16 times its size is decompressed in part twice. Writes whose batches average under 256 bytes get a smaller share

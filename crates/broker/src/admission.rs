@@ -54,6 +54,8 @@ const LONGEST_REST: Duration = Duration::from_secs(3);
 /// An admin request does its work when the controller has answered, in any later step. If it was
 /// unanswered during a step that took longer than this, its lane rests after it.
 const LONG_STEP: Duration = Duration::from_millis(10);
+/// That rest is longer than after a bulk request, since the answer has yet to be encoded and sent.
+const ADMIN_REST_PER_WORK: u32 = 7;
 pub const ADMIN_AT_ONCE: u64 = 4;
 /// A Fetch request larger than this keeps its ticket while it waits for records, and so may wait
 /// only for [`SHORT_POLL_MS`].
@@ -340,6 +342,16 @@ impl<W> Admission<W> {
         Some(Ticket { stage: Stage::Delivered, ..ticket })
     }
 
+    /// Charges a bulk request for the memory that it has turned out to take once it is decoded, which
+    /// can be dozens of times its size.
+    pub fn charge(&mut self, ticket: &mut Ticket, bytes: usize) {
+        assert_eq!(ticket.stage, Stage::Delivered, "its size has been counted toward a step");
+        if ticket.demand.lane == Lane::Bulk {
+            ticket.demand.bytes += bytes as u64;
+            self.taken[Lane::Bulk as usize] += bytes as u64;
+        }
+    }
+
     /// Takes a ticket back, because its request has been answered or will never reach the broker.
     pub fn finish(&mut self, ticket: Ticket, now: Instant) {
         let demand = ticket.demand;
@@ -355,7 +367,7 @@ impl<W> Admission<W> {
         let rest = &mut self.rests[demand.lane as usize];
         let work = std::mem::take(&mut rest.longest_step);
         if work > LONG_STEP {
-            rest.until = rest.until.max(now + LONGEST_REST.min(work * REST_PER_WORK));
+            rest.until = rest.until.max(now + LONGEST_REST.min(work * ADMIN_REST_PER_WORK));
         }
     }
 

@@ -4,6 +4,7 @@
 //! broker's state machine never copies or checks a record's bytes.
 
 mod api;
+mod checks;
 pub mod client;
 mod codec;
 mod config_rows;

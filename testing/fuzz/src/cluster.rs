@@ -41,6 +41,9 @@ pub struct Cluster {
     requests: Vec<Option<Header>>,
     pub responses: Vec<Response>,
     pub replies: Vec<admin::Reply>,
+    /// The most allocations in one step of a broker, and the most bytes that one added at its peak.
+    /// They are counted only if this is set, since that spoils the fuzzer's own count.
+    pub largest_step: Option<(u64, u64)>,
 }
 
 struct Machine {
@@ -71,6 +74,7 @@ impl Cluster {
             requests: Vec::new(),
             responses: Vec::new(),
             replies: Vec::new(),
+            largest_step: None,
         };
         for tick in 0.. {
             assert!(tick < MAX_TICKS_TO_START, "the cluster does not start");
@@ -92,6 +96,16 @@ impl Cluster {
         let id = RequestId { connection: CLIENT, serial: self.requests.len() as u64 };
         self.requests.push(Some(request.header.clone()));
         self.tell(Event::Request { id, request });
+    }
+
+    /// Runs until every request is answered, or for as long as a group's member may stay silent.
+    #[cfg(test)]
+    pub fn await_answers(&mut self) {
+        for _ in 0..300 {
+            if self.requests.iter().any(Option::is_some) {
+                self.run_for(TICK);
+            }
+        }
     }
 
     pub fn ask(&mut self, request: admin::Request) {
@@ -158,7 +172,14 @@ impl Cluster {
 
     fn step_broker(&mut self, node: NodeId) {
         let (machine, mut effects) = (self.brokers.get_mut(&node).expect("a broker"), Vec::new());
-        machine.broker.step(self.now, machine.inbox.drain(..), &mut effects);
+        let mut step = || machine.broker.step(self.now, machine.inbox.drain(..), &mut effects);
+        if let Some((allocations, bytes)) = &mut self.largest_step {
+            let work = allocation_counter::measure(|| _ = step());
+            (*allocations, *bytes) =
+                (work.count_total.max(*allocations), work.bytes_max.max(*bytes));
+        } else {
+            step();
+        }
         for effect in effects {
             match effect {
                 Effect::Send { to, message } => self.in_transit.push_back((node, to, message)),

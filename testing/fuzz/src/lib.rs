@@ -13,6 +13,8 @@ mod conversation;
 mod coordinators;
 mod disk;
 mod golden;
+#[cfg(test)]
+mod hostile;
 mod logins;
 mod peers;
 mod requests;

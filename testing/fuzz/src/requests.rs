@@ -35,7 +35,7 @@ fn decode(frame: &[u8]) {
         _ = kafka::without_only_batch(arrived).map(Request::decode);
     }
     let frame = Bytes::copy_from_slice(frame);
-    let checks = &mut Checks { allowance: Allowance::of(4096), screen: &|_, _| Ok(()) };
+    let checks = &mut Checks::new(Allowance::of(4096), &|_, _| Ok(()));
     let (within, without) = (Request::decode_with(frame.clone(), checks), Request::decode(frame));
     assert_eq!(within.is_ok(), without.is_ok(), "the thread that decodes decides the outcome");
 }
@@ -84,7 +84,8 @@ pub fn filled_request(key: ApiKey, version: i16) -> Vec<u8> {
         let request = Request::decode([start, next, &filler].concat().into()).ok()?;
         let text = format!("{:?}", request.body);
         let count = |pattern: &str| text.matches(pattern).count();
-        Some(count(&format!("({NAME:?}")) + count(&format!(" {NAME:?}")) + count("[") - count("[]"))
+        let names: usize = ["(", " ", "["].iter().map(|it| count(&format!("{it}{NAME:?}"))).sum();
+        Some(names + count("[") - count("[]"))
     };
     while frame.len() < FILLER_BYTES && Request::decode(frame.clone().into()).is_err() {
         let best = choices.into_iter().min_by_key(|next| Reverse(richness(&frame, next)));

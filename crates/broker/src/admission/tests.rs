@@ -277,9 +277,9 @@ fn an_admin_lane_rests_after_work_that_was_done_when_the_controller_answered() {
     queue.finish(ticket, now);
 
     queue.wait(demand, &mut Account::default(), ());
-    assert!(queue.admit_next(now + 299 * MS).is_none());
+    assert!(queue.admit_next(now + 699 * MS).is_none());
     assert!(queue.try_admit(write(MIB), &mut Account::default(), now).is_some());
-    assert!(queue.admit_next(now + 300 * MS).is_some());
+    assert!(queue.admit_next(now + 700 * MS).is_some());
 }
 
 #[test]

@@ -65,8 +65,10 @@ pub fn handle(
         timer: None,
     };
     let wait = kafka::timeout(request.max_wait_ms);
-    let is_ready =
-        wait.is_zero() || request.min_bytes <= 0 || finds_enough(cx, fetches, key, &open);
+    let is_ready = wait.is_zero()
+        || request.min_bytes <= 0
+        || !fetches.may_wait(key)
+        || finds_enough(cx, fetches, key, &open);
     if !is_ready {
         let due = cx.view.now() + wait.min(LONGEST_WAIT);
         open.timer = Some(cx.out().set_timer(due, Waiter::Fetch(key)));

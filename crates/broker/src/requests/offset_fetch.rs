@@ -170,7 +170,7 @@ impl Reader<'_> {
 fn without_repeats(mut topics: Vec<AskedTopic>) -> Vec<AskedTopic> {
     let mut seen = BTreeSet::new();
     for AskedTopic { name, topic_id, partition_indexes, .. } in &mut topics {
-        partition_indexes.retain(|index| seen.insert((name.clone(), *topic_id, *index)));
+        partition_indexes.retain(|index| seen.insert((*index, *topic_id, name.clone())));
     }
     topics
 }

@@ -16,6 +16,7 @@ use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::time::{sleep, timeout};
 
 use super::Clients;
+use super::decode::Decoded;
 use super::frames::{End, Frame, Frames, LINGER};
 use super::login::{self, Failure};
 use super::pipeline::Pipeline;
@@ -159,18 +160,21 @@ impl Connection<'_> {
             // A write is decoded first, since its cost depends on its batches, and it must not take
             // room from other writes while it waits to be decompressed. Any other request can take
             // a hundred times its size once it is decoded, so it is admitted first.
-            let (mut request, pass) = if frame.key() == Some(ApiKey::Produce) {
-                let screen =
-                    screen.unwrap_or_else(|| user_screen.current(authenticator.as_deref()));
-                let request =
-                    decoder.decode(frame.bytes.clone(), screen, &mut account, metrics).await?;
-                let RequestBody::Produce(write) = &request.body else { unreachable!("by its key") };
-                let pass = frames.admit_write(frame, write.partitions.len()).await;
-                (request, Some(pass))
-            } else {
-                let pass = frames.admit(&frame, self.pipeline.is_empty()).await?;
-                (decoder.decode(frame.bytes, Screen::OPEN, &mut account, metrics).await?, pass)
-            };
+            let (Decoded { mut request, field_bytes }, pass) =
+                if frame.key() == Some(ApiKey::Produce) {
+                    let screen =
+                        screen.unwrap_or_else(|| user_screen.current(authenticator.as_deref()));
+                    let decoded =
+                        decoder.decode(frame.bytes.clone(), screen, &mut account, metrics).await?;
+                    let RequestBody::Produce(write) = &decoded.request.body else {
+                        unreachable!("by its key")
+                    };
+                    let pass = frames.admit_write(frame, write.partitions.len()).await;
+                    (decoded, Some(pass))
+                } else {
+                    let pass = frames.admit(&frame, self.pipeline.is_empty()).await?;
+                    (decoder.decode(frame.bytes, Screen::OPEN, &mut account, metrics).await?, pass)
+                };
             if !new_producers.admit(self.client, &request, &mut usual_producer) {
                 return Err(End::TooManyProducers);
             }
@@ -178,7 +182,7 @@ impl Connection<'_> {
             if meter.is_on() {
                 meter.charge_request(&mut request, frame_bytes);
             }
-            let pass = pass.and_then(|pass| pass.deliver(&mut request));
+            let pass = pass.and_then(|pass| pass.deliver(&mut request, field_bytes));
             let serial = self.pipeline.ask(&request.header, pass);
             let id = RequestId { connection: self.id, serial };
             self.clients.events.send(Event::Request { id, request });

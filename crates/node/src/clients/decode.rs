@@ -5,8 +5,8 @@
 //! A thread that serves connections spends only a bounded time on decoding in each of its rounds,
 //! however many connections it has. The rest goes to a small thread pool, where connections take turns.
 //! What a request decompresses to is not known beforehand, so it is tried with ever larger
-//! allowances, and waits for a turn of that size each time. So an ordinary request does not wait behind
-//! those that expand enormously.
+//! allowances. The last try has threads of its own, so an ordinary request never waits behind those
+//! that expand enormously.
 
 use std::cell::Cell;
 use std::sync::Arc;
@@ -14,7 +14,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use hawser_broker::admission::{Account, Turns};
 use hawser_protocol::batch::Allowance;
-use hawser_protocol::kafka::produce::Checks;
+use hawser_protocol::kafka::produce::{self, Checks};
 use hawser_protocol::kafka::{Malformed, Request, RequestBody};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
@@ -34,6 +34,7 @@ const TINY_BYTES: usize = 2 << 10;
 /// Stock clients' batches decompress to less, or else to less than [`Allowance::RATIO`] times their size.
 const ORDINARY_PLAIN_BYTES: usize = 2 << 20;
 const MAX_THREADS: usize = 4;
+const MAX_THREADS_FOR_ENORMOUS: usize = 2;
 
 thread_local! {
     /// The bytes that this thread has decoded, of frames and of what they decompress to.
@@ -43,8 +44,19 @@ thread_local! {
 type Queue = Mutex<Turns<Box<dyn FnOnce() + Send>>>;
 
 pub struct Decoder {
-    pool: Handle,
+    ordinary: Pool,
+    enormous: Pool,
+}
+
+struct Pool {
+    threads: Handle,
     queue: Arc<Queue>,
+}
+
+pub struct Decoded {
+    pub request: Request,
+    /// See [`Checks::field_bytes`].
+    pub field_bytes: usize,
 }
 
 /// Gives up a place in the queue when it is dropped.
@@ -52,8 +64,8 @@ struct Waiting<'a>(&'a Queue, u64);
 
 impl Decoder {
     pub fn new() -> anyhow::Result<Self> {
-        let pool = threads::spawn_pool("decode", threads::pool_size(MAX_THREADS))?;
-        Ok(Self { pool, queue: Arc::default() })
+        let ordinary = Pool::new("decode", MAX_THREADS)?;
+        Ok(Self { ordinary, enormous: Pool::new("decompress", MAX_THREADS_FOR_ENORMOUS)? })
     }
 
     /// `account` is the connection's, and counts only its turns in the pool.
@@ -63,7 +75,7 @@ impl Decoder {
         screen: Screen,
         account: &mut Account,
         metrics: &Metrics,
-    ) -> Result<Request, Malformed> {
+    ) -> Result<Decoded, Malformed> {
         let (most_frame_bytes, plain_bytes) = match DECODED_BYTES.get() {
             ..BYTES_PER_ROUND => (CHEAP_FRAME_BYTES, CHEAP_PLAIN_BYTES),
             _ => (TINY_BYTES, TINY_BYTES),
@@ -88,7 +100,7 @@ impl Decoder {
         screen: Screen,
         mut tried_bytes: usize,
         account: &mut Account,
-    ) -> Result<Request, Malformed> {
+    ) -> Result<Decoded, Malformed> {
         let size = frame.len();
         let attempt = |plain_bytes| {
             let (frame, screen) = (frame.clone(), screen.clone());
@@ -97,7 +109,7 @@ impl Decoder {
         let ordinary_bytes = ORDINARY_PLAIN_BYTES + Allowance::RATIO * size;
         for plain_bytes in [CHEAP_PLAIN_BYTES, ordinary_bytes] {
             if plain_bytes > tried_bytes.max(size) {
-                let turn = self.in_turn(size + tried_bytes, account, attempt(plain_bytes));
+                let turn = self.ordinary.in_turn(size + tried_bytes, account, attempt(plain_bytes));
                 if let (request, 1..) = turn.await {
                     return request;
                 }
@@ -105,7 +117,14 @@ impl Decoder {
             }
         }
         let most_bytes = Allowance::for_request(size).bytes_left();
-        self.in_turn(most_bytes, account, attempt(most_bytes)).await.0
+        self.enormous.in_turn(size, &mut Account::default(), attempt(most_bytes)).await.0
+    }
+}
+
+impl Pool {
+    fn new(name: &str, most_threads: usize) -> anyhow::Result<Self> {
+        let threads = threads::spawn_pool(name, threads::pool_size(most_threads))?;
+        Ok(Self { threads, queue: Arc::default() })
     }
 
     async fn in_turn<T: Send + 'static>(
@@ -118,7 +137,7 @@ impl Decoder {
         let job = Box::new(move || drop(sender.send(work())));
         let _waiting = Waiting(&self.queue, self.queue.lock().push(job, bytes as u64, account));
         let queue = Arc::clone(&self.queue);
-        self.pool.spawn_blocking(move || {
+        self.threads.spawn_blocking(move || {
             let job = queue.lock().pop();
             job.map(|job| job())
         });
@@ -137,11 +156,16 @@ fn decode_within(
     frame: Bytes,
     screen: &Screen,
     plain_bytes: usize,
-) -> (Result<Request, Malformed>, usize) {
+) -> (Result<Decoded, Malformed>, usize) {
     let (size, allowance) = (frame.len(), Allowance::of(plain_bytes));
-    let mut checks = Checks { allowance, screen: &|id, topic| screen.check(id, topic) };
+    let screen: &produce::Screen = &|id, topic| screen.check(id, topic);
+    let mut checks = Checks::new(allowance, screen);
     let request = Request::decode_with(frame, &mut checks);
-    (request.map(|request| unshare(request, size)), checks.allowance.bytes_left())
+    let field_bytes = checks.field_bytes;
+    (
+        request.map(|it| Decoded { request: unshare(it, size), field_bytes }),
+        checks.allowance.bytes_left(),
+    )
 }
 
 /// The count begins anew once all the tasks that are ready now have run, which is a round.
@@ -168,7 +192,7 @@ fn unshare(mut request: Request, frame_bytes: usize) -> Request {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Barrier;
+    use std::sync::mpsc;
 
     use bytes::BytesMut;
     use hawser_model::Timestamp;
@@ -188,7 +212,7 @@ mod tests {
     }
 
     /// Each frame is another connection's.
-    fn begin(decoder: &Arc<Decoder>, metrics: &Arc<Metrics>, frame: &Bytes) -> JoinHandle<Request> {
+    fn begin(decoder: &Arc<Decoder>, metrics: &Arc<Metrics>, frame: &Bytes) -> JoinHandle<Decoded> {
         let (decoder, metrics, frame) = (Arc::clone(decoder), Arc::clone(metrics), frame.clone());
         tokio::spawn(async move {
             decoder.decode(frame, Screen::OPEN, &mut Account::default(), &metrics).await.unwrap()
@@ -197,30 +221,32 @@ mod tests {
 
     #[tokio::test]
     async fn an_ordinary_request_does_not_wait_behind_those_that_expand_enormously() {
-        // The pool's only thread is kept busy, and the test runs the jobs instead.
-        let pool = threads::spawn_pool("decode", 1).unwrap();
-        let end = Arc::new(Barrier::new(2));
-        pool.spawn_blocking({
-            let end = Arc::clone(&end);
-            move || end.wait()
+        // The threads for those are kept busy, as if by very many of them.
+        let (decoder, metrics) = (Arc::new(Decoder::new().unwrap()), Arc::default());
+        let ends = [(); MAX_THREADS_FOR_ENORMOUS].map(|()| {
+            let (end, ended) = mpsc::channel::<()>();
+            decoder.enormous.threads.spawn_blocking(move || ended.recv());
+            end
         });
-        let (decoder, metrics) =
-            (Arc::new(Decoder { pool, queue: Arc::default() }), Arc::default());
         let bomb = write(Compression::Zstd, 8 << 20);
         let bombs = [(); 20].map(|()| begin(&decoder, &metrics, &bomb));
-        let ordinary = begin(&decoder, &metrics, &write(Compression::None, 300_000));
-        while !ordinary.is_finished() {
-            let job = decoder.queue.lock().pop();
-            job.into_iter().for_each(|job| job());
-            yield_now().await;
+
+        for compression in [Compression::None, Compression::Zstd] {
+            begin(&decoder, &metrics, &write(compression, 1_000_000)).await.unwrap();
         }
-        assert!(bombs.iter().filter(|bomb| bomb.is_finished()).count() <= 2);
-        end.wait();
+
+        assert!(bombs.iter().all(|bomb| !bomb.is_finished()));
+        drop(ends);
+        for bomb in bombs {
+            let RequestBody::Produce(write) = bomb.await.unwrap().request.body else { panic!() };
+            assert!(write.partitions[0].batch.is_ok());
+        }
     }
 
     #[tokio::test]
     async fn a_thread_decompresses_only_so_much_in_a_round_however_many_connections_it_has() {
         let (decoder, metrics) = (Arc::new(Decoder::new().unwrap()), Arc::new(Metrics::default()));
+        DECODED_BYTES.set(0);
         let frame = write(Compression::Zstd, 100_000);
         for request in [(); 60].map(|()| begin(&decoder, &metrics, &frame)) {
             request.await.unwrap();
@@ -238,7 +264,7 @@ mod tests {
     fn the_name_that_an_answer_keeps_does_not_keep_the_frame() {
         let frame = Bytes::copy_from_slice(&write(Compression::None, 100_000));
         let (request, _) = decode_within(frame.clone(), &Screen::OPEN, 1);
-        let Request { header, body: RequestBody::Produce(write) } = request.unwrap() else {
+        let Request { header, body: RequestBody::Produce(write) } = request.unwrap().request else {
             panic!()
         };
         let _name = write.partitions[0].topic.clone();

@@ -102,11 +102,18 @@ impl Pass {
         self.gate.change(|queue, now| queue.found_idle(claim, now));
     }
 
-    /// See [`Admission::deliver`].
-    pub fn deliver(mut self, request: &mut Request) -> Option<Self> {
+    /// See [`Admission::deliver`] and [`Admission::charge`]. A Fetch becomes a session, and those have a
+    /// budget of their own.
+    pub fn deliver(mut self, request: &mut Request, field_bytes: usize) -> Option<Self> {
         if !matches!(request.body, RequestBody::Produce(_)) {
             let ticket = self.ticket.take().expect("a pass has a ticket");
-            self.ticket = Some(self.gate.change(|queue, _| queue.deliver(ticket, request))?);
+            self.ticket = Some(self.gate.change(|queue, _| {
+                let mut ticket = queue.deliver(ticket, request)?;
+                if !matches!(request.body, RequestBody::Fetch(_)) {
+                    queue.charge(&mut ticket, field_bytes);
+                }
+                Some(ticket)
+            })?);
         }
         Some(self)
     }

@@ -10,7 +10,7 @@ use std::net::IpAddr;
 use hawser_access::Operation::Write;
 use hawser_access::{Resource, Rights, User};
 use hawser_model::metadata::AccessVersion;
-use hawser_protocol::kafka::produce::Refusal;
+use hawser_protocol::kafka::produce::Denial;
 use hawser_protocol::kafka::{ErrorCode, TopicRef};
 
 use crate::authenticator::Authenticator;
@@ -35,20 +35,21 @@ pub struct UserScreen {
 impl Screen {
     pub const OPEN: Self = Self::By(Rights::UNLIMITED);
 
-    pub fn check(&self, transactional_id: Option<&str>, topic: &TopicRef) -> Result<(), Refusal> {
+    pub fn check(&self, transactional_id: Option<&str>, topic: &TopicRef) -> Result<(), Denial> {
         let rights = match self {
             Self::By(rights) => rights,
-            Self::Nothing => return Err(ErrorCode::TopicAuthorizationFailed.into()),
+            Self::Nothing => return Err((ErrorCode::TopicAuthorizationFailed, None)),
             Self::TooLarge => {
                 let message = Some("the batch is over the broker's clients.max_request_bytes");
-                return Err(Refusal { message, ..ErrorCode::MessageTooLarge.into() });
+                return Err((ErrorCode::MessageTooLarge, message));
             }
         };
+        let check = |resource| rights.check(Write, resource).map_err(|code| (code, None));
         if let Some(id) = transactional_id {
-            rights.check(Write, Resource::TransactionalId(id))?;
+            check(Resource::TransactionalId(id))?;
         }
         if let TopicRef::Name(name) = topic {
-            rights.check(Write, Resource::Topic(name))?;
+            check(Resource::Topic(name))?;
         }
         Ok(())
     }

@@ -21,12 +21,10 @@ use std::time::Duration;
 use hawser_protocol::kafka::{Request, RequestBody, Response};
 use tokio::time::sleep;
 
-pub use self::held::Held;
+pub use self::held::{Held, LARGE_BYTES};
 use super::pipeline::Pipeline;
 use super::shares::Share;
 
-/// No Fetch response is shortened to less, and a connection can always have this much waiting.
-pub const LARGE_BYTES: usize = 64 << 10;
 /// A connection is never closed for holding less, so a heartbeat's answer may wait behind a long poll.
 const FREE_BYTES: usize = 4 << 10;
 const SHARES: usize = 16;

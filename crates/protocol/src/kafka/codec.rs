@@ -4,8 +4,8 @@ use bytes::{BufMut, Bytes, BytesMut};
 use kafka_protocol::messages::ApiKey;
 use kafka_protocol::protocol::{Decodable, Encodable, StrBytes};
 
+use super::checks::Checks;
 use super::field_limited::FieldLimited;
-use super::produce::Checks;
 
 pub const LENGTH_BYTES: usize = 4;
 /// Kafka's own limit, also in the flexible versions, whose lengths could say more.
@@ -68,9 +68,10 @@ pub(super) trait Encode {
 }
 
 impl<T: Decodable> Decode for T {
-    fn decode_body(bytes: Bytes, header: &Header, _: &mut Checks) -> Result<Self, Malformed> {
+    fn decode_body(bytes: Bytes, header: &Header, checks: &mut Checks) -> Result<Self, Malformed> {
         let mut field_limited = FieldLimited::new(bytes);
         let body = T::decode(&mut field_limited, header.version);
+        checks.field_bytes = field_limited.field_bytes();
         check_longest_field(header.key, field_limited.longest_field)?;
         at_most(field_limited.strings, MAX_ITEMS, "ids, names and values")?;
         body.map_err(|error| Malformed::Body(error.to_string()))

@@ -12,6 +12,8 @@ use kafka_protocol::protocol::buf::{ByteBuf, NotEnoughBytesError};
 
 /// Enough for a Fetch of 70,000 partitions from one broker.
 pub const MAX_FIELDS: usize = 1 << 19;
+/// About what a field takes in memory, with its part of its structure. On the wire it may take 1 byte.
+const FIELD_BYTES: usize = 48;
 
 pub struct FieldLimited {
     bytes: Bytes,
@@ -25,6 +27,10 @@ pub struct FieldLimited {
 impl FieldLimited {
     pub fn new(bytes: Bytes) -> Self {
         Self { bytes, fields_left: MAX_FIELDS, longest_field: 0, strings: 0 }
+    }
+
+    pub fn field_bytes(&self) -> usize {
+        (MAX_FIELDS - self.fields_left) * FIELD_BYTES
     }
 
     fn spend(&mut self) {

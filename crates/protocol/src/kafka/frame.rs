@@ -119,7 +119,7 @@ impl Request {
     /// Reads a frame without its length. A Produce's batches share the frame's memory.
     pub fn decode(frame: Bytes) -> Result<Self, Malformed> {
         let allowance = Allowance::for_request(frame.len());
-        Self::decode_with(frame, &mut Checks { allowance, screen: &|_, _| Ok(()) })
+        Self::decode_with(frame, &mut Checks::new(allowance, &|_, _| Ok(())))
     }
 
     /// [`Self::decode`] for a caller that refuses some batches unread, or that must not be held up.

@@ -5,6 +5,7 @@ use std::time::Duration;
 use bytes::{Bytes, BytesMut};
 use hawser_model::{Offset, Timestamp};
 
+pub use super::checks::{Checks, Denial, Screen};
 use super::codec::{Decode, Encode};
 use super::wire::{Reader, Writer};
 use super::{ErrorCode, Header, LeaderHint, Malformed, StrBytes, TopicRef, Unencodable};
@@ -26,16 +27,6 @@ pub struct PartitionData {
     /// One partition's bad batch leaves the others' intact.
     pub batch: Result<Submitted, Refusal>,
 }
-
-/// How the batches of a Produce are checked while it is decoded.
-pub struct Checks<'a> {
-    pub allowance: Allowance,
-    pub screen: &'a Screen<'a>,
-}
-
-/// Is given the request's transactional id and one of its topics. If it refuses, that topic's batches
-/// are not even decompressed.
-pub type Screen<'a> = dyn Fn(Option<&str>, &TopicRef) -> Result<(), Refusal> + 'a;
 
 /// In the order of the request.
 #[derive(Clone, Debug, Default)]
@@ -126,7 +117,8 @@ fn read_request(reader: &mut Reader, version: i16, checks: &mut Checks) -> Optio
     let most = MAX_PARTITIONS.min(MAX_EMPTY_ENTRIES + reader.bytes.len() / LEAST_BATCH_BYTES);
     for _ in 0..reader.count().filter(|&topics| topics <= most)? {
         let topic = read_topic(reader, version)?;
-        let screened = (checks.screen)(transactional_id.as_deref(), &topic);
+        let screened = (checks.screen)(transactional_id.as_deref(), &topic)
+            .map_err(|(code, message)| Refusal { message, ..code.into() });
         for _ in 0..reader.count().filter(|count| partitions.len() + count <= most)? {
             let index = reader.i32()?;
             let records = reader.nullable_bytes()?.unwrap_or_default();

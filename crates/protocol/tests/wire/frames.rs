@@ -206,7 +206,7 @@ fn the_batches_of_a_request_share_one_allowance() {
     let large = builder.record(Timestamp::default(), None, Some(&zeros)).finish();
     let frame = frame(&client::produce_request("scans", (0..1000).map(|index| (index, &large))), 9);
 
-    let mut checks = produce::Checks { allowance: Allowance::of(1 << 20), screen: &|_, _| Ok(()) };
+    let mut checks = produce::Checks::new(Allowance::of(1 << 20), &|_, _| Ok(()));
     Request::decode_with(frame.clone(), &mut checks).unwrap();
     assert!(checks.allowance.is_spent());
     let partitions = decode_produce(frame).partitions;

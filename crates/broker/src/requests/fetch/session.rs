@@ -26,6 +26,10 @@ const PARTITIONS_PER_SESSION: usize = 100_000;
 /// The memory for all sessions together, enough for about a million partitions. Beyond it,
 /// consumers are answered without a session.
 const MEMORY_BYTES: usize = 256 << 20;
+/// Temporary sessions that wait for records count too, and may take this much more.
+const TEMPORARY_BYTES: usize = 128 << 20;
+/// A request of this size may always wait.
+const SMALL_BYTES: usize = 16 << 10;
 const ENTRY_BYTES: usize = 256;
 
 /// Identifies a partition within a session. A session never reuses a place.
@@ -241,12 +245,26 @@ impl Fetches {
             return true;
         }
         let total = self.granted_bytes - session.granted_bytes + session.bytes;
-        if total > MEMORY_BYTES {
+        if total > MEMORY_BYTES && session.bytes > session.granted_bytes {
             session.id = 0;
             return false;
         }
         (self.granted_bytes, session.granted_bytes) = (total, session.bytes);
         true
+    }
+
+    /// Whether the session's request may wait for records. A temporary session is charged for that.
+    pub fn may_wait(&mut self, key: SessionKey) -> bool {
+        let session = self.sessions.get_mut(&key).expect("a closed session is not used");
+        if session.id != 0 || session.bytes <= SMALL_BYTES {
+            return true;
+        }
+        let total = self.granted_bytes - session.granted_bytes + session.bytes;
+        let fits = total <= MEMORY_BYTES + TEMPORARY_BYTES;
+        if fits {
+            (self.granted_bytes, session.granted_bytes) = (total, session.bytes);
+        }
+        fits
     }
 
     /// Ends a session, and returns its unanswered request if it had one.
@@ -325,6 +343,22 @@ mod tests {
         }
 
         assert_eq!(fetches.watchers[&idle].len(), 0);
+    }
+
+    #[test]
+    fn large_fetches_without_a_session_wait_only_while_there_is_memory_for_them() {
+        let mut fetches = Fetches::new(Nonce::new(1));
+        let topic = TopicRef::Name(StrBytes::from_string("x".repeat(30_000)));
+        let may_wait_with_150_mb = |connection| {
+            let key = fetches.open(ConnectionId(connection), false);
+            for index in 0..5000 {
+                let wanted =
+                    Wanted { topic: topic.clone(), index, epoch: None, offset: 0, max_bytes: 1 };
+                fetches.session(key).want(wanted);
+            }
+            fetches.may_wait(key)
+        };
+        assert_eq!([1, 2, 3].map(may_wait_with_150_mb), [true, true, false]);
     }
 
     #[test]

@@ -2,7 +2,7 @@
 
 use hawser_access::{Secret, User};
 use hawser_protocol::kafka::ErrorCode;
-use hawser_protocol::kafka::messages::ListGroupsRequest;
+use hawser_protocol::kafka::messages::{DescribeGroupsRequest, ListGroupsRequest};
 use hawser_protocol::kafka::produce::{self, Refusal};
 use tokio::io::DuplexStream;
 
@@ -74,6 +74,19 @@ async fn empty_batches_take_room_in_the_window_for_the_work_that_they_cause() {
     while rig.metrics.client_requests_delayed.get() == 0 {
         rig.expect_no_request().await;
     }
+    rig.answer(first);
+    rig.request().await;
+}
+
+#[tokio::test]
+async fn a_request_that_waits_is_charged_for_its_size_in_memory_and_not_on_the_wire() {
+    let mut rig = Rig::cramped().await;
+    let names = DescribeGroupsRequest::default().with_groups(vec![Default::default(); 100_000]);
+    let request = frame(&names, 5, 0);
+    rig.send_meanwhile(request.clone());
+    let (first, _) = rig.request().await;
+    rig.send_meanwhile(request);
+    rig.expect_no_request().await;
     rig.answer(first);
     rig.request().await;
 }

@@ -5,6 +5,9 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use crate::clients::shares::Share;
 
+/// No Fetch response is shortened to less, and a connection can always have this much waiting.
+pub const LARGE_BYTES: usize = 64 << 10;
+
 /// The share is given back when this is dropped.
 pub struct Held {
     bytes: usize,
