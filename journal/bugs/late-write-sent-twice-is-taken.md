@@ -12,4 +12,4 @@ So do offsets that are repeated within 50 ms.
 **Cost.** After an abort or a change of leader, a v1 producer's first write takes a reconnection, or 50 ms more than before.
 
 **Tests.** `a_late_write_is_kept_out_although_it_was_sent_twice_on_its_connection` was an expected failure. New: `a_connection_that_is_old_enough_to_have_timed_out_is_closed_and_not_asked_to_repeat`
-and `late_offsets_are_kept_out_although_they_were_sent_twice_on_their_connection`.
+and `late_offsets_are_kept_out_although_they_were_sent_twice_on_their_connection`. Each fails without its rule. The stock clients' transaction tests also passed with every such connection closed, whatever its age.

@@ -13,4 +13,5 @@ An eighth over the budget, leaders refuse new producers retriably, except in par
 **Cost.** An archived producer's next write gets one retriable error. The default of 4 GiB holds 33 million pairs, since 60,000 producers that write to all of a broker's 400 replicas make 24 million.
 Below feature level 3 nothing can be archived, so new producers wait until old ones have expired.
 
-**Tests.** `a_flood_of_producers_stays_within_its_budget_and_none_is_forgotten` replaces the script that was expected to fail.
+**Tests.** `a_flood_of_producers_stays_within_its_budget_and_none_is_forgotten` replaces the script that was expected to fail, and fails if idle producers are not archived. `a_budget_for_producers_that_is_far_too_small_shuts_none_out`.
+The review's script kills a broker that grows by 250 MiB, which is less than the default budget, so it needs a larger `MOST_MIB`. With a budget of 64 MiB, the three brokers stayed between 210 and 350 MiB in all for the whole run.

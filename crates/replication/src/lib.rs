@@ -27,5 +27,5 @@ pub use exchange::Exchange;
 pub use follower::Follower;
 pub use leader::{Leader, Peer, Pending};
 pub use log::{Limits, Log, RetrySearch};
-pub use producer_state::{Producer, ProducerState, Transactions, Verdict};
+pub use producer_state::{PRODUCER_MEMORY_BYTES, Producer, ProducerState, Transactions, Verdict};
 pub use replica::{LocalReplica, Role};

@@ -47,7 +47,7 @@ const DELTAS_PER_FULL: usize = 2;
 const SWEEPS_PER_EXPIRY: u32 = 8;
 
 /// The memory that one producer takes in the table.
-const PRODUCER_MEMORY_BYTES: usize = 128;
+pub const PRODUCER_MEMORY_BYTES: usize = 128;
 /// The usual size of one encoded producer.
 const USUAL_PRODUCER_BYTES: usize = 80;
 /// The size of an encoded producer that has written a single batch.

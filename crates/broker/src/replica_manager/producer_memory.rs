@@ -6,7 +6,7 @@
 //! Over the budget, the largest table's idle producers go to disk, so whoever fills some partitions
 //! with producers costs the others nothing. If producers come faster than that, new ones wait.
 
-use hawser_replication::Log;
+use hawser_replication::{Log, PRODUCER_MEMORY_BYTES};
 
 use crate::replicas::Replicas;
 use crate::view::View;
@@ -14,9 +14,15 @@ use crate::view::View;
 /// A table with fewer producers is not worth a page on disk.
 const LEAST_ARCHIVED_TABLE: usize = 256;
 
+fn least_archived_table(view: &View) -> usize {
+    LEAST_ARCHIVED_TABLE.min(view.config.settings.page_producers)
+}
+
 /// Whether a leader may take a producer that its table does not have.
 pub fn has_room(view: &View, replicas: &Replicas, log: &Log) -> bool {
-    let small = view.config.settings.producer_memory_bytes / replicas.count() / 8;
+    // A table that is too small to be archived would never get room.
+    let small = (view.config.settings.producer_memory_bytes / replicas.count() / 8)
+        .max(least_archived_table(view) * PRODUCER_MEMORY_BYTES);
     !is_far_over_budget(view, replicas) || log.producer_state().memory_bytes() <= small
 }
 
@@ -27,13 +33,12 @@ pub fn is_far_over_budget(view: &View, replicas: &Replicas) -> bool {
 
 /// Halves the largest table if the budget is exceeded. Returns the CPU cost, as a save does.
 pub fn relieve(view: &View, replicas: &mut Replicas) -> usize {
-    let settings = &view.config.settings;
-    if replicas.producer_bytes() <= settings.producer_memory_bytes {
+    if replicas.producer_bytes() <= view.config.settings.producer_memory_bytes {
         return 0;
     }
     let level = view.cluster.feature_level();
     let largest = replicas.all().map(|it| (it.log.archivable_producers(level), it.id)).max();
-    let least = LEAST_ARCHIVED_TABLE.min(settings.page_producers);
+    let least = least_archived_table(view);
     let hosted = largest.filter(|it| it.0 >= least).and_then(|(_, id)| replicas.edit(id));
     hosted.map_or(0, |it| it.replica.log.archive_idle_producers())
 }

@@ -172,6 +172,17 @@ fn a_flood_of_producers_stays_within_its_budget_and_none_is_forgotten() {
     }
 }
 
+#[test]
+fn a_budget_for_producers_that_is_far_too_small_shuts_none_out() {
+    let mut setup = short_memory(3);
+    setup.broker.producer_memory_bytes = 1;
+    let (mut sim, scans, _) = three_replicas_in(setup);
+    for number in 0..300 {
+        let scan = sim.sender(scans).pack(&format!("scan {number}"));
+        assert_eq!(sim.write(&scan), number);
+    }
+}
+
 /// Deletes a broker's files of saved producer state, pages included, that have one of `endings`.
 fn delete_saved_state(sim: &mut Sim, scans: PartitionId, node: NodeId, endings: &[&str]) {
     let bay = sim.disk_holding(scans, node);
