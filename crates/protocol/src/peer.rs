@@ -8,6 +8,7 @@
 //! protocol here detects that itself.
 
 pub mod admin;
+mod ask_id;
 pub mod backfill;
 pub mod control;
 mod frame;

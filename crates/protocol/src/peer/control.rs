@@ -14,6 +14,7 @@ use hawser_model::{
     Timestamp,
 };
 
+pub use super::ask_id::AskId;
 use super::{admin, transaction};
 
 #[derive(Clone, Debug)]
@@ -87,13 +88,6 @@ impl FromController {
             _ => None,
         }
     }
-}
-
-/// Matches an answer to its request: the process that asked, and a number that is unique within it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct AskId {
-    pub boot: Nonce,
-    pub serial: u64,
 }
 
 /// Asks for a new broker epoch. All of the broker's disks are absent until a heartbeat reports them
@@ -385,7 +379,6 @@ hawser_format::schema! {
             2 metadata_log_id: Option<MetadataLogId>,
         } [since 3],
     }
-    fixed AskId { boot: Nonce, serial: u64 }
     struct Registration {
         0 boot: Nonce, 1 replaces: Option<Nonce>, 2 rack: Option<String>, 3 kafka: Address,
         4 peer: Address, 5 witness_report: WitnessReport, 6 clock: ClockReading,

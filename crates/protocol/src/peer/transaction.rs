@@ -8,7 +8,7 @@ use std::sync::Arc;
 use hawser_model::{PartitionId, ProducerId, ProducerIdentity, TransactionSerial};
 use serde::{Deserialize, Serialize};
 
-use super::control::AskId;
+use super::ask_id::AskId;
 use crate::batch::Outcome;
 
 #[derive(Clone, Debug)]
