@@ -131,6 +131,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [KafkaJS was refused for good after one failed send](kafkajs-refused-for-good.md)
 - [A large batch was never delivered in a busy fetch session](large-batch-starves-in-session.md)
 - [A record that its topic allowed got no answer if it was over `clients.max_request_bytes`](large-record-is-never-answered.md)
+- [Listing a coordinator's groups, or deleting a large one, was one step of its broker](listings-and-deletions-in-one-step.md)
 - [Millions of segments stalled a healthy disk at every checkpoint](many-segments-stall-a-disk.md)
 - [A marker that had outlived an unclean election could be lost from the leader alone](marker-lost-from-one-replica.md)
 - [Many wide transactions that timed out together exhausted the brokers](markers-without-a-window.md)

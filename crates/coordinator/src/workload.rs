@@ -11,6 +11,8 @@
 
 use std::time::Duration;
 
+use hawser_protocol::kafka::ErrorCode;
+
 use crate::Entry;
 
 /// A job of up to this much work is not kept waiting by larger ones.
@@ -45,6 +47,12 @@ impl Workload {
             ..=SMALL_JOB => self.uncommitted_bytes < MOST_UNCOMMITTED_BYTES,
             _ => self.admits_large_job(),
         }
+    }
+
+    /// Counts a request that only reads, or refuses it with an error after which clients ask again.
+    pub(crate) fn admit_read(&mut self, work: usize) -> Result<(), ErrorCode> {
+        let is_admitted = work <= SMALL_JOB || self.done < STEP_WORK;
+        is_admitted.then(|| self.spend(work)).ok_or(ErrorCode::CoordinatorLoadInProgress)
     }
 
     pub(crate) fn admits_large_job(&self) -> bool {

@@ -52,6 +52,9 @@ pub fn handle(
         asked.topics = asked.topics.map(without_repeats);
         let read = rights.check(Describe, Resource::Group(&asked.group_id)).and_then(|()| {
             cx.call_coordinator(place, &asked.group_id, Intent::Read, |it: &mut Groups, context| {
+                let topics = asked.topics.as_ref();
+                let count = topics.map(|all| all.iter().map(|it| it.partition_indexes.len()).sum());
+                it.admit_fetch(context, &asked.group_id, count)?;
                 Ok(reader.read(it, context.cluster, &asked))
             })
         });

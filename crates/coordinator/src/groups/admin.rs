@@ -56,9 +56,7 @@ impl Groups {
 
     /// Refuses to describe a group if the workload does not admit that now. Clients ask again.
     pub fn admit_description(&self, workload: &mut Workload, id: &str) -> Result<(), ErrorCode> {
-        let work = self.groups.get(id).map_or(0, Group::work);
-        let is_admitted = workload.admits(work);
-        is_admitted.then(|| workload.spend(work)).ok_or(ErrorCode::CoordinatorLoadInProgress)
+        workload.admit_read(self.groups.get(id).map_or(0, Group::work))
     }
 
     /// `None` unless it is a classic group.

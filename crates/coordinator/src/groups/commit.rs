@@ -61,6 +61,20 @@ impl Groups {
         })
     }
 
+    /// Refuses to tell this many of a group's offsets, or all, if the workload does not admit that now.
+    pub fn admit_fetch(
+        &self,
+        context: &mut Context,
+        group: &str,
+        count: Option<usize>,
+    ) -> Result<(), ErrorCode> {
+        let Some(offsets) = self.groups.get(group).and_then(Group::offsets) else { return Ok(()) };
+        let (bytes, stored) = (offsets.bytes(""), offsets.count().max(1));
+        context
+            .workload
+            .admit_read(count.map_or(bytes, |count| count.min(stored) * (bytes / stored)))
+    }
+
     pub fn position(&self, group: &str, partition: PartitionId, cluster: &Cluster) -> Position<'_> {
         let offsets = self.groups.get(group).and_then(Group::offsets);
         let Some((offsets, key)) = offsets.zip(TopicPartition::of(partition, cluster)) else {

@@ -13,6 +13,7 @@ use hawser_protocol::kafka::{ErrorCode, StrBytes};
 
 use super::Transactions;
 use super::state::{STATUS_NAMES, State};
+use crate::memory_budget::TRANSACTION_PARTITION_BYTES;
 use crate::pattern::{BadPattern, Pattern};
 use crate::wire::{milliseconds, text};
 use crate::{Context, Cursor, Workload};
@@ -77,6 +78,12 @@ impl Transactions {
                 .with_transaction_state(state_name(state).into())
         });
         listed.collect()
+    }
+
+    /// Refuses to describe a transaction if the workload does not admit that now.
+    pub fn admit_description(&self, workload: &mut Workload, id: &str) -> Result<(), ErrorCode> {
+        let partitions = self.ids.get(id).map_or(0, |it| it.state().partition_count());
+        workload.admit_read(partitions * TRANSACTION_PARTITION_BYTES)
     }
 
     pub fn describe(

@@ -190,6 +190,18 @@ fn a_huge_group_is_gone_at_once_and_erased_in_slices() {
 }
 
 #[test]
+fn one_step_tells_all_the_offsets_of_a_large_group_only_so_often_and_a_few_of_them_always() {
+    let mut stage = Stage::<Groups>::new();
+    let scans = stage.topic("scans", 10_000);
+    (0..10_000).for_each(|index| commit(&mut stage, GROUP, at(scans, index)).unwrap());
+
+    stage.act(|groups, context| {
+        let told = (0..100).filter(|_| groups.admit_fetch(context, GROUP, None).is_ok()).count();
+        assert_eq!((told, groups.admit_fetch(context, GROUP, Some(100))), (6, Ok(())));
+    });
+}
+
+#[test]
 fn many_groups_are_listed_in_slices_and_each_once() {
     let mut stage = Stage::<Groups>::new();
     let scans = at(stage.topic("scans", 1), 0);

@@ -8,8 +8,8 @@ use hawser_protocol::kafka::messages::offset_fetch_request::{
 };
 use hawser_protocol::kafka::messages::{
     ApiVersionsRequest, ConsumerGroupHeartbeatRequest, DeleteGroupsRequest, FindCoordinatorRequest,
-    HeartbeatRequest, JoinGroupRequest, MetadataRequest, OffsetCommitRequest, OffsetFetchRequest,
-    SyncGroupRequest,
+    HeartbeatRequest, JoinGroupRequest, ListGroupsRequest, MetadataRequest, OffsetCommitRequest,
+    OffsetFetchRequest, SyncGroupRequest,
 };
 use hawser_protocol::peer::admin;
 use hawser_sim::agenda::micros;
@@ -418,4 +418,18 @@ fn only_librdkafka_is_told_of_a_dead_broker_under_a_live_ones_address_and_only_f
     assert_eq!(addresses(&mut sim, "apache-kafka-java"), (2, 1));
     sim.run_for(seconds(15 * 60));
     assert_eq!(addresses(&mut sim, "librdkafka"), (2, 1));
+}
+
+#[test]
+fn a_listing_that_takes_several_steps_has_every_group_once() {
+    let (mut sim, scans, _, coordinator) = billing();
+    for group in 0..300 {
+        let commit =
+            requests::offset_commit(&format!("{group:032000}").into(), &sim.target(scans), 1);
+        sim.request(coordinator, &commit, 9).unwrap();
+    }
+
+    let groups = sim.request(coordinator, &ListGroupsRequest::default(), 4).unwrap().groups;
+
+    assert!(groups.len() == 300 && groups.is_sorted_by(|a, b| a.group_id < b.group_id));
 }

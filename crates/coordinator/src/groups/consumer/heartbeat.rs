@@ -21,7 +21,7 @@ use crate::Name;
 use crate::groups::Client;
 use crate::groups::memory_size::{RECORDS_PER_MEMBER, empty_member_bytes};
 use crate::groups::scope::Scope;
-use crate::memory_budget::{ASSIGNED_PARTITION_BYTES, of_item};
+use crate::memory_budget::of_item;
 use crate::pattern::BadPattern;
 use crate::wire::{by_topic, milliseconds, name, text};
 
@@ -216,11 +216,8 @@ impl Consumer {
         // A static member that comes back under a new id is written whole, too.
         let former = || self.member_with_instance(beat.request.instance_id.as_ref()?);
         let written = member.or_else(|| Some(&self.members[&former()?].profile));
-        let partitions =
-            written.map_or(0, |it| it.target.len() + it.assigned.len() + it.revoking.len());
         let keys = RECORDS_PER_MEMBER * (group_id.len() + beat.member_id().len());
-        let work =
-            keys + written.map_or(0, Profile::bytes) + partitions * ASSIGNED_PARTITION_BYTES / 8;
+        let work = keys + written.map_or(0, |it| it.bytes() + it.partition_work());
         (growth, growth + work)
     }
 
@@ -316,6 +313,7 @@ impl Consumer {
     fn update(&mut self, scope: &mut Scope, id: &Name, beat: &Heartbeat, is_new: bool) -> bool {
         let member = self.members.get_mut(id).expect("it was just identified");
         member.renew(scope);
+        scope.workload.spend(member.profile.partition_work());
         let new_details = beat.update_details(&mut member.profile);
         let new_preferences = beat.update_preferences(&mut member.profile) || is_new;
         if new_preferences {

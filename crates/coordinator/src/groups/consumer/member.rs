@@ -118,6 +118,12 @@ impl Profile {
             + self.subscription.topics.bytes()
     }
 
+    /// The work of reconciling, telling or writing the member's partitions.
+    pub fn partition_work(&self) -> usize {
+        const WORK_EACH: usize = 8;
+        WORK_EACH * (self.target.len() + self.assigned.len() + self.revoking.len())
+    }
+
     pub fn new(instance: Option<Name>, client: Client) -> Self {
         Self {
             instance,
