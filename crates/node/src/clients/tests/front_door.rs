@@ -32,6 +32,13 @@ impl Rig {
         theirs
     }
 
+    /// A user whose name is not hashed to the share of "mallory".
+    fn honest_user(&self) -> &'static str {
+        let share = |name: &str| self.clients.shares.of(name);
+        let mut names = ["truck", "billing", "depot"].into_iter();
+        names.find(|name| !Arc::ptr_eq(&share(name), &share("mallory"))).unwrap()
+    }
+
     async fn write(&mut self) -> (RequestId, produce::Request) {
         let (id, request) = self.request().await;
         let RequestBody::Produce(write) = request.body else { panic!("{request:?}") };
@@ -109,7 +116,7 @@ async fn small_answers_that_wait_are_counted_and_stop_their_connection_from_bein
 async fn a_user_who_reads_nothing_leaves_room_for_the_large_answers_of_others() {
     let mut rig = Rig::secure(|limits| limits.response_memory_bytes = 4 * MIB as u32).await;
     let mut connections = Vec::new();
-    for name in ["mallory"; 20].into_iter().chain(["billing"]) {
+    for name in ["mallory"; 20].into_iter().chain([rig.honest_user()]) {
         let mut connection = rig.logged_in(name);
         connection.write_all(&pings(1)).await.unwrap();
         let (id, _) = rig.request().await;
@@ -146,7 +153,7 @@ async fn one_users_stalled_requests_do_not_hold_up_those_of_another() {
         });
     }
     rig.expect_no_request().await;
-    let mut truck = rig.logged_in("truck");
+    let mut truck = rig.logged_in(rig.honest_user());
     truck.write_all(&big).await.unwrap();
     rig.write().await;
     let evicted = rig.metrics.client_connections_evicted.get();
