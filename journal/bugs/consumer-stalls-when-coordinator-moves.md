@@ -12,5 +12,5 @@ enough: librdkafka repeats the request at the same broker.
 
 **Cost.** Such an answer lists the partitions, where Kafka's lists none.
 
-**Tests.** `a_broker_that_is_not_the_coordinator_tells_librdkafka_to_ask_for_the_offsets_again` checks the answer; it was not run without the fix. The review's script, which failed before, passes.
+**Tests.** `a_broker_that_is_not_the_coordinator_tells_librdkafka_to_ask_for_the_offsets_again` was seen to fail with the fix switched off. The review's script, which failed before, passes.
 Torture's worker no longer subscribes again, and reports these errors as complaints.

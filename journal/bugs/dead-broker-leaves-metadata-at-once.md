@@ -12,5 +12,5 @@ also when that comes before a login. Other clients are told what they were told 
 **Cost.** During those minutes librdkafka's admin client counts the broker as present, and may list the answering broker's groups twice. An application that sets a `client.software.name`
 which neither contains `rdkafka` nor begins with `confluent-kafka` is not protected.
 
-**Tests.** `only_librdkafka_is_told_of_a_dead_broker_under_a_live_ones_address_and_only_for_a_while` checks the answer; it was not run without the fix. The review's two scripts, which failed before, pass.
+**Tests.** `only_librdkafka_is_told_of_a_dead_broker_under_a_live_ones_address_and_only_for_a_while` was seen to fail with the fix switched off. The review's two scripts, which failed before, pass.
 Torture's worker no longer replaces a consumer or abandons a call.

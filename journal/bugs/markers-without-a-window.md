@@ -13,4 +13,4 @@ With 50,000, the brokers survived, but other writes waited behind the markers fo
 **Cost.** A transaction of over 2,048 partitions takes a round trip for each such part. While thousands of markers wait for an offline partition, the other transactions of their coordinator may wait 200 ms or more for theirs.
 
 **Tests.** `transactions_that_time_out_together_send_a_window_of_markers_and_let_a_narrow_one_pass`. Seen to fail with the fix switched off. The review's scripts for this bug, which failed before, pass.
-The leader's limit has `a_leader_lets_only_so_many_markers_wait_and_keeps_room_for_narrow_transactions`, which was not run without it.
+The leader's limit has `a_leader_lets_only_so_many_markers_wait_and_keeps_room_for_narrow_transactions`, which was seen to fail without it.
