@@ -12,8 +12,8 @@ use crate::coverage::Coverage;
 use crate::dice::Dice;
 use crate::faults::Storm;
 use crate::plan::{Plan, Workload};
-use crate::ruin;
 use crate::world::{Keys, Sim, audit};
+use crate::{overdue, ruin};
 
 /// How long each stage of recovery may take once faults have stopped, beyond what it would take to
 /// copy all that was written, one batch at a time.
@@ -60,6 +60,7 @@ pub fn run(seed: u64) -> Outcome {
         sim.checks.transactions_are_over()
     });
     see_records_expire(&mut sim, &mut storm);
+    overdue::see_everything_else_expire(&mut sim, &mut storm, plan.workload.committers);
     let mut outcome =
         Outcome { trace: sim.trace(), simulated: sim.now(), coverage: sim.checks.coverage };
     if seed.is_multiple_of(RUIN_ONE_IN) {

@@ -21,6 +21,7 @@ use super::operator::MINIMUMS;
 use super::topic_plan::{TIMEOUT_MS, TOPIC_SETTINGS, TopicPlan, draw_topic_setting, name};
 use super::{Client, Port};
 use crate::agenda::{millis, seconds};
+use crate::overdue::EAGER;
 use crate::world::{CallId, Reply, Sim};
 
 const TOPIC_RESOURCE: i8 = 2;
@@ -95,8 +96,10 @@ impl Admin {
             };
             for (name, value) in overrides.iter().filter(|(name, _)| is_read_by_checks(name)) {
                 let is_operators = name == "min.insync.replicas" && MINIMUMS.contains(&&**value);
-                let was_asked =
-                    is_operators || asked.clone().any(|it| it.0 == name && it.1 == *value);
+                let is_final = sim.clients.finishing && EAGER.contains(&(name, value));
+                let was_asked = is_operators
+                    || is_final
+                    || asked.clone().any(|it| it.0 == name && it.1 == *value);
                 assert!(was_asked, "nobody asked for {name}={value} on {}", plan.name);
             }
             let lost = plan.settings.iter().find(|(name, _)| !overrides.contains_key(*name));

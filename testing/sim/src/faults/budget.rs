@@ -15,8 +15,8 @@
 //!   still listed, and older disks that have yet to be opened, are on at most two brokers.
 //! - Any number of controllers may be wiped or restored together, once the brokers' disks have all
 //!   that was decided. The storm then waits for them to recover.
-//! - Amid other faults, of three or more controllers one and the same may lose its disk, as often
-//!   as chance has it, while most brokers have the latest metadata on disk to bear witness to it.
+//! - Amid other faults, of three or more controllers any may lose its disk once the last that did
+//!   has recovered, while most brokers have the latest metadata on disk to bear witness to it.
 //!   One of three goes for good only once the others have joined: an empty one waits for both.
 //!   One of five goes only once the cluster has been founded, which takes them all.
 //!
@@ -30,7 +30,7 @@ use hawser_model::metadata::{Broker, DiskState, Partition, Replica, ReplicaState
 use hawser_model::{DiskId, NodeId, PartitionId, ReplicaId};
 
 use crate::checks::Checks;
-use crate::setup::Setup;
+use crate::world::Sim;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Harm {
@@ -43,7 +43,7 @@ pub enum Harm {
 pub struct Budget {
     wipes_overlap: bool,
     debts: Vec<Debt>,
-    /// The controller that has lost its disk.
+    /// The controller that lost its disk last.
     scapegoat: Option<NodeId>,
 }
 
@@ -116,7 +116,9 @@ impl Budget {
         affordable
     }
 
-    pub fn spend_controller(&mut self, checks: &Checks, node: NodeId, setup: &Setup) -> bool {
+    pub fn spend_controller(&mut self, sim: &Sim, node: NodeId) -> bool {
+        let Sim { checks, setup, .. } = sim;
+        self.scapegoat.take_if(|last| sim.has_recovered(*last));
         let witnesses = setup.brokers().filter(|broker| checks.is_witness(*broker)).count();
         setup.controllers >= 3
             && 2 * witnesses > setup.brokers().count()

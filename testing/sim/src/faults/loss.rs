@@ -46,7 +46,7 @@ impl Losses {
         let affordable = match bay {
             _ if self.dead == Some(bay) => false,
             Bay::Store(_) if harm == Harm::Failure => true,
-            Bay::Store(node) => self.budget.spend_controller(&sim.checks, node, &sim.setup),
+            Bay::Store(node) => self.budget.spend_controller(sim, node),
             Bay::Data(..) => disk.is_some_and(|disk| self.budget.spend(&sim.checks, disk, harm)),
         };
         sim.coverage().count_if(!affordable, "fault: withheld, as beyond the budget");

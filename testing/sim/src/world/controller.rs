@@ -18,6 +18,15 @@ impl Sim {
         joined == 0 || (self.setup.controllers == 3 && joined < 2)
     }
 
+    /// Whether the controller runs, and has on its disk all that it may have promised before.
+    pub fn has_recovered(&self, node: NodeId) -> bool {
+        let role = self.nodes[&node].process.as_ref().and_then(|it| it.controller.as_ref());
+        role.is_some_and(|role| {
+            let is_current = role.machine.cluster().position >= self.cluster().position;
+            role.machine.has_caught_up() && is_current && !role.writing
+        })
+    }
+
     pub fn runs_a_controller(&self, node: NodeId) -> bool {
         self.nodes[&node].process.as_ref().is_some_and(|process| process.controller.is_some())
     }

@@ -33,7 +33,7 @@ pub struct Port<'a> {
 pub struct Clients {
     /// A client is taken out for its turn.
     all: Vec<Option<Box<dyn Client>>>,
-    finishing: bool,
+    pub finishing: bool,
     pub(crate) keys: Keys,
 }
 

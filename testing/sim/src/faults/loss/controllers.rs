@@ -37,11 +37,17 @@ impl Losses {
             return sim.coverage().count("fault: withheld, as beyond the budget");
         }
         sim.coverage().count("fault: controllers set back");
-        let (term, share) = (sim.cluster().position.term, sim.dice.one_of([0.5, 1.0]));
+        // As when a whole site comes back from its backups, and no disk is mounted in time.
+        let is_whole_site = sim.dice.chance(0.4);
+        let some = |sim: &mut Sim, shares: &[f64]| match is_whole_site {
+            true => 1.0,
+            false => *sim.dice.pick(shares).expect("there is a share"),
+        };
+        let (term, share) = (sim.cluster().position.term, some(sim, &[0.5, 1.0]));
         let last_structural = sim.cluster().witness().map(|it| it.last_structural);
         let backups =
             self.controller_backups.take().filter(|it| Some(it.position) < last_structural);
-        let wiped_share = sim.dice.one_of([0.0, 0.5, 1.0]);
+        let wiped_share = 1.0 - some(sim, &[0.0, 0.5, 1.0]);
         for node in sim.setup.controllers() {
             let down = sim.dice.time(millis(30)..seconds(2));
             take_down(sim, node, down);
@@ -54,10 +60,11 @@ impl Losses {
             }
         }
         sim.checks.expect_lost_decisions();
-        let share = sim.dice.one_of([0.0, 0.5, 1.0, 1.0]);
+        let share = some(sim, &[0.0, 0.5, 1.0, 1.0]);
         for node in sim.setup.brokers() {
             if sim.dice.chance(share) {
-                self.restart_with_late_disks(sim, node, lasts);
+                let late_share = some(sim, &[0.0, 0.5, 1.0]);
+                self.restart_with_late_disks(sim, node, lasts, late_share);
             }
         }
         let began = sim.now();
@@ -79,10 +86,15 @@ impl Losses {
             && sim.setup.brokers().any(|node| sim.checks.is_witness(node))
     }
 
-    fn restart_with_late_disks(&mut self, sim: &mut Sim, node: NodeId, lasts: Duration) {
+    fn restart_with_late_disks(
+        &mut self,
+        sim: &mut Sim,
+        node: NodeId,
+        lasts: Duration,
+        share: f64,
+    ) {
         let down = sim.dice.time(millis(30)..lasts.max(seconds(1)));
         take_down(sim, node, down);
-        let share = sim.dice.one_of([0.0, 0.5, 1.0]);
         for bay in sim.bays(node).filter(|bay| matches!(bay, Bay::Data(..))) {
             if !sim.dice.chance(share) {
                 continue;
