@@ -116,6 +116,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A client that feigned a saturated link kept new producers out](feigned-jam.md)
 - [After a move of a compacted partition, consumers read nothing from it](fetch-stuck-in-removed-offsets.md)
 - [After a salvage a leader ignored one broker for good](follower-with-a-lower-epoch-is-ignored.md)
+- [After a salvage a leader ignored a broker that had been given its old epoch again](follower-with-the-same-epoch-is-ignored.md)
 - [A full file system stopped a controller whose metadata grew, or that could not overwrite in place](full-copy-on-write-controller.md)
 - [A full disk put retention off by an hour](full-disk-delays-retention.md)
 - [Deleting a topic did not free a disk that had no space left at all](full-disk-has-no-room-to-sort.md)
@@ -179,6 +180,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 - [A bad sector still costs the rest of a journal that the previous release wrote last](journal-without-an-outline-is-not-mended.md)
 - [Retention frees nothing of a partition that has no leader](offline-partition-keeps-expired-records.md)
+- [After a salvage under clocks that are behind, offsets, producers and transactional ids expire late](salvage-under-slow-clocks-delays-expiry.md)
 - [A corrupt batch that the last replica did not know to be committed ends its log](corrupt-uncommitted-batch-ends-the-log.md)
 - [Equal records are acknowledged and dropped if a client of Produce version 7 restarts its sequence after one batch](equal-first-batch-dropped-in-old-versions.md)
 - [Under restored controllers, replicas that had been released lead, and use offsets again](records-committed-on-two-branches.md)

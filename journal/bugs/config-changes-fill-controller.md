@@ -10,4 +10,4 @@ Fixed. A crash. The review's controller 6.
 
 **Cost.** A broker that has missed more than that is sent the whole metadata.
 
-**Tests.** `few_large_changes_are_not_all_kept_in_memory` is new. The review's script, which was an expected failure, holds.
+**Tests.** `few_large_changes_are_not_all_kept_in_memory` fails without the fix. The review's script, which was an expected failure, holds.

@@ -14,4 +14,4 @@ No message has changed, so this holds at feature level 2 too. The wait stays, fo
 **Cost.** With four or more controllers, or while the voters change, each commit and each election takes one more round trip, without an fsync.
 
 **Tests.** `of_five_a_paused_leader_does_not_count_an_acknowledgement_that_was_forgotten` was an expected failure, and passes unchanged.
-`of_five_a_vote_counts_only_if_its_voter_repeats_it_once_there_is_a_majority` is new.
+`of_five_a_vote_counts_only_if_its_voter_repeats_it_once_there_is_a_majority` fails without the fix.

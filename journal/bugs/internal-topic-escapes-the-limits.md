@@ -10,4 +10,4 @@ Fixed. A stall. The review's coordinators 10.
 
 **Cost.** None.
 
-**Tests.** `a_client_cannot_create_an_internal_topic_that_fills_the_cluster` is new. The review's script, which was an expected failure, holds.
+**Tests.** `a_client_cannot_create_an_internal_topic_that_fills_the_cluster` fails without the fix. The review's script, which was an expected failure, holds.

@@ -8,4 +8,4 @@ Fixed. A wrong answer. Found by reading [the fix for repeated requests](repeated
 
 **Cost.** One reply fewer of 256 survives such a snapshot.
 
-**Tests.** `a_snapshot_of_level_2_remembers_every_request_that_was_served` is new.
+**Tests.** `a_snapshot_of_level_2_remembers_every_request_that_was_served` fails without the fix.

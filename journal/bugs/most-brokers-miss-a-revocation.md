@@ -11,4 +11,4 @@ a broker that knows better. Until then the client gets a timeout, which says tha
 **Cost.** Such a change waits for one more heartbeat, which brokers send at once. A minority that is cut off still takes about 10 s to notice. To wait for that too would make
 every change time out just after any broker has gone silent.
 
-**Tests.** `a_password_is_not_said_to_be_changed_while_most_brokers_are_cut_off_and_take_the_old_one` is new.
+**Tests.** `a_password_is_not_said_to_be_changed_while_most_brokers_are_cut_off_and_take_the_old_one` fails without the fix.

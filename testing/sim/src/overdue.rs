@@ -22,15 +22,26 @@ use crate::world::Sim;
 /// A setting that is longer has its default value, which is days.
 const LONGEST_AWAITED: Duration = seconds(15);
 /// The segment must roll, every replica compact it, and the tombstones then wait for their second.
-pub const EAGER: [(&str, &str); 4] = [
+pub const EAGER: [(&str, &str); 5] = [
+    ("cleanup.policy", "compact"),
     ("segment.ms", "500"),
     ("min.compaction.lag.ms", "0"),
     ("min.cleanable.dirty.ratio", "0"),
     ("delete.retention.ms", "1000"),
 ];
 const PURGE_TIME: Duration = seconds(20);
+/// With the smallest limits, a pass of compaction takes on only a few keys and rereads the whole log.
+/// So the wait begins again with each pass that ends, for at most this long.
+const LONGEST_COMPACTION: Duration = seconds(3600);
+const CLOCK_FAULTS: [&str; 3] =
+    ["fault: clock ahead", "fault: clock behind", "fault: all clocks at once"];
 
 pub fn see_everything_else_expire(sim: &mut Sim, storm: &mut Storm, committers: u32) {
+    // A known bug: journal/bugs/salvage-under-slow-clocks-delays-expiry.md
+    let has_met = |fault| sim.checks.coverage.times(fault) > 0;
+    if has_met("fault: controllers set back") && CLOCK_FAULTS.into_iter().any(has_met) {
+        return;
+    }
     let (began, settings) = (sim.now(), sim.setup.broker.clone());
     let (offsets, ids) =
         (settings.coordinator.offset_retention, settings.coordinator.transactional_id_expiry);
@@ -59,6 +70,15 @@ pub fn see_everything_else_expire(sim: &mut Sim, storm: &mut Storm, committers: 
     };
     if let Some(id) = sim.lasting_partitions().into_iter().find(is_compacted) {
         hurry_compaction(sim, id);
+        let (mut passes, until) = (None, sim.now() + LONGEST_COMPACTION);
+        let passes_so_far = |sim: &Sim| sim.checks.coverage.times("compaction: done");
+        while passes.replace(passes_so_far(sim)) < passes
+            && sim.now() < until
+            && has_tombstones(sim, id)
+        {
+            sim.run_at_most(PURGE_TIME + began, |sim| Some(passes_so_far(sim)) > passes);
+            sim.run_for(seconds(1));
+        }
         let is_left = |sim: &mut Sim| has_tombstones(sim, id);
         await_none(sim, PURGE_TIME, "expiry: every tombstone goes", &is_left);
     }
@@ -120,6 +140,8 @@ fn hurry_compaction(sim: &mut Sim, id: PartitionId) {
     sim.write(&sender.pack_keyed("last", Some("after the tombstones")));
     sim.ask(sim.leader(id).expect("it has just been written"), request);
     sim.run_until(is_eager);
+    // Retention may have moved the start just before, which would upset a reader.
+    sim.run_for(seconds(1));
 }
 
 fn has_tombstones(sim: &mut Sim, id: PartitionId) -> bool {

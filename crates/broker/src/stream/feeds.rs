@@ -119,6 +119,11 @@ impl Feeds {
         let known = stream.exchange.session();
         if known > envelope.session && !was_undone(&env.view.cluster, from, known, envelope.session)
         {
+            // Restored controllers may have given a new process the epoch of the last. It then starts
+            // over until its session is the later one. The sender of a late pull ignores this.
+            if known.follower == envelope.session.follower {
+                env.out.send(from, Message::Feed(Feed::Reset(envelope.session)));
+            }
             return false;
         }
         if known != envelope.session {

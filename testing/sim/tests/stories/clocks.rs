@@ -470,3 +470,27 @@ fn a_record_without_a_timestamp_expires_on_time_although_all_clocks_are_behind()
 
     expires_after(&mut sim, scans, seconds(9), seconds(4));
 }
+
+// A known bug: journal/bugs/salvage-under-slow-clocks-delays-expiry.md
+#[test]
+#[should_panic(expected = "the offset is overdue")]
+fn an_offset_expires_although_the_clocks_were_behind_when_the_metadata_was_salvaged() {
+    let mut setup = crate::groups::setup();
+    setup.broker.coordinator.offset_retention = seconds(20);
+    let (mut sim, scans, _) = three_replicas_in(setup);
+    let offsets = coordinate(&mut sim, Topic::GROUPS);
+    let coordinator = sim.leader(offsets).unwrap();
+    commit_offset(&mut sim, coordinator, scans, 17).unwrap();
+
+    skew_all(&mut sim, -DAY_MS);
+    for node in controllers(&sim) {
+        sim.kill(node, Crash);
+        sim.wipe(Bay::Store(node));
+    }
+    sim.checks.expect_lost_decisions();
+    start_all(&mut sim);
+    sim.run_for(seconds(100));
+
+    let coordinator = sim.leader(offsets).unwrap();
+    assert_eq!(fetch_offset(&mut sim, coordinator, scans).unwrap(), -1, "the offset is overdue");
+}

@@ -1,6 +1,8 @@
 //! Controllers whose metadata goes back while the brokers are down, or before they can object. The
 //! brokers' disks are all that remembers.
 
+use std::cmp::Ordering;
+
 use hawser_model::TopicId;
 use hawser_protocol::peer::admin::{Reply, Request};
 use hawser_protocol::peer::control::FromController;
@@ -133,12 +135,30 @@ fn restored_controllers_that_elect_a_leader_before_a_running_broker_speaks_still
 
 #[test]
 fn a_broker_that_restored_controllers_gave_a_lower_epoch_follows_its_leader_again() {
+    assert_eq!(follow_again_after_lost_restarts(2), Ordering::Less);
+}
+
+#[test]
+fn so_does_one_that_they_gave_the_very_epoch_that_it_had() {
+    assert_eq!(follow_again_after_lost_restarts(1), Ordering::Equal);
+}
+
+/// Returns how the follower's new broker epoch compares with the one that was lost.
+fn follow_again_after_lost_restarts(restarts: u32) -> Ordering {
     let (mut sim, scans, mut truck) = three_replicas();
     let backups = back_up_controllers(&mut sim);
-    for _ in 0..2 {
+    for _ in 0..restarts {
         sim.kill(C, Crash);
         sim.start(C);
         sim.run_until_settled();
+    }
+    // Each lost pull ends a session, so the leader's has a higher number than a new process's.
+    for round in 0..3 {
+        let loss = sim.lose(|packet| packet.from == C && is_pull(packet));
+        let sent = sim.send(A, &truck.pack(&format!("before-{round}")));
+        sim.run_for(millis(100));
+        sim.clear(loss);
+        sim.receipt(&sent).unwrap();
     }
     let epoch_of_c = |sim: &Sim| sim.cluster().broker(C).unwrap().broker_epoch;
     let lost_epoch = epoch_of_c(&sim);
@@ -156,9 +176,9 @@ fn a_broker_that_restored_controllers_gave_a_lower_epoch_follows_its_leader_agai
     assert!(carries_on(&mut sim));
 
     sim.run_until_settled();
-    assert!(epoch_of_c(&sim) < lost_epoch);
     sim.write(&truck.pack("after"));
     assert_eq!(sim.state(scans, C), Some(InSync));
+    epoch_of_c(&sim).cmp(&lost_epoch)
 }
 
 /// [`D`] was down when the controllers were backed up, and still is when `billing` is created.
