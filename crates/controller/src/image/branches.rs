@@ -155,8 +155,21 @@ impl Branches {
     /// Whether enough of a partition's holders have followed `other` to commit records there.
     fn may_have_committed(&self, other: &Cluster, partition: &Partition) -> bool {
         let holders = partition.replicas.iter().filter(|it| it.state.is_holder());
-        count_brokers(holders.filter(|it| self.has_followed(it.node, other)))
-            >= usize::from(partition.min_isr)
+        let has_served =
+            |node| self.has_followed(node, other) && !self.was_refused_whole(node, other);
+        count_brokers(holders.filter(|it| has_served(it.node))) >= usize::from(partition.min_isr)
+    }
+
+    /// Whether every disk of a broker has seen a change that `other` lacks, and so was never attached
+    /// there. Only the broker's memory has then followed `other`.
+    fn was_refused_whole(&self, broker: NodeId, other: &Cluster) -> bool {
+        let Some(said) = self.testimonies.get(&broker) else { return false };
+        let refused =
+            said.seen.iter().filter(|it| !other.descends_from(it.last_structural)).count();
+        let disks = other.broker(broker).into_iter().flat_map(|it| it.disks.values());
+        let mut disks = disks.filter(|disk| disk.state != DiskState::Replaced);
+        refused >= disks.clone().count().max(said.seen.len().saturating_sub(1)).max(1)
+            && disks.all(|disk| !disk.state.is_in_use())
     }
 
     /// Whether a broker has acted on a part of `other` that the chosen version lacks.
@@ -239,6 +252,22 @@ mod tests {
         assert!(u64::from(scans.epoch.get()) >= 9 + LEAST_LEAP);
         assert!(image.cluster.topic_named("billing").is_some());
         assert_eq!(seen.map(|it| image.accounts_for(it)), [true, true]);
+    }
+
+    #[test]
+    fn a_branch_that_refused_its_holders_disks_has_left_no_replica_behind() {
+        use ReplicaState::{Behind, Doubtful, Eligible};
+        let own = branch(50, scans(9, [Eligible, Eligible, Behind]));
+        let theirs = branch(1, topic(2, "billing"));
+        let [memory, disk] = [&own, &theirs].map(|it| it.cluster.witness().unwrap());
+        let said = Testimony { boot: Nonce::default(), seen: vec![disk, memory], offered: None };
+        let testimonies = (1..=3).map(|id| (NodeId::new(id), said.clone())).collect();
+
+        let image = Branches::choose(own, vec![theirs.cluster], testimonies)
+            .salvaged(&[memory, disk], 1000);
+
+        let replicas = &image.cluster.partition(SCANS).unwrap().replicas;
+        assert!(replicas.iter().all(|it| it.state == Doubtful));
     }
 
     #[test]

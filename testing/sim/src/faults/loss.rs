@@ -46,6 +46,7 @@ impl Losses {
         let affordable = match bay {
             _ if self.dead == Some(bay) => false,
             Bay::Store(_) if harm == Harm::Failure => true,
+            Bay::Store(_) if matches!(self.dead, Some(Bay::Store(_))) => false,
             Bay::Store(node) => self.budget.spend_controller(sim, node),
             Bay::Data(..) => disk.is_some_and(|disk| self.budget.spend(&sim.checks, disk, harm)),
         };

@@ -1,0 +1,13 @@
+# A salvage left a partition offline, with intact replicas and no holder
+
+Fixed. A stop. Found by the simulator, once it restored a whole site often enough.
+
+**How it showed.** All the controllers were restored to before a partition had moved, and every broker registered with them before its disks had opened. After the salvage all three replicas were behind.
+
+**Cause.** Brokers that had followed the restored controllers were taken to have committed records there, without the replicas that those did not list. But their disks had been refused all along.
+
+**Fix.** A broker does not count for that if every one of its disks has seen a change that the restored controllers lack.
+
+**Cost.** None.
+
+**Tests.** `a_branch_that_refused_its_holders_disks_has_left_no_replica_behind` is new, and has not been run without the fix.
