@@ -45,6 +45,17 @@ Writes wait in a queue behind the one that asked, and at first they all shared i
 was slow, and the next transaction's first write joined the queue and was refused with it. A refusal now
 holds only for the write that asked.
 
+## Markers that a partition has lost
+
+A leader that [skips offsets](who-may-lead.md) may lack a marker that it had acknowledged. The coordinator therefore remembers each partition's last marker, and names it
+with the answer that admits a write and with the next marker (`coordinator/src/transactions/marker_history.rs`). A partition that lacks it appends it first. Since that is done before
+a transaction's first write, a marker that is missing later on can only be that of an earlier transaction.
+
+If the coordinator's own log has skipped, it cannot know what it has forgotten. The next transaction's number leaps by 65,536, and follows an abort marker with the number before.
+
+Only reasoned about: aborting all that is open at a skip, which hides committed records although mostly nothing was lost; and putting the number in each batch's header,
+which is exact, but changes the one layout that every write uses.
+
 ## A client's own late requests
 
 They carry no number, and we first wrote here that no broker can tell them from the next transaction's. [Their connection tells.](late-requests.md)

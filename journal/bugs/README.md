@@ -6,6 +6,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 ## Fixed: lost data
 
 - [One bad sector in the journal lost all that followed it](bad-sector-loses-the-rest-of-the-journal.md)
+- [Calling off a move discarded the only replica that knew of a commit](called-off-move-discards-a-witness.md)
 - [Clocks that were wrong together deleted fresh records](clocks-wrong-together.md)
 - [`hawser topic delete` deleted another topic, in another cluster](command-acts-on-another-cluster.md)
 - [A journal that was cut off inside a group commit did not serve that commit's intact batches](cut-journal-loses-part-of-a-group-commit.md)
@@ -30,11 +31,13 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Requests on one connection took effect out of order](pipelined-requests-change-places.md)
 - [Batches stayed missing although their sector could be read again](readable-again-sector-stays-a-gap.md)
 - [A record's value could pass for storage's own frames](record-passes-for-frames.md)
+- [Under restored controllers, replicas that had been released led, and used offsets again](records-committed-on-two-branches.md)
 - [After damage to the journal, recovery removed the segments that the lost part had named](recovery-removed-unnamed-segments.md)
 - [A replica was cut back to a holder whose disk was older still](replica-cut-back-to-an-older-holder.md)
 - [Brokers deleted acknowledged topics when the controllers' metadata had gone back](restored-controllers-delete-topics.md)
 - [Retiring a node's first disk took the controller's store with it](retired-disk-took-the-metadata.md)
 - [The retry of a batch that an unclean election had given up was refused](retry-of-given-up-batch-refused.md)
+- [A returning replica was cut if it had not noted that its further records were committed](returning-replica-cut-unseen.md)
 - [What a broker wrote on waking from a suspension expired early, if it died before a controller answered it](suspended-broker-dies-unheard.md)
 - [What a broker wrote on waking from a suspension expired early](suspended-broker-stamps-early.md)
 - [One flipped bit in each checkpoint lost a whole disk](two-flipped-bits-lost-a-disk.md)
@@ -57,6 +60,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [`hawser cluster down` in a copy of a folder stopped the original](cluster-down-in-a-copy.md)
 - [A topic config read back changed](config-reads-back-changed.md)
 - [`flush.ms=banana` was accepted](config-without-effect-takes-any-text.md)
+- [Damage to the last writes before a power loss let an only replica use their offsets again](damage-after-a-power-loss-reuses-an-offset.md)
 - [A damaged or blanked end of the journal passed for a torn write](damaged-end-passes-for-a-torn-write.md)
 - [A deleted offset came back after a change of coordinator](deleted-offset-returns-after-failover.md)
 - [After a producer's expiry its retry was stored twice, and its fenced epoch wrote](expired-producer-forgotten.md)
@@ -80,6 +84,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A retry got a final error after its topic's settings had changed](retry-refused-after-settings-change.md)
 - [Brokers passed on the answers of a second cluster](second-cluster-answers.md)
 - [A crash just after an unclean election left transactions open for good](second-skip-leaves-transactions-open.md)
+- [After a skip that lost records, a transaction could take the next one's outcome](skipped-marker-joins-two-transactions.md)
 - [An unclean election counted skipped offsets as records](skipped-offsets-counted-as-records.md)
 - [A partition forgot transactional producers, once 147,456 had expired there](unarchived-producers-are-forgotten.md)
 - [`hawser group list` showed a lag of 0 that it did not know](unknown-lag-shown-as-zero.md)
@@ -157,6 +162,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A salvage left a partition offline, with intact replicas and no holder](salvage-leaves-no-holder.md)
 - [No salvage began if the highest id in the list was not a member](salvage-waits-for-a-non-member.md)
 - [The scrub missed a journal file that was lost together with its index](scrub-missed-a-lost-journal-file.md)
+- [Each skip of offsets made later backfills of its partition slower](skips-slow-later-backfills.md)
 - [A second process took the id of a broker that was only paused](second-process-displaces-a-paused-broker.md)
 - [Small answers that were never read escaped the memory budget](small-unread-answers.md)
 - [Requests that stalled halfway stopped all large writes](stalled-requests-stop-large-writes.md)
@@ -184,13 +190,9 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [After a salvage under clocks that are behind, offsets, producers and transactional ids expire late](salvage-under-slow-clocks-delays-expiry.md)
 - [A corrupt batch that the last replica did not know to be committed ends its log](corrupt-uncommitted-batch-ends-the-log.md)
 - [Equal records are acknowledged and dropped if a client of Produce version 7 restarts its sequence after one batch](equal-first-batch-dropped-in-old-versions.md)
-- [Under restored controllers, replicas that had been released lead, and use offsets again](records-committed-on-two-branches.md)
-- [Damage to the last writes before a power loss lets an only replica use their offsets again](damage-after-a-power-loss-reuses-an-offset.md)
 - [A reader sees the rest of a committed transaction of which a batch was given up](given-up-batch-tears-a-transaction.md)
 - [A late EndTxn of transactions v1 can end the next transaction, if it is its connection's first request](late-end-passes-for-a-timely-one.md)
-- [After a skip that lost records, a transaction can take the next one's outcome](skipped-marker-joins-two-transactions.md)
 - [A user of the same topic can hold up another's transaction until it times out](fellow-writer-holds-up-a-transaction.md)
 - [Two histories of the metadata that both changed topics cannot be joined](diverged-metadata.md)
 - [Emptied controllers found a second cluster if an emptied broker reaches them first](empty-broker-founds-a-second-cluster.md)
-- [Each skip of offsets makes later backfills of its partition slower](skips-slow-later-backfills.md)
 - [A link that drops many packets gets a running broker fenced](lossy-link-fences-a-broker.md)

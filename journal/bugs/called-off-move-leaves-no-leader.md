@@ -7,7 +7,7 @@ Fixed. A stall. Found by a reviewer of the fixes for producers, in a fresh seed 
 **Cause.** The comparison was waiting for the move's new replica. That was dropped only after the election had been reviewed, and the
 holders' unchanged reports caused no further review.
 
-**Fix.** A partition without a leader is reviewed again when its move has dropped a replica.
+**Fix.** A partition without a leader was at first reviewed again when its move had dropped a replica. Now it [keeps that replica](called-off-move-discards-a-witness.md), and takes its report.
 
 **Cost.** None.
 

@@ -12,6 +12,9 @@ the batch at which a running broker, whose disk has failed, says that the commit
 
 **Cost.** The first write to a partition that has been idle since a holder failed waits for one metadata change, and so needs the controllers. So does confirming its end offset.
 
+One case cannot be cured. If a leader dies before its followers have heard of the last commit, its successor must release it to commit that record again, since only the dead disk knows whether it has it.
+If the other disks are then lost, nothing that is left shows that they committed no more. The complete replica waits for `hawser elect-unclean`, which keeps all its records.
+
 **Tests.** `a_replica_that_no_commit_has_gone_without_stays_a_holder` fails with the planted bug `release-a-holder-needlessly`.
 `a_replica_on_an_old_disk_leads_if_running_brokers_vouch_that_it_lacks_nothing` fails if commit bounds are not recorded.
 

@@ -8,7 +8,9 @@ is damaged. The log then ends before that batch, although the later ones are int
 **Cause.** A replica holds every uncommitted batch in memory, so it has no way to express a gap among them. Recovery cannot call them committed, since a leader might then have to truncate them.
 
 **Fix.** In part. One flipped bit [is corrected](one-flipped-bit-costs-too-much.md). The later batches are kept in an `*.aside` file, from which `hawser disk dump --salvage` reads them. To keep them in the log,
-recovery would have to report them apart from the tail, and an unclean election would have to commit them behind a gap. That has not been tried.
+recovery would have to report them apart from the tail, and an unclean election would have to commit them behind a gap. That has not been built.
+A shorter way was worked through and rejected: keeping the corrupt batch's header in the tail with an empty body, as is done for markers. A follower's log is compared by its epochs, so it would keep the empty batch,
+and later serve it from memory as if it were the real one, although other replicas have that.
 
 **Cost.** None.
 

@@ -1,13 +1,15 @@
-# Damage to the last writes before a power loss lets an only replica use their offsets again
+# Damage to the last writes before a power loss let an only replica use their offsets again
 
-Open. A wrong answer. Found by the author of the fix for [a damaged end](damaged-end-passes-for-a-torn-write.md), and reproduced by a reviewer.
+Fixed. A wrong answer. Found by the author of the fix for [a damaged end](damaged-end-passes-for-a-torn-write.md), and reproduced by a reviewer.
 
-**How it showed.** A partition has one replica. A record is acknowledged, the power fails within a second, and that record's bytes in the journal are damaged. The disk reopens
-shorter and reports nothing, and the next record gets the same offset. With more replicas it takes the same damage on every holder, since a lone survivor skips offsets anyway.
+**How it showed.** A partition had one replica. A record was acknowledged, the power failed within a second, and that record's bytes in the journal were damaged. The disk reopened
+shorter and reported nothing, and the next record got the same offset.
 
-**Cause.** The outline is fsynced once a tick, so it may lack the journal's last group commits. Damage to the last of those looks exactly like a write that the power loss tore.
+**Cause.** The outline was fsynced once a tick, so it could lack the journal's last group commits. Damage to the last of those looks exactly like a write that the power loss tore.
 
-**Fix.** None yet. The disk holds nothing that tells the two apart. Either the outline is fsynced before the acknowledgement, which is a second fsync for each write, or an only
-replica skips offsets after any torn write, which makes them leap after a plain crash.
+**Fix.** A group commit that has batches of a partition's only holder is reported durable only once its outline is fsynced too. Recovery then sees the damage, and the replica skips offsets.
 
-**Tests.** `damage_to_the_last_write_before_a_power_loss_gives_its_offset_to_no_other_record` is expected to fail.
+**Cost.** A second fsync for each such group commit, which the other partitions on that disk wait for too. That is every write on a standalone node. Its effect on latency has not been measured.
+A disk that holds no only holder pays nothing, so the same damage on every one of several holders still passes for torn writes. So does damage on a disk that was too full to extend its outline.
+
+**Tests.** `damage_to_the_last_write_before_a_power_loss_gives_its_offset_to_no_other_record`, which failed before the fix.

@@ -18,6 +18,6 @@ After a power loss the outline may lack the last tick. Damage to the very last w
 **Tests.** `damage_at_the_end_of_the_journal_is_reported_until_the_next_write` and `an_outline_outlasts_a_power_loss_after_one_tick` fail when recovery is given no outlines, and
 `a_journal_that_is_blank_but_for_its_second_block_does_not_reopen_as_a_new_disk` without the rule on the first block. The simulator and the model test now excuse a silent loss only where the outline may be short.
 
-**Review.** A power loss in place of the crash does let an only replica use an offset again. That is [open](damage-after-a-power-loss-reuses-an-offset.md).
+**Review.** A power loss in place of the crash did let an only replica use an offset again. That is [fixed](damage-after-a-power-loss-reuses-an-offset.md).
 
 **Review.** 3,000 seeds of storage's model test, with unreadable blocks added, hid no loss. A bad sector in the last group commit [cost all of it](cut-journal-loses-part-of-a-group-commit.md).

@@ -7,8 +7,9 @@ a `read_committed` consumer gets the transaction's other records. One flipped bi
 
 **Cause.** Readers pass over a range that was given up, and nothing records which transaction it belonged to.
 
-**Fix.** None has been built. The survivor would read its headers back before the election, and report the producer and the first and last offset of each transaction that
-has a batch in a gap. The write-off would keep those, and `read_committed` fetches would leave the batches out. That cannot make the transaction whole or absent in its other partitions,
-whose records may have been read long ago. It also withholds intact, acknowledged records, which `a_corrupt_batch_at_any_position_costs_only_itself` demands, so the operator should be the one to choose.
+**Fix.** No broker can make such a transaction whole or absent. The lost batch is on no disk, so it cannot be whole. Its other records were committed and may have been read, here and in other partitions, so it cannot be absent.
+What could be built, and has not been, is to hide the rest from later readers of this partition. The survivor would read its headers back before the election, and report the producer and the first and last offset of each transaction that
+has a batch in a gap. The write-off would keep those, and `read_committed` fetches would leave the batches out.
+That withholds intact, acknowledged records, which `a_corrupt_batch_at_any_position_costs_only_itself` demands, so the operator should be the one to choose.
 
 **Tests.** `given_up_batch_tears_a_transaction` is expected to fail.

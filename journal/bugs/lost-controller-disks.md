@@ -19,4 +19,4 @@ With one controller and most brokers down, a restart of a second controller need
 They fail with the planted bug `keep-no-metadata-on-disks`, as random seeds do, or with the old rules for witnesses and founding.
 
 **Review.** In the simulator, restored controllers went on with an old broker, an emptied one, and one with a replaced disk, and gave way each time. Old brokers that make up a partition's minimum
-[use its offsets again](records-committed-on-two-branches.md). A failover of the controller held up a topic's creation by less than 0.1 s, and a restart of all three by 1.1 s.
+[used its offsets again](records-committed-on-two-branches.md), which is fixed. A failover of the controller held up a topic's creation by less than 0.1 s, and a restart of all three by 1.1 s.

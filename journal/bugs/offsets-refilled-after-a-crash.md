@@ -20,4 +20,4 @@ fail with the planted bug `resume-without-a-skip`. `a_plain_crash_skips_no_offse
 See also `the_only_replica_skips_offsets_if_the_end_of_its_journal_is_damaged`,
 `a_producer_whose_last_batches_were_skipped_goes_on_but_one_that_skips_a_sequence_does_not`, and `no_replica_is_backfilled_with_the_records_of_one_that_was_passed_over`.
 
-**Review.** Two skips in a row, backfill, compaction, retention, a log start amid a skip and skips in the internal topics held in the simulator. So did librdkafka, aiokafka, ListOffsets and `hawser verify` on real processes. [A move](plain-crash-during-a-move-skips-offsets.md) and [a second skip](second-skip-leaves-transactions-open.md) broke it, and are fixed. [A lost marker](skipped-marker-joins-two-transactions.md) is open.
+**Review.** Two skips in a row, backfill, compaction, retention, a log start amid a skip and skips in the internal topics held in the simulator. So did librdkafka, aiokafka, ListOffsets and `hawser verify` on real processes. [A move](plain-crash-during-a-move-skips-offsets.md) and [a second skip](second-skip-leaves-transactions-open.md) broke it, and are fixed. So is [a lost marker](skipped-marker-joins-two-transactions.md).

@@ -13,7 +13,4 @@ Listed. None has a test yet. Each gets a file of its own once it has been reprod
 Those who wrote or attacked the fixes since have named these, which have no test either:
 
 - A cut-off broker keeps a revoked user's rights for about 10 s.
-- A returning replica with further records is cut if its disk never noted that they were committed. A complete replica is still passed over if its leader died before the followers heard of the last commit.
-- **Offsets may be used twice** if every holder's disk went back, only a move's new replica knows of the later commit, and the move is cancelled during the comparison. Likewise if that replica had been released, and has a gap.
-- While restored controllers run on a stray branch, the simulator's check of commits accepts the holders of either branch.
 - The story `every_disk_crawls` fails with about one `SIM_SEED` in twenty ([overload.md](../overload.md)). CI runs it with one that passes.

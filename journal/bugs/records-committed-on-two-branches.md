@@ -1,17 +1,22 @@
-# Under restored controllers, replicas that had been released lead, and use offsets again
+# Under restored controllers, replicas that had been released led, and used offsets again
 
-Open. Lost data. Found by a reviewer of the fix for [lost controllers' disks](lost-controller-disks.md).
+Fixed. Lost data. Found by a reviewer of the fix for [lost controllers' disks](lost-controller-disks.md).
 
 **How it showed.** A partition had four replicas and a minimum of two. Two of its brokers were stopped, the controllers were backed up, and the other two acknowledged
 a record. After a blackout all the controllers were restored, and started with the two stopped brokers. Those acknowledged another record at the same offset.
 
-**Cause.** The release of the stopped replicas was in no disk that was present, so they still counted as holders. Clients' changes to the metadata wait for half of the brokers, but elections and writes do not.
-It takes a restored majority of the controllers, and as many replicas as the minimum on brokers that have been away since the backup. Three replicas with a minimum of two cannot commit on both branches.
+**Cause.** The release of the stopped replicas was in no disk that was present, so they still counted as holders. It was not in the absent disks either: a leader committed as soon as it
+heard of a release, and the power failed before its disk had recorded that.
 
-**Fix.** None yet. Nobody who is present can tell this from an ordinary blackout. After a restart of the quorum, a partition could wait until too few of its holders are unheard to have committed
-anything by themselves. Until then: after restoring controllers, start all the brokers before them.
+**Fix.** A leader records a release on its disk before it commits without that holder. After a restart of the quorum the controllers note which brokers have yet to show a disk. While enough holders are among those
+to have committed by themselves, a partition's ISR does not change at its leader's request, and it gets no new leader that could append (`controller/src/state_machine/unheard.rs`).
+Holding back only the release was tried first. The stale leader then appended in a later epoch, and the returning replicas were cut back to it.
 
-**Cost.** None.
+**Cost.** A commit that waits for a release waits for one more fsync. After a restart of the quorum, a partition with two absent holders waits for one of them or for `hawser remove-broker`, even if
+it has a third to repair from. So does one with an absent holder, a crashed one and one that stopped cleanly. It needs feature level 3.
 
-**Tests.** `restored_controllers_do_not_let_replicas_that_were_released_use_offsets_again` is expected to fail.
-`what_two_brokers_commit_under_restored_controllers_outlives_the_third_ones_later_metadata` shows that records survive if only one branch has any.
+One absent holder beside sound ones is never waited for, since that is an ordinary dead broker, and no node that is present can tell it from one that went on alone. So a topic with a minimum of 1 is not protected
+against it, and nor is a partition whose one absent holder was given new replicas after the backup.
+
+**Tests.** `restored_controllers_do_not_let_replicas_that_were_released_use_offsets_again` failed before the fix, and now also reads the first record back.
+`a_partition_that_waits_for_brokers_after_a_restart_of_the_quorum_says_how_to_go_on` covers a failover of the controller, the advice, and a single absent broker.

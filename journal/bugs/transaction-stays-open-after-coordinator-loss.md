@@ -15,4 +15,4 @@ After such a loss, each broker walks its replicas every 10 s.
 
 **Tests.** `a_transaction_that_its_coordinator_has_lost_is_aborted_and_one_with_a_late_marker_is_not`. Without the search, the last stable offset stays at 0.
 
-**Review.** Tried a loss without an unclean election. The search did not run, which is [fixed](transaction-stays-open-after-a-skip.md). The next transaction can [still decide the lost one](skipped-marker-joins-two-transactions.md) then.
+**Review.** Tried a loss without an unclean election. The search did not run, which is [fixed](transaction-stays-open-after-a-skip.md). The next transaction could [decide the lost one](skipped-marker-joins-two-transactions.md) then, which is fixed too.

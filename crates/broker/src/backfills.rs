@@ -29,6 +29,7 @@ use crate::disks::Disks;
 use crate::env::Env;
 use crate::event::DiskSlot;
 use crate::replicas::Replicas;
+use crate::view::View;
 use fetching::{Job, Turn};
 use pacer::Direction;
 use rates::Rates;
@@ -66,8 +67,14 @@ impl Backfills {
         self.rates.pacer.observe(wait);
     }
 
-    pub fn report(&mut self, replica: &LocalReplica, elapsed: Duration) -> Option<BackfillReport> {
-        Some(self.jobs.get_mut(&replica.id)?.report(&replica.log, elapsed))
+    pub fn report(
+        &mut self,
+        view: &View,
+        replica: &LocalReplica,
+        elapsed: Duration,
+    ) -> Option<BackfillReport> {
+        let skips = view.cluster.partition(replica.partition).map_or(&[][..], |it| &it.skips);
+        Some(self.jobs.get_mut(&replica.id)?.report(&replica.log, skips, elapsed))
     }
 
     pub fn take_request(&mut self, from: NodeId, request: RangeRequest, now: Instant) {

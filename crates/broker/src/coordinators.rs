@@ -9,6 +9,7 @@ mod add_partitions;
 mod callers;
 mod late_commits;
 mod late_writes;
+mod lost_markers;
 mod markers;
 mod orphans;
 mod outputs;
@@ -278,6 +279,15 @@ impl Coordinators {
             Message::PartitionsAdded(id, result) => {
                 self.partition_adds.take_answer(env, id, result)
             }
+            Message::PartitionsAddedAfter(id, serial, earlier) => {
+                let Self { partition_adds, markers, shards, .. } = self;
+                let result = partition_adds.vet(env.view, replicas.replicas(), id, &earlier);
+                let result = result.and_then(|()| {
+                    let lacking = markers.restore(env, replicas, &mut shards.groups, &earlier);
+                    lacking.is_empty().then_some(serial).ok_or(ErrorCode::CoordinatorNotAvailable)
+                });
+                partition_adds.take_answer(env, id, result.map_err(|code| code.code()));
+            }
             Message::WriteMarker(delivery) => {
                 self.markers.take_delivery(env, replicas, &mut self.shards.groups, from, delivery);
             }
@@ -288,7 +298,10 @@ impl Coordinators {
                 };
                 self.defer(env, replicas, Ok(index), task.into(), find);
             }
-            Message::Unfinished(id, index, producers) => {
+            Message::Unfinished(id, index, producers, markers) => {
+                let lacking =
+                    self.markers.restore(env, replicas, &mut self.shards.groups, &markers);
+                self.orphans.spare(&lacking);
                 let found =
                     self.orphans.take_answer(env.view, replicas.replicas(), (id, index), producers);
                 for (partition, marker) in found {

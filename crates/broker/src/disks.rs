@@ -45,6 +45,8 @@ pub struct Disks {
     disks: BTreeMap<DiskSlot, Disk>,
     /// Commands that are submitted after this step's writes.
     commands: Vec<(DiskSlot, Command)>,
+    /// The commands that go ahead of this step's writes.
+    first_commands: Vec<(DiskSlot, Command)>,
     time_telling: Every,
     final_commits: FinalCommits,
 }
@@ -207,6 +209,11 @@ impl Disks {
         self.commands.push((slot, command));
     }
 
+    /// Gives a command ahead of all that this step writes.
+    pub fn command_first(&mut self, slot: DiskSlot, command: Command) {
+        self.first_commands.push((slot, command));
+    }
+
     /// Reads from a replica's log. The wait ends with the outcome that goes with the query, or with
     /// `Outcome::ReadFailed`.
     pub fn read(
@@ -283,6 +290,9 @@ impl Disks {
 
     /// Gives each disk one write with all that the step has staged, and then its other commands.
     pub fn submit(&mut self, env: &mut Env) {
+        for (slot, command) in self.first_commands.drain(..) {
+            env.out.push(Effect::Disk { slot, command });
+        }
         let mut encoded_metadata = None;
         for (&slot, disk) in self.disks.iter_mut().filter(|(_, disk)| disk.working().is_some()) {
             let level = env.view.cluster.feature_level();

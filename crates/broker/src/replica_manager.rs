@@ -221,7 +221,11 @@ impl ReplicaManager {
     }
 
     pub fn take_feed(&mut self, env: &Env, from: NodeId, feed: Feed) {
-        self.pulls.take_feed(env, &mut self.replicas, from, feed, |it| self.reports.changed(it));
+        let before_cut = |hosted: &Hosted, keep| {
+            passed_over::set_skipped_tail_aside(&env.view.cluster, &mut self.disks, hosted, keep)
+        };
+        let in_conflict = |replica_id| self.reports.changed(replica_id);
+        self.pulls.take_feed(env, &mut self.replicas, from, feed, before_cut, in_conflict);
     }
 
     pub fn take_backlog_report(&mut self, view: &View, from: NodeId, report: BacklogReport) {

@@ -6,6 +6,8 @@
 //! replica (marks it as dirty), and from [`Replicas::settle_touched`], which is where it is settled.
 //! The few changes that have no consequences to settle each have a method of their own.
 
+use std::collections::BTreeSet;
+
 use hawser_model::metadata::Partition;
 use hawser_model::{
     Instant, LeaderEpoch, LeaderGaps, Map, NodeId, Nonce, Offset, PartitionId, ReplicaId, Retention,
@@ -29,6 +31,8 @@ pub struct Hosted {
     pub compacting: Compacting,
     pub retention: Option<Retention>,
     pub leader_gaps: LeaderGaps,
+    /// Whether its disk has been told that the partition has no other holder.
+    pub is_only_holder: bool,
     /// The log's bounds and committed weight when the replica was last settled. A change wakes the
     /// waiting fetches, and is charged to the tail budget.
     pub settled_bounds: Bounds,
@@ -73,6 +77,8 @@ pub struct Replicas {
     to_touch: Vec<ReplicaId>,
     /// The sum of every replica's `producer_bytes`.
     producer_bytes: usize,
+    /// The replicas whose partitions have skipped offsets.
+    with_skips: BTreeSet<ReplicaId>,
 }
 
 impl Hosted {
@@ -86,6 +92,7 @@ impl Hosted {
             compacting: Compacting::default(),
             retention: None,
             leader_gaps: LeaderGaps::default(),
+            is_only_holder: false,
             settled_bounds: replica.log.bounds(),
             settled_weight: weight,
             is_scanning: false,
@@ -124,6 +131,14 @@ impl Feeder<'_> {
 impl Replicas {
     pub fn all(&self) -> impl Iterator<Item = &LocalReplica> {
         self.hosted.values().map(|hosted| &hosted.replica)
+    }
+
+    pub fn note_skips(&mut self, replica_id: ReplicaId) {
+        self.with_skips.insert(replica_id);
+    }
+
+    pub fn leading_after_skips(&self) -> impl Iterator<Item = &LocalReplica> {
+        self.with_skips.iter().filter_map(|&id| Some(&self.as_leading(id)?.hosted.replica))
     }
 
     pub fn on_disk(&self, slot: DiskSlot) -> Vec<(PartitionId, ReplicaId)> {
@@ -168,6 +183,7 @@ impl Replicas {
     }
 
     pub fn remove(&mut self, replica_id: ReplicaId) -> Option<Box<Hosted>> {
+        self.with_skips.remove(&replica_id);
         self.hosted.remove(&replica_id).inspect(|it| self.producer_bytes -= it.producer_bytes)
     }
 

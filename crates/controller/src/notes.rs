@@ -41,6 +41,8 @@ pub struct Notes {
     answers: VecDeque<(AskId, Bytes)>,
     /// The requests that have dropped out of `answers`.
     forgotten: Forgotten,
+    /// The brokers that have shown no disk since the quorum was last restarted.
+    unheard: BTreeSet<NodeId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -53,6 +55,7 @@ pub enum Note {
     Rebalancing(bool),
     Time(SteadyTime),
     Answered(AskId, Bytes),
+    Unheard(NodeId, bool),
 }
 
 impl Notes {
@@ -73,6 +76,8 @@ impl Notes {
             Note::Growing(topic, true) => drop(self.growing.insert(topic)),
             Note::Growing(topic, false) => drop(self.growing.remove(&topic)),
             Note::Rebalancing(rebalancing) => self.rebalancing = rebalancing,
+            Note::Unheard(broker, true) => drop(self.unheard.insert(broker)),
+            Note::Unheard(broker, false) => drop(self.unheard.remove(&broker)),
             Note::Time(time) => self.steady_time = time,
             Note::Answered(id, ref reply) => {
                 self.make_room_for_an_answer();
@@ -114,7 +119,10 @@ impl Notes {
                 self.pinned.extract_if(all, |_, _| true).for_each(drop);
                 self.growing.remove(&topic);
             }
-            Record::RemoveBroker(id) => self.draining.retain(|&(broker, _)| broker != id),
+            Record::RemoveBroker(id) => {
+                self.draining.retain(|&(broker, _)| broker != id);
+                self.unheard.remove(&id);
+            }
             _ => {}
         }
     }
@@ -140,6 +148,10 @@ impl Notes {
     /// `None` unless the partition is pinned.
     pub fn allowed_in_one_rack(&self, partition: PartitionId) -> Option<usize> {
         self.pinned.get(&partition).copied()
+    }
+
+    pub fn is_unheard(&self, broker: NodeId) -> bool {
+        self.unheard.contains(&broker)
     }
 
     pub fn is_growing(&self, topic: TopicId) -> bool {
@@ -179,6 +191,7 @@ hawser_format::schema! {
         2 pinned: BTreeMap<PartitionId, usize>, 3 growing: BTreeSet<TopicId>, 4 rebalancing: bool,
         5 steady_time: SteadyTime, 6 answers: VecDeque<(AskId, Bytes)>,
         12 forgotten: Forgotten [since 3, ignorable],
+        13 unheard: BTreeSet<NodeId> [since 3],
     }
     enum Note {
         0 Position(place: Place, value: u64),
@@ -189,5 +202,6 @@ hawser_format::schema! {
         5 Rebalancing(value: bool),
         6 Time(time: SteadyTime),
         7 Answered(id: AskId, value: Bytes),
+        13 Unheard(broker: NodeId, value: bool) [since 3],
     }
 }

@@ -51,6 +51,12 @@ pub trait Environment {
     /// for every holder, so that two reports suffice.
     fn has_comparison_wait_expired(&self) -> bool;
 
+    /// Whether absent holders may have had a leader of their own, in metadata that the controllers
+    /// have lost. A new leader could then give its epoch, and their offsets, to other records.
+    fn may_have_rival_leader(&self, _: &Partition) -> bool {
+        false
+    }
+
     /// How many partitions the replica's broker leads. Among equally good candidates, the one with
     /// the fewest is elected.
     fn leader_count(&self, replica: &Replica) -> u32;

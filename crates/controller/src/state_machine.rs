@@ -48,6 +48,7 @@ mod time;
 mod topic_defaults;
 mod topics;
 mod unclean;
+mod unheard;
 
 use std::time::Duration;
 
@@ -122,6 +123,9 @@ impl StateMachine {
             pending.record(Record::Genesis(metadata_log_id));
             pending.record(Record::FeatureLevel(FeatureLevel::NEWEST));
         }
+        if image.has_skipped_terms() {
+            unheard::note_restart(&mut pending);
+        }
         topic_defaults::record_first(&mut pending);
         pending.refresh_racks(placement::usable_brokers(&pending));
         if image.resumed().is_some_and(|resumed| resumed.index + 1 == image.applied.index) {
@@ -191,6 +195,7 @@ impl StateMachine {
         self.disks.follow(pending, id, heartbeat);
         self.sessions.follow_state(pending, id, heartbeat.stopping);
         pending.set_unreachable(id, &heartbeat.unreachable);
+        unheard::hear(pending, id, heartbeat);
         heartbeat.proposals.iter().for_each(|it| replicas::consider_proposal(pending, id, it));
         old_disks::discredit_old_disks(pending, id, &heartbeat.candidates);
         heartbeat.candidates.iter().for_each(|it| replicas::consider_candidate(pending, id, it));

@@ -4,7 +4,7 @@ use hawser_model::metadata::Cluster;
 use hawser_model::{ClusterNow, LeaderEpoch, ProducerId, ProducerIdentity, TransactionSerial};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::messages::{JoinGroupResponse, SyncGroupResponse};
-use hawser_protocol::peer::transaction::Delivery;
+use hawser_protocol::peer::transaction::{Delivery, EarlierMarker};
 
 use crate::{Entry, Name, Settings, Workload};
 
@@ -51,8 +51,11 @@ pub enum Reply {
     Joined(JoinGroupResponse),
     Synced(SyncGroupResponse),
     Granted(Granted),
-    /// Those of the producers asked about whose transaction is open, or still awaits a marker.
-    Unfinished(Vec<ProducerId>),
+    /// To a partition's leader: the transaction may write there, after these markers.
+    GrantedAfter(Granted, Vec<EarlierMarker>),
+    /// Those of the producers asked about whose transaction is open, or still awaits a marker, and
+    /// the last markers of all.
+    Unfinished(Vec<ProducerId>, Vec<EarlierMarker>),
     Refused(ErrorCode),
 }
 

@@ -12,6 +12,9 @@ pub trait Machine: Default {
     /// Entries that followed those replayed so far were lost in an unclean election.
     fn replay_truncation(&mut self) {}
 
+    /// The log skips offsets here, so entries that followed those replayed so far may be lost.
+    fn replay_skip(&mut self) {}
+
     /// Starts the timers, once the whole log is replayed.
     fn resume(&mut self, context: &mut Context);
 

@@ -10,6 +10,7 @@
 
 mod admin;
 mod late_calls;
+mod marker_history;
 mod marker_window;
 mod record;
 mod state;
@@ -90,14 +91,17 @@ impl Transactions {
         Reply::Granted(transaction.state().granted())
     }
 
-    /// Replies with those of these producers whose transaction is open, or still awaits a marker.
+    /// Replies with those of these producers whose transaction is open, or still awaits a marker,
+    /// and with the last markers of all.
     pub fn find_unfinished(&self, context: &mut Context, ticket: Ticket, asked: &[ProducerId]) {
         let asked = BTreeSet::from_iter(asked);
         let states = self.ids.values().map(Transaction::state);
         let unfinished = states.filter(|state| state.unfinished().is_some());
         let producers = unfinished.map(|it| it.marker().map_or(it.producer, |it| it.producer).id);
         let found = producers.filter(|id| asked.contains(id)).collect();
-        context.out.replies.push((ticket, Reply::Unfinished(found)));
+        let markers = self.ids.values().flat_map(|it| it.state().markers.last());
+        let markers = markers.filter(|it| asked.contains(&it.marker.producer.id)).collect();
+        context.out.replies.push((ticket, Reply::Unfinished(found, markers)));
     }
 
     /// The leaders of these partitions have committed a transaction's marker.
@@ -147,6 +151,10 @@ impl Machine for Transactions {
 
     fn replay_truncation(&mut self) {
         self.stale = self.ids.keys().cloned().collect();
+    }
+
+    fn replay_skip(&mut self) {
+        self.ids.values_mut().for_each(Transaction::note_skip);
     }
 
     fn resume(&mut self, context: &mut Context) {

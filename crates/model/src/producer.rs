@@ -110,7 +110,16 @@ signed_on_the_wire!(TransactionSerial, i32);
 
 impl TransactionSerial {
     pub const fn next(self) -> Self {
-        Self(self.0 % Sequence::MASK + 1)
+        self.plus(1)
+    }
+
+    pub const fn plus(self, count: u32) -> Self {
+        Self((self.0 + count - 1) % Sequence::MASK + 1)
+    }
+
+    /// Like [`Self::is_after`], where 0 stands for no transaction, which all others follow.
+    pub const fn follows(self, other: Self) -> bool {
+        self.0 > 0 && (other.0 == 0 || self.is_after(other))
     }
 
     pub const fn is_after(self, other: Self) -> bool {

@@ -113,7 +113,9 @@ schema! {
     }
     struct LeaderGaps { 0 gaps: Vec<LeaderGap> }
     struct LeaderGap { 0 from: Timestamp, 1 until: Timestamp, 2 longest: Option<Duration> }
-    struct Evidence { 0 commit_bounds: Vec<CommitBound>, 1 damaged_ends: Vec<ReplicaId> }
+    struct Evidence {
+        0 commit_bounds: Vec<CommitBound>, 1 damaged_ends: Vec<ReplicaId>, 2 joined: Vec<ReplicaId>,
+    }
     struct CommitBound { 0 holder: ReplicaId, 1 last: LogPosition }
     struct OffsetSkip { 0 epoch: LeaderEpoch, 1 from: LogPosition, 2 to: Offset, 3 is_written_off: bool }
     struct Replica { 0 id: ReplicaId, 1 node: NodeId, 2 disk: DiskId, 3 state: ReplicaState }

@@ -9,7 +9,7 @@
 
 use std::ops::Range;
 
-use hawser_model::metadata::{Cluster, DiskState, Partition, Replica, ReplicaState};
+use hawser_model::metadata::{Cluster, DiskState, OffsetSkip, Partition, Replica, ReplicaState};
 use hawser_model::{NodeId, Offset, ReplicaId};
 use hawser_protocol::peer::backfill::Chunk;
 
@@ -36,7 +36,12 @@ pub struct Backfill {
 }
 
 impl Backfill {
-    pub fn next_range(&self, log: &Log, window_bytes: u64) -> Option<Range<Offset>> {
+    pub fn next_range(
+        &self,
+        log: &Log,
+        skips: &[OffsetSkip],
+        window_bytes: u64,
+    ) -> Option<Range<Offset>> {
         let mut gaps = fillable(log);
         if let Some(begun) = gaps.clone().find(|gap| Some(gap.start) == self.cursor) {
             return Some(begun);
@@ -44,7 +49,7 @@ impl Backfill {
         let newest = gaps.next_back()?;
         let filling_a_segment = (window_bytes / self.bytes_per_offset()).max(1);
         let window = filling_a_segment.max(self.empty_run / EMPTY_RUN_SHARE);
-        Some(newest.start + (newest.end - newest.start).saturating_sub(window)..newest.end)
+        Some(start_of_window(newest.end, window, skips).max(newest.start)..newest.end)
     }
 
     /// The rest of the gap after the last chunk. `None` if the offset after that chunk is not
@@ -91,7 +96,9 @@ impl Backfill {
         self.source = Some(source);
         self.failed.clear();
         self.done_bytes += chunk.size() as u64;
-        let offsets = chunk.range.end - chunk.range.start;
+        let skips = chunk.batches.iter().filter(|batch| batch.is_skip());
+        let skipped: u64 = skips.map(|batch| u64::from(batch.header.contents.span)).sum();
+        let offsets = (chunk.range.end - chunk.range.start).saturating_sub(skipped);
         self.done_offsets += offsets;
         self.empty_run = if chunk.batches.is_empty() { self.empty_run + offsets } else { 0 };
     }
@@ -105,14 +112,39 @@ impl Backfill {
     }
 
     /// Estimates the size of all gaps from the average size of the records fetched so far.
-    pub fn remaining_bytes(&self, log: &Log) -> u64 {
-        let offsets: u64 = log.gaps().iter().map(|gap| gap.end - gap.start).sum();
+    pub fn remaining_bytes(&self, log: &Log, skips: &[OffsetSkip]) -> u64 {
+        let runs = log.gaps().iter().flat_map(|gap| unskipped(gap.clone(), skips));
+        let offsets: u64 = runs.map(|run| run.end - run.start).sum();
         offsets.saturating_mul(self.bytes_per_offset())
     }
 
     fn bytes_per_offset(&self) -> u64 {
         self.done_bytes.checked_div(self.done_offsets).unwrap_or(GUESSED_RECORD_BYTES).max(1)
     }
+}
+
+/// Skipped offsets hold no records, and do not count toward a window. Each of a skip's batches would
+/// otherwise cost a request, and a segment file of its own.
+fn start_of_window(end: Offset, mut records: u64, skips: &[OffsetSkip]) -> Offset {
+    for run in unskipped(Offset::ZERO..end, skips) {
+        match records.checked_sub(run.end - run.start) {
+            Some(rest) => records = rest,
+            None => return run.start + (run.end - run.start - records),
+        }
+    }
+    Offset::ZERO
+}
+
+/// The parts of `range` that no skip covers, the last first.
+fn unskipped(range: Range<Offset>, skips: &[OffsetSkip]) -> Vec<Range<Offset>> {
+    let (mut runs, mut end) = (Vec::new(), range.end);
+    for skip in skips.iter().rev() {
+        runs.push(skip.to.max(range.start)..end);
+        end = end.min(skip.from.end);
+    }
+    runs.push(range.start..end);
+    runs.retain(|run| !run.is_empty());
+    runs
 }
 
 fn fillable(log: &Log) -> impl DoubleEndedIterator<Item = Range<Offset>> + Clone {

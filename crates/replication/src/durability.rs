@@ -21,15 +21,33 @@ pub struct Extent {
 pub struct Durability {
     on_disk: Extent,
     writing: VecDeque<(Ticket, Extent)>,
+    barrier: Barrier,
+}
+
+/// A write that commits wait for, although it adds no record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Barrier {
+    None,
+    Queued,
+    Writing(Ticket),
 }
 
 impl Durability {
     pub fn new(on_disk: Extent) -> Self {
-        Self { on_disk, writing: VecDeque::new() }
+        Self { on_disk, writing: VecDeque::new(), barrier: Barrier::None }
     }
 
     pub fn on_disk(&self) -> Extent {
         self.on_disk
+    }
+
+    /// Makes the log's next write a barrier.
+    pub fn queue_barrier(&mut self) {
+        self.barrier = Barrier::Queued;
+    }
+
+    pub fn awaits_barrier(&self) -> bool {
+        self.barrier != Barrier::None
     }
 
     pub fn writing(&mut self, ticket: Ticket, extent: Extent) {
@@ -37,11 +55,17 @@ impl Durability {
         assert!(latest <= Some(ticket), "a log's writes are submitted in order");
         assert!(self.on_disk.end <= extent.end, "a truncated record no longer counts as fsynced");
         self.writing.push_back((ticket, extent));
+        if self.barrier == Barrier::Queued {
+            self.barrier = Barrier::Writing(ticket);
+        }
     }
 
     pub fn fsynced(&mut self, through: Ticket) {
         while let Some((_, extent)) = self.writing.pop_front_if(|(ticket, _)| *ticket <= through) {
             self.on_disk = extent;
+        }
+        if matches!(self.barrier, Barrier::Writing(ticket) if ticket <= through) {
+            self.barrier = Barrier::None;
         }
     }
 

@@ -147,6 +147,11 @@ impl Leader {
         self.confirmed.clone_from(partition);
     }
 
+    /// Whether commits wait for a holder that is none in this later metadata.
+    pub fn loses_a_holder_in(&self, partition: &Partition) -> bool {
+        self.confirmed.holders().any(|old| partition.holders().all(|new| new.id != old.id))
+    }
+
     pub fn epoch(&self) -> LeaderEpoch {
         self.confirmed.epoch
     }
@@ -217,7 +222,7 @@ impl Leader {
     }
 
     pub fn advance_commit(&self, log: &mut Log) {
-        if let Some(limit) = self.commit_limit(log) {
+        if let Some(limit) = self.commit_limit(log).filter(|_| !log.is_recording_metadata()) {
             let held = self.peers.iter().filter_map(|peer| peer.holds_commits_at(log));
             log.commit_as_leader(held.map(|at| at.max(self.epoch_start)).fold(limit, Offset::min));
         }

@@ -52,6 +52,10 @@ impl LocalReplica {
         }
         self.role = match (partition.leading_replica(), &mut self.role) {
             (_, Role::Leader(leader)) if leader.epoch() == epoch => {
+                // Restored controllers learn of the release only from a disk.
+                if leader.loses_a_holder_in(partition) {
+                    self.log.record_metadata();
+                }
                 return leader.confirm(partition);
             }
             (_, Role::Follower(it)) if it.epoch == epoch && it.has_free_space == has_free_space => {

@@ -10,17 +10,18 @@
 //! still be taken, the trims and deletes that free space among them. If the reservation is used up
 //! even so, those may draw on the [emergency file](crate::emergency).
 
+mod aside;
 mod brake;
 mod request;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::io;
 use std::mem::take;
 use std::time::Duration;
 
 use bytes::BytesMut;
 use hawser_format::FeatureLevel;
-use hawser_model::Instant;
+use hawser_model::{Instant, ReplicaId};
 
 use self::brake::Brake;
 pub use self::request::{Answer, Request, Serial};
@@ -64,6 +65,8 @@ pub struct Commits {
     has_changes: bool,
     /// Whether the open file's outline has grown since maintenance last fsynced it.
     pub has_unsynced_outline: bool,
+    /// The replicas whose partitions have no other holder to show that acknowledged batches are lost.
+    only_holders: BTreeSet<ReplicaId>,
     /// Whether the disk is full, and much of its journal is no longer needed.
     must_free_space: bool,
     pub brake: Brake,
@@ -97,6 +100,7 @@ pub struct Job {
     emergency_bytes: u64,
     /// What such a job has left free.
     pub free_bytes: Option<u64>,
+    syncs_outline: bool,
 }
 
 enum Kind {
@@ -135,6 +139,7 @@ impl Commits {
             space: Space::Enough,
             has_changes: catalog.head().byte > BLOCK,
             has_unsynced_outline: false,
+            only_holders: BTreeSet::new(),
             must_free_space: false,
             brake: Brake::default(),
             ticks_to_end_marker: None,
@@ -146,6 +151,13 @@ impl Commits {
 
     pub fn raise_to(&mut self, level: FeatureLevel) {
         self.level = self.level.max(level);
+    }
+
+    pub fn set_only_holder(&mut self, replica_id: ReplicaId, is_only: bool) {
+        match is_only {
+            true => self.only_holders.insert(replica_id),
+            false => self.only_holders.remove(&replica_id),
+        };
     }
 
     pub fn submit(&mut self, mut request: Request) {
@@ -201,8 +213,23 @@ impl Commits {
             Kind::Reserve(_) | Kind::Seal { .. } => self.emergency_bytes(catalog),
             Kind::Commit(_) | Kind::Raise(_) => 0,
         };
+        let has_only_holder = |record: &Record| match record.entry {
+            Entry::Appended(replica_id, ..) => self.only_holders.contains(&replica_id),
+            _ => false,
+        };
+        let syncs_outline = !self.only_holders.is_empty()
+            && matches!(&kind, Kind::Commit(group) if group.records.iter().any(has_only_holder));
         let layout = Layout::default();
-        Some(Job { open, head, layout, buffer, kind, emergency_bytes, free_bytes: None })
+        Some(Job {
+            open,
+            head,
+            layout,
+            buffer,
+            kind,
+            emergency_bytes,
+            free_bytes: None,
+            syncs_outline,
+        })
     }
 
     /// A new leader serves no end offset until it has adopted its epoch, and starts no deletion.
@@ -344,7 +371,8 @@ fn group_commit_bytes(record_bytes: u64) -> u64 {
 
 impl Job {
     pub fn run(&mut self, files: &Files) -> io::Result<()> {
-        let Self { open, head, layout, buffer, kind, emergency_bytes, free_bytes } = self;
+        let Self { open, head, layout, buffer, kind, emergency_bytes, free_bytes, syncs_outline } =
+            self;
         let takes_space = matches!(kind, Kind::Reserve(_) | Kind::Seal { .. });
         let mut write = |open: &mut OpenFile, records: &[Record]| {
             open.commit(&files.folder, *head, records, buffer)
@@ -359,8 +387,14 @@ impl Job {
                 files.folder.set_format(*format);
             }
             Kind::Commit(group) => {
+                for (replica_id, batches) in &group.asides {
+                    aside::set_aside(&files.folder, *replica_id, batches)?;
+                }
                 group.arrange();
                 *layout = write(open, &group.records)?;
+                if *syncs_outline {
+                    open.outline.sync_open()?;
+                }
                 files.indexes.add(head.file, &group.records, &layout.frames);
             }
             Kind::Seal { next, spare, headroom_bytes, may_use_standby } => {

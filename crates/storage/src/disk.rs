@@ -75,7 +75,11 @@ impl Disk {
             | Command::ReadPage { .. }
             | Command::FindTime { .. } => Some(WorkQueue::Reads),
             Command::Fill { .. } | Command::Compact { .. } => Some(WorkQueue::Maintenance),
-            Command::SetTime(_) | Command::SetLeaderGaps { .. } | Command::Retain { .. } => None,
+            Command::SetAside { .. } => Some(WorkQueue::Journal),
+            Command::SetTime(_)
+            | Command::SetLeaderGaps { .. }
+            | Command::Retain { .. }
+            | Command::SetOnlyHolder { .. } => None,
         };
         if !self.has_failed.load(Ordering::Acquire) {
             self.inbox.lock().push(command);

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use hawser_model::metadata::Replica;
+use hawser_model::metadata::{OffsetSkip, Replica};
 use hawser_model::{Instant, NodeId, Offset, PartitionId, ReplicaId};
 use hawser_protocol::peer::Message;
 use hawser_protocol::peer::backfill::{Chunk, RangeReply, RangeRequest};
@@ -84,12 +84,12 @@ impl Job {
         self.storing.is_some() || matches!(self.stage, Stage::Asked { .. })
     }
 
-    pub fn report(&mut self, log: &Log, elapsed: Duration) -> BackfillReport {
+    pub fn report(&mut self, log: &Log, skips: &[OffsetSkip], elapsed: Duration) -> BackfillReport {
         let done_bytes = self.plan.done_bytes();
         let lately = done_bytes - std::mem::replace(&mut self.reported_bytes, done_bytes);
         BackfillReport {
             done_bytes,
-            remaining_bytes: self.plan.remaining_bytes(log),
+            remaining_bytes: self.plan.remaining_bytes(log, skips),
             bytes_per_second: (lately as f64 / elapsed.as_secs_f64()) as u64,
             lacks_source: self.lacks_source,
         }
@@ -125,9 +125,12 @@ impl Job {
             return Turn::Finished;
         }
         let topic = view.cluster.topic(id.topic).expect("a hosted replica has a topic");
+        let partition = &topic.partitions[id.index as usize];
         let range = match self.storing {
             Some(_) => self.plan.rest_of_window(log),
-            None => self.plan.next_range(log, topic.settings.retention.segment_bytes),
+            None => {
+                self.plan.next_range(log, &partition.skips, topic.settings.retention.segment_bytes)
+            }
         };
         let Some(range) = range else {
             // The job waits for the disk, which has yet to store either the last chunk of the
@@ -136,7 +139,6 @@ impl Job {
                 self.storing.map_or(Stage::Paused { until: now }, |_| Stage::AwaitingStore(None));
             return Turn::Waiting;
         };
-        let partition = &topic.partitions[id.index as usize];
         let source =
             self.plan.next_source(self.replica_id, partition, &view.cluster, &view.unreachable);
         if source.is_none()

@@ -10,18 +10,20 @@
 //!
 //! A producer's later writes to the partition wait behind the first, so they keep their order.
 //! They need not ask again if they come under the transactional id that the coordinator vouched
-//! for. So a user who knows a producer's id cannot write into its transaction.
+//! for. So a user who knows a producer's id cannot write into its transaction. They do ask
+//! again after a skip, which may have cost the partition a marker, or the coordinator a transaction.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use hawser_coordinator::Transactions;
+use hawser_coordinator::{Reply, Transactions};
 use hawser_model::{Instant, NodeId, PartitionId, ProducerId, ProducerIdentity, TransactionSerial};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::control::AskId;
-use hawser_protocol::peer::transaction::{AddPartitions, Message, Protocol};
+use hawser_protocol::peer::transaction::{AddPartitions, EarlierMarker, Message, Protocol};
 
+use super::lost_markers::{self, Skips, latest_skips};
 use super::topics::coordinator_of;
 use crate::env::Env;
 use crate::generations::Generations;
@@ -60,6 +62,8 @@ pub struct PartitionAdds {
     released: VecDeque<(Writer, PartitionId, RequestItem, Option<Answer>)>,
     /// For each open transaction of an untrusted writer, the keyed hash of its transactional id.
     vouched: Generations<[u8; 16]>,
+    /// For each writer, the skips that there had been when its coordinator last answered, if any.
+    asked_after: Generations<Skips>,
 }
 
 impl Writer {
@@ -86,8 +90,13 @@ impl PartitionAdds {
             let vouched = self.vouched.get((partition, writer.producer.id, writer.producer.epoch));
             let is_owner =
                 writer.credential(env.view).is_none_or(|it| Some(&it) == vouched.as_deref());
+            let asked_after =
+                self.asked_after.get((partition, writer.producer.id, writer.producer.epoch));
+            let is_current = asked_after.copied().unwrap_or_default()
+                == latest_skips(env.view, partition, &writer.transactional_id);
             let admission = admit(env.view, replicas, writer.producer, partition, None);
-            if let Some(admission) = admission.filter(|it| is_owner || it.is_err()) {
+            if let Some(admission) = admission.filter(|it| (is_owner && is_current) || it.is_err())
+            {
                 return env.out.wake(waiter, Outcome::Admitted(admission));
             }
             self.unsent.entry(writer.clone()).or_default().push(partition);
@@ -129,6 +138,26 @@ impl PartitionAdds {
         self.ask(env, serial, request, deadline);
     }
 
+    /// Refuses a v2 transaction that has written to a partition before these markers were due. Its
+    /// coordinator has lost its record, and would commit only what it writes from now on.
+    pub fn vet(
+        &self,
+        view: &View,
+        replicas: &Replicas,
+        id: AskId,
+        earlier: &[EarlierMarker],
+    ) -> Result<(), ErrorCode> {
+        let asked = self.asked.get(&id.serial).filter(|_| id.boot == view.config.boot);
+        let Some((request, ..)) = asked.filter(|it| it.0.protocol == Protocol::V2) else {
+            return Ok(());
+        };
+        let has_written = |it: &EarlierMarker| {
+            lost_markers::replacement(view, replicas, it).is_some()
+                && admit(view, replicas, request.producer, it.partition, None) == Some(Ok(()))
+        };
+        if earlier.iter().any(has_written) { Err(ErrorCode::InvalidTxnState) } else { Ok(()) }
+    }
+
     pub fn take_answer(
         &mut self,
         env: &mut Env,
@@ -168,6 +197,10 @@ impl PartitionAdds {
         if let Some((Ok(_), credential)) = answer.zip(writer.credential(env.view)) {
             self.vouched.insert((partition, writer.producer.id, writer.producer.epoch), credential);
         }
+        let skips = latest_skips(env.view, partition, &writer.transactional_id);
+        if matches!(answer, Some(Ok(_))) && skips != Skips::default() {
+            self.asked_after.insert((partition, writer.producer.id, writer.producer.epoch), skips);
+        }
         let admit = |serial| admit(env.view, replicas, writer.producer, partition, Some(serial));
         match answer.and_then(|answer| answer.map_or_else(|code| Some(Err(code)), admit)) {
             Some(admission) => env.out.wake(waiter, Outcome::Admitted(admission)),
@@ -206,6 +239,12 @@ fn admit(
 /// Sends a coordinator's reply to the leader that asked. A transient failure gets no answer, since
 /// the leader repeats its request.
 pub fn answer(out: &mut Outbox, to: NodeId, id: AskId, outcome: Outcome) {
+    if let Outcome::Replied(reply) = &outcome
+        && let Reply::GrantedAfter(granted, earlier) = &**reply
+    {
+        let answer = Message::PartitionsAddedAfter(id, granted.serial, earlier.clone());
+        return out.send(to, answer.into());
+    }
     let result = outcome.granted();
     if !result.is_err_and(|code| code.is_retriable() || code == ErrorCode::ConcurrentTransactions) {
         let result = result.map(|granted| granted.serial).map_err(|code| code.code());

@@ -6,17 +6,18 @@
 //! appended, so it cannot end the producer's next transaction. An acknowledgement means that the
 //! marker is committed, and that any group offsets that it commits are visible.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use hawser_coordinator::{Entry, Groups};
 use hawser_model::metadata::Topic;
 use hawser_model::{NodeId, PartitionId};
 use hawser_protocol::batch;
-use hawser_protocol::peer::transaction::{Delivery, Marker, Message};
+use hawser_protocol::peer::transaction::{Delivery, EarlierMarker, Marker, Message};
 use slab::Slab;
 
 use super::late_writes::LateWrites;
+use super::lost_markers;
 use super::outputs::last;
 use super::shard::{self, Intent, Shards};
 use crate::env::Env;
@@ -54,15 +55,24 @@ struct Received {
 }
 
 /// Sends a coordinator's marker to the leaders of its partitions.
-pub fn deliver(env: &mut Env, Delivery { transactional_id, marker, partitions }: Delivery) {
-    let mut by_leader = BTreeMap::<_, Vec<_>>::new();
+pub fn deliver(
+    env: &mut Env,
+    Delivery { transactional_id, marker, partitions, earlier }: Delivery,
+) {
+    let mut by_leader = BTreeMap::<_, (Vec<_>, Vec<_>)>::new();
     for partition in partitions {
         if let Some(leader) = env.view.leader_of(partition) {
-            by_leader.entry(leader).or_default().push(partition);
+            by_leader.entry(leader).or_default().0.push(partition);
         }
     }
-    for (leader, partitions) in by_leader {
-        let delivery = Delivery { transactional_id: transactional_id.clone(), marker, partitions };
+    for earlier in earlier {
+        if let Some(leader) = env.view.leader_of(earlier.partition) {
+            by_leader.entry(leader).or_default().1.push(earlier);
+        }
+    }
+    for (leader, (partitions, earlier)) in by_leader {
+        let delivery =
+            Delivery { transactional_id: transactional_id.clone(), marker, partitions, earlier };
         env.out.send(leader, Message::WriteMarker(delivery).into());
     }
 }
@@ -80,6 +90,11 @@ impl Markers {
         let is_narrow = delivery.partitions.len() <= NARROW_PARTITIONS;
         let most = if is_narrow { MOST_UNDECIDED_FOR_NARROW } else { MOST_UNDECIDED };
         delivery.partitions.truncate(most.saturating_sub(self.undecided));
+        let mut earlier = std::mem::take(&mut delivery.earlier);
+        let taken = BTreeSet::from_iter(&delivery.partitions);
+        earlier.retain(|it| taken.contains(&it.partition));
+        let lacking = self.restore(env, replicas, groups, &earlier);
+        delivery.partitions.retain(|partition| !lacking.contains(partition));
         self.undecided += delivery.partitions.len();
         let (key, marker, undecided) =
             (self.received.vacant_key(), delivery.marker, delivery.partitions.len());
@@ -106,6 +121,27 @@ impl Markers {
             undecided,
         });
         self.acknowledge_if_decided(env.out, key);
+    }
+
+    /// Appends those of the markers that their partitions have lost. Returns the partitions that
+    /// cannot take them now.
+    pub fn restore(
+        &mut self,
+        env: &mut Env,
+        replicas: &mut ReplicaManager,
+        groups: &mut Shards<Groups>,
+        markers: &[EarlierMarker],
+    ) -> BTreeSet<PartitionId> {
+        let mut lacking = BTreeSet::new();
+        for earlier in markers {
+            if let Some(marker) = lost_markers::replacement(env.view, replicas.replicas(), earlier)
+            {
+                self.append(env, replicas, groups, earlier.partition, marker, Waiter::Nobody);
+                let still = lost_markers::replacement(env.view, replicas.replicas(), earlier);
+                lacking.extend(still.map(|_| earlier.partition));
+            }
+        }
+        lacking
     }
 
     pub fn note(&mut self, out: &mut Outbox, key: usize, place: usize, outcome: Outcome) {
@@ -174,6 +210,7 @@ mod tests {
             let marker =
                 Marker { producer, serial: Default::default(), outcome: batch::Outcome::Abort };
             let delivery = Delivery {
+                earlier: Vec::new(),
                 transactional_id: "truck".into(),
                 marker,
                 partitions: vec![SCANS; count],

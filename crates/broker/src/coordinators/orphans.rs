@@ -1,9 +1,10 @@
-//! Aborts the transactions that no coordinator will ever end, because `__transaction_state` has
-//! lost their records: in an unclean election, or under a leader that had to skip offsets.
+//! Ends the transactions that no coordinator will ever end. Either `__transaction_state` has lost
+//! their records, in an unclean election or under a leader that had to skip offsets, and they are
+//! aborted. Or their own partition has skipped their marker, and the coordinator sends it again.
 //!
 //! A partition does not know a producer's transactional id, so its leader asks every coordinator. It
 //! does so only in a cluster that may have had such a loss, and only about transactions that should
-//! be long over.
+//! be long over, or that were open at a skip.
 //!
 //! # Invariant
 //!
@@ -62,17 +63,28 @@ impl Orphans {
         }
         self.next_search = view.now() + SEARCH_INTERVAL;
         let Some(topic) = view.cluster.topic_named(Topic::TRANSACTIONS) else { return };
-        if topic.partitions.iter().all(|it| it.losses().next().is_none() && it.skips.is_empty()) {
-            return;
+        let may_have_lost_records =
+            topic.partitions.iter().any(|it| it.losses().next().is_some() || !it.skips.is_empty());
+        let (mut producers, mut suspects) = (BTreeSet::new(), Vec::new());
+        let searched: Vec<_> = match may_have_lost_records {
+            true => replicas.all().collect(),
+            false => replicas.leading_after_skips().collect(),
+        };
+        for replica in searched {
+            let partition = view.cluster.partition(replica.partition);
+            let skipped_to = partition.and_then(|it| it.skips.last()).map(|skip| skip.to);
+            for (producer, first) in replica.log.producer_state().transactions.open() {
+                let spans_skip = Some(first) < skipped_to;
+                let suspect = overdue(view, replicas, replica.partition, producer)
+                    .filter(|_| may_have_lost_records || spans_skip);
+                producers.extend((spans_skip || suspect.is_some()).then_some(producer));
+                suspects.extend(suspect);
+            }
         }
-        let open = replicas.all().flat_map(|replica| {
-            let open = replica.log.producer_state().transactions.open();
-            open.map(|(producer, _)| (replica.partition, producer))
-        });
-        self.suspects = open.filter_map(|(id, it)| overdue(view, replicas, id, it)).collect();
+        self.suspects = suspects;
         self.serial += 1;
         self.unanswered = topic.partitions().map(|(id, _)| id.index).collect();
-        let producers = Vec::from_iter(self.suspects.iter().map(|it| it.marker.producer.id));
+        let producers = Vec::from_iter(producers);
         for (id, _) in topic.partitions().filter(|_| !producers.is_empty()) {
             let ask = AskId { boot: view.config.boot, serial: self.serial };
             if let Some(node) = view.leader_of(id) {
@@ -80,6 +92,11 @@ impl Orphans {
                     .send(node, Message::FindUnfinished(ask, id.index, producers.clone()).into());
             }
         }
+    }
+
+    /// Aborts nothing in these partitions, which have yet to append a marker that they had lost.
+    pub fn spare(&mut self, partitions: &BTreeSet<PartitionId>) {
+        self.suspects.retain(|it| !partitions.contains(&it.partition));
     }
 
     /// Returns the markers to append, once every coordinator has answered.
@@ -130,8 +147,8 @@ fn overdue(
 /// Sends a coordinator's reply to the leader that asked. After a failure the leader asks again.
 pub fn answer(out: &mut Outbox, to: NodeId, (id, index): (AskId, u32), outcome: Outcome) {
     if let Outcome::Replied(reply) = outcome
-        && let Reply::Unfinished(producers) = *reply
+        && let Reply::Unfinished(producers, markers) = *reply
     {
-        out.send(to, Message::Unfinished(id, index, producers).into());
+        out.send(to, Message::Unfinished(id, index, producers, markers).into());
     }
 }

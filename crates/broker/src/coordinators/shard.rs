@@ -284,8 +284,13 @@ impl<M: Kind> Shard<M> {
         if losses().any(|loss| loss == next) {
             self.machine.replay_truncation();
         }
+        let skips = || partition.into_iter().flat_map(|it| &it.skips).map(|skip| skip.to);
+        if skips().any(|end| end == next) {
+            self.machine.replay_skip();
+        }
         let next = next.max(log.start());
-        let rest = next..losses().filter(|&loss| loss > next).fold(log.end(), Offset::min);
+        let stops = losses().chain(skips()).filter(|&stop| stop > next);
+        let rest = next..stops.fold(log.end(), Offset::min);
         let first_chunk = |batches| up_to_bytes(batches, LOAD_CHUNK_BYTES as usize);
         if !leader.has_taken_over(log) {
             self.load_after(env, RETRY_PAUSE, next);

@@ -9,11 +9,12 @@
 use std::collections::btree_map::Entry;
 
 use hawser_model::metadata::Topic;
-use hawser_model::{NodeId, PartitionId, ReplicaId};
+use hawser_model::{NodeId, Offset, PartitionId, ReplicaId};
 use hawser_replication::{LocalReplica, Log};
 use hawser_storage::{Change, Command};
 
 use super::ReplicaManager;
+use super::passed_over::set_skipped_tail_aside;
 use crate::env::Env;
 use crate::event::DiskSlot;
 use crate::replicas::Hosted;
@@ -77,6 +78,7 @@ impl ReplicaManager {
     fn delete(&mut self, env: &mut Env, replica_id: ReplicaId) {
         let Some(dropped) = self.drop_and_write_out(env, replica_id) else { return };
         if !self.passed_over.keeps(&env.view.cluster, &dropped) {
+            set_skipped_tail_aside(&env.view.cluster, &mut self.disks, &dropped, Offset::ZERO);
             self.disks.get_mut(dropped.slot).writes().stage(Change::Delete { replica_id });
         }
     }
@@ -111,6 +113,9 @@ impl ReplicaManager {
         let (view, partition) = (env.view, &topic.partitions[id.index as usize]);
         self.has_assigned_internal_topic |= topic.is_internal();
         self.reports.set_offline(env, replica_id, partition.leader.is_none());
+        if !partition.skips.is_empty() {
+            self.replicas.note_skips(replica_id);
+        }
 
         let hosted = self.replicas.edit_or_add(replica_id, || {
             let log = Log::create(replica_id, id, view.config.settings.log_limits());
@@ -131,6 +136,10 @@ impl ReplicaManager {
         if (hosted.retention, hosted.compacting.settings) != (Some(retention), compaction) {
             (hosted.retention, hosted.compacting.settings) = (Some(retention), compaction);
             self.disks.command(hosted.slot, Command::Retain { replica_id, retention, compaction });
+        }
+        let is_only = partition.holders().map(|it| it.id).eq([replica_id]);
+        if std::mem::replace(&mut hosted.is_only_holder, is_only) != is_only {
+            self.disks.command_first(hosted.slot, Command::SetOnlyHolder { replica_id, is_only });
         }
 
         if hosted.replica.leader().is_none_or(|leader| leader.epoch() != partition.epoch) {

@@ -78,7 +78,8 @@ impl ReplicaManager {
         if elapsed >= STATS_PERIOD {
             self.reports.stats_taken_at = view.now();
             let changed = std::mem::take(&mut self.reports.changed).into_iter();
-            heartbeat.replicas = changed.filter_map(|it| self.stats_of(it, elapsed)).collect();
+            heartbeat.replicas =
+                changed.filter_map(|it| self.stats_of(view, it, elapsed)).collect();
         }
     }
 
@@ -101,9 +102,14 @@ impl ReplicaManager {
         })
     }
 
-    fn stats_of(&mut self, replica_id: ReplicaId, elapsed: Duration) -> Option<ReplicaReport> {
+    fn stats_of(
+        &mut self,
+        view: &View,
+        replica_id: ReplicaId,
+        elapsed: Duration,
+    ) -> Option<ReplicaReport> {
         let (hosted, traffic) = self.replicas.take_traffic(replica_id)?;
-        let backfill = self.backfills.report(&hosted.replica, elapsed);
+        let backfill = self.backfills.report(view, &hosted.replica, elapsed);
         // A rate must be reported once more after it has fallen to zero.
         if traffic > 0 || backfill.is_some() {
             self.reports.changed(replica_id);

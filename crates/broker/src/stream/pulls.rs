@@ -10,14 +10,14 @@
 use std::collections::BTreeMap;
 
 use hawser_model::metadata::Cluster;
-use hawser_model::{Instant, LeaderEpoch, Map, NodeId, ReplicaId};
+use hawser_model::{Instant, LeaderEpoch, Map, NodeId, Offset, ReplicaId};
 use hawser_protocol::batch::Batch;
 use hawser_protocol::peer::Message;
 use hawser_protocol::peer::pull::{Attempt, Feed, Item, Progress, Pull, Session, Step, Update};
 use hawser_replication::Exchange;
 
 use crate::env::Env;
-use crate::replicas::Replicas;
+use crate::replicas::{Hosted, Replicas};
 
 const CREDIT_BYTES: u32 = 16 << 20;
 
@@ -82,13 +82,14 @@ impl Pulls {
     }
 
     /// Gives a feed's items to their replicas. `in_conflict` is told of each replica that stops
-    /// following because of one.
+    /// following because of one, and `before_cut` of each that is about to be truncated.
     pub fn take_feed(
         &mut self,
         env: &Env,
         replicas: &mut Replicas,
         leader: NodeId,
         feed: Feed,
+        mut before_cut: impl FnMut(&Hosted, Offset),
         mut in_conflict: impl FnMut(ReplicaId),
     ) {
         let stream = self.streams.get_mut(&leader);
@@ -106,9 +107,15 @@ impl Pulls {
             stream.exchange.acknowledge_now();
         }
         for Item { replica_id, attempt, step } in items {
-            if stream.following.get(&replica_id) == Some(&attempt)
-                && take_step(replicas, replica_id, step)
+            if stream.following.get(&replica_id) != Some(&attempt) {
+                continue;
+            }
+            if let Step::Accept { keep, .. } = step
+                && let Some(hosted) = replicas.get(replica_id)
             {
+                before_cut(hosted, keep);
+            }
+            if take_step(replicas, replica_id, step) {
                 in_conflict(replica_id);
             }
         }

@@ -76,9 +76,11 @@ pub fn compare(partition: &Partition, environment: &impl Environment) -> Compari
     if is_enough && best.state.is_holder() && position >= known_committed {
         let (id, furthest) = extension_of(position, &reported).unwrap_or((best.id, position));
         // A move's new replica is sent batches before any holder has fsynced them, so after a plain
-        // crash it is often ahead. Any other may be a former holder, with batches that were committed.
-        let is_new =
-            |it: &Replica| partition.moving.as_ref().is_some_and(|m| !m.original.contains(&it.id));
+        // crash it is often ahead. But a former holder may have batches that were committed.
+        let is_new = |it: &Replica| {
+            partition.moving.as_ref().is_some_and(|m| !m.original.contains(&it.id))
+                && !partition.evidence.joined.contains(&it.id)
+        };
         let reach = LogPosition { end: furthest.end, ..position };
         // A leader never leaves fewer holders than min ISR, so any that are lacking have lost data.
         let is_proven = compared == partition.holders().count()

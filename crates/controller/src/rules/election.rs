@@ -26,15 +26,18 @@ pub enum Reopening {
 ///
 /// A follower that is unhealthy, or that its leader cannot reach, leaves the ISR, but stays eligible to lead.
 pub fn review(partition: &mut Partition, environment: &impl Environment) {
+    let may_have_rival = environment.may_have_rival_leader(partition);
     match choose_trusted(partition, environment).ok_or_else(|| compare(partition, environment)) {
-        Ok(best) => set_leader(partition, unless_stranded(partition, best, environment)),
-        Err(Comparison::Winner(winner)) => {
+        Ok(best) if partition.leader == Some(best) || !may_have_rival => {
+            set_leader(partition, unless_stranded(partition, best, environment))
+        }
+        Err(Comparison::Winner(winner)) if !may_have_rival => {
             set_leader(partition, Some(winner.id));
             if !winner.is_proven {
                 skip_offsets(partition, winner.position, false);
             }
         }
-        Err(_) => set_leader(partition, None),
+        _ => set_leader(partition, None),
     }
     let leader = partition.leading_replica().map(|leader| leader.node);
     for replica in &mut partition.replicas {
@@ -48,6 +51,15 @@ pub fn review(partition: &mut Partition, environment: &impl Environment) {
         }
     }
     forget_spent_evidence(partition);
+    note_joined(partition);
+}
+
+fn note_joined(partition: &mut Partition) {
+    let Partition { replicas, moving, evidence, .. } = partition;
+    let new =
+        replicas.iter().filter(|it| moving.as_ref().is_some_and(|m| !m.original.contains(&it.id)));
+    let joined = new.filter(|it| it.state.is_holder() || evidence.joined.contains(&it.id));
+    evidence.joined = joined.map(|it| it.id).collect();
 }
 
 /// The best of the running replicas that kept running or stopped cleanly.

@@ -5,11 +5,14 @@
 //! One of the original replicas, or a new one that has become a holder, leaves only in a change
 //! that the leader has proposed, and only if the partition [is ready](Partition::is_ready_to_shrink).
 //! So no failure ends a move. A cancelled move is simply a move whose target is its original.
+//!
+//! Any other new replica stays while the partition has no leader, since it may be the only one to
+//! know of a commit.
 
-use hawser_model::ReplicaId;
 use hawser_model::metadata::{Move, MoveReason, Partition, Replica, ReplicaState, count_brokers};
+use hawser_model::{Offset, ReplicaId};
 
-use super::{Environment, set_leader};
+use super::{Environment, Health, set_leader};
 
 /// The replicas that a partition will have once any move is done, in order of preference.
 pub fn target(partition: &Partition) -> Vec<Replica> {
@@ -51,7 +54,14 @@ pub fn advance_move(partition: &mut Partition, environment: &impl Environment) {
     }
     let is_named =
         |replica_id| moving.original.contains(&replica_id) || moving.target.contains(&replica_id);
-    partition.replicas.retain(|replica| replica.state.is_holder() || is_named(replica.id));
+    let is_offline = partition.leader.is_none();
+    let may_have_records = |replica: &Replica| {
+        environment.health(replica) != Health::Gone
+            && environment.report(replica).is_none_or(|it| it.position.end > Offset::ZERO)
+    };
+    partition.replicas.retain(|replica| {
+        replica.state.is_holder() || is_named(replica.id) || is_offline && may_have_records(replica)
+    });
     let is_settled = |it: &Replica| {
         moving.target.contains(&it.id)
             && (it.state == ReplicaState::InSync || moving.original.contains(&it.id))
@@ -74,6 +84,7 @@ pub fn end_move(partition: &mut Partition, environment: &impl Environment) {
 fn take_target(partition: &mut Partition, environment: &impl Environment) {
     let staying = target(partition);
     let moving = partition.moving.take().expect("it is moving");
+    partition.evidence.joined.clear();
     if partition.leader.is_some_and(|leader| !moving.target.contains(&leader)) {
         let mut successors = staying.iter().filter(|replica| replica.state == ReplicaState::InSync);
         let successor = match moving.reason {

@@ -12,6 +12,7 @@ use hawser_model::metadata::{DiskState, Replica};
 use super::pending::{PendingImage, View};
 use super::progress::ReplicaProgress;
 use super::unclean::{running_candidates, unclean_election_command};
+use super::unheard::{holds_up_election, possible_rivals};
 use crate::rules::{self, Comparison, Environment, Health, Report};
 
 /// How things would be if the operator removed every broker and disk that is away.
@@ -23,6 +24,9 @@ pub fn awaited_for_election(
     id: PartitionId,
 ) -> Vec<String> {
     let partition = pending.partition(id);
+    if holds_up_election(pending, partition) {
+        return Vec::from_iter(awaited_rivals(pending, id));
+    }
     let describe = |replica: &Replica| match progress.fault(pending, replica) {
         Some(fault) => format!("a replica that may hold acknowledged records: {fault}"),
         None => format!("broker {} to say how far its replica has come", replica.node),
@@ -63,6 +67,21 @@ pub fn awaited_for_election(
         false => format!("or, if none comes back, {election}: {loss}"),
     });
     lines
+}
+
+/// Names the absent holders that may have gone on under metadata that the controllers have lost.
+pub fn awaited_rivals(pending: &PendingImage, id: PartitionId) -> Option<String> {
+    let rivals = possible_rivals(pending, pending.partition(id));
+    let brokers = Vec::from_iter(rivals.iter().map(|it| it.node.to_string())).join(" or ");
+    let commands = Vec::from_iter(rivals.iter().map(|it| removal_command(pending, it)));
+    (!rivals.is_empty()).then(|| {
+        format!(
+            "broker {brokers}: if the controllers were restored from a backup before they last \
+             started, those brokers may have acknowledged records since; or, if they are gone for \
+             good, {}",
+            commands.join(" or ")
+        )
+    })
 }
 
 /// The command that declares an absent replica's broker gone, or only its disk if that is enough.

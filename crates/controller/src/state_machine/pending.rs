@@ -25,6 +25,7 @@ use super::confirmed_times::ConfirmedTimes;
 use super::index::{Index, Size, is_displaced, place};
 use super::racks::{Racks, most_in_one_rack};
 use super::reporter::{ChangeCounts, ChangeKind, EventReporter, EventText};
+use super::unheard;
 use crate::Settings;
 use crate::image::{Decisions, MetadataImage};
 use crate::notes::{Note, Notes};
@@ -418,13 +419,7 @@ impl PendingImage {
             partition.replicas.iter().filter(may_lead).map(|it| it.id).collect();
         rules::review(partition, &view);
         partition.min_isr = capped(partition);
-        let replicas_before = partition.replicas.len();
         rules::advance_move(partition, &view);
-        // A comparison may have been waiting for a replica that the move has now dropped.
-        if partition.leader.is_none() && partition.replicas.len() < replicas_before {
-            partition.min_isr = capped(partition);
-            rules::review(partition, &view);
-        }
         if view.ends_moves_unasked(partition) {
             rules::end_move(partition, &view);
         }
@@ -510,6 +505,10 @@ impl Environment for View<'_> {
         waited
             .zip(self.pending.settings.comparison_wait)
             .is_some_and(|(waited, wait)| waited >= wait)
+    }
+
+    fn may_have_rival_leader(&self, partition: &Partition) -> bool {
+        unheard::holds_up_election(self.pending, partition)
     }
 
     fn leader_count(&self, replica: &Replica) -> u32 {

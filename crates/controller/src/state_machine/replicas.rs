@@ -6,6 +6,7 @@ use hawser_protocol::peer::control::{Candidate, Joiner, Proposal};
 
 use super::index::place;
 use super::pending::PendingImage;
+use super::unheard::possible_rivals;
 use crate::rules::{self, Environment, Health};
 
 pub fn consider_proposal(pending: &mut PendingImage, from: NodeId, proposal: &Proposal) {
@@ -13,6 +14,10 @@ pub fn consider_proposal(pending: &mut PendingImage, from: NodeId, proposal: &Pr
     if partition.version != proposal.version
         || partition.leading_replica().is_none_or(|leader| leader.node != from)
     {
+        return;
+    }
+    // The leader repeats its proposal, and commits nothing meanwhile.
+    if !possible_rivals(pending, partition).is_empty() {
         return;
     }
     let is_unchanged = |joiner: &&Joiner| {

@@ -12,7 +12,7 @@ use hawser_protocol::peer::control::ReplicaReport;
 
 use super::index::place;
 use super::mover::{describe_move, staying_brokers, target_places};
-use super::offline::awaited_for_election;
+use super::offline::{awaited_for_election, awaited_rivals};
 use super::pending::PendingImage;
 use super::placement::listed_disks;
 use super::progress::{ReplicaProgress, broken_link};
@@ -110,17 +110,18 @@ impl StatusSources<'_> {
         let partition = self.pending.partition(id);
         let target = rules::target(partition);
         let missing = target.iter().filter(|replica| replica.state != ReplicaState::InSync);
+        let rivals = awaited_rivals(self.pending, id);
         UnderReplicatedPartition {
             topic: self.pending.topic_name(id).to_owned(),
             partition: id.index,
             leader: partition.leading_replica().map(|leader| leader.node),
             in_sync: rules::brokers_in_sync(partition.replicas.iter()) as u32,
             replicas: partition.replication_factor() as u32,
-            writable: partition.meets_min_isr(),
+            writable: partition.meets_min_isr() && rivals.is_none(),
             waiting_for: match partition.leader {
                 Some(_) => {
                     let outlooks = missing.map(|replica| self.awaited_for_replica(id, replica));
-                    self.advice_on_gaps(id).into_iter().chain(outlooks).collect()
+                    rivals.into_iter().chain(self.advice_on_gaps(id)).chain(outlooks).collect()
                 }
                 None => awaited_for_election(self.pending, self.progress, id),
             },

@@ -9,6 +9,7 @@ use hawser_protocol::batch::Outcome::{Abort, Commit};
 use hawser_protocol::kafka::wire::{Reader, Writer};
 use hawser_protocol::peer::transaction::Marker;
 
+use super::marker_history::MarkerHistory;
 use super::state::{Phase, State};
 use crate::Name;
 use crate::record::{Record, Schema, Unreadable};
@@ -28,6 +29,7 @@ struct TransactionExtras {
     partitions: BTreeSet<PartitionId>,
     earlier_truncations: BTreeMap<PartitionId, Truncation>,
     owner: Option<Name>,
+    markers: MarkerHistory,
 }
 
 hawser_format::schema! {
@@ -38,6 +40,7 @@ hawser_format::schema! {
         3 partitions: BTreeSet<PartitionId>,
         4 earlier_truncations: BTreeMap<PartitionId, Truncation>,
         5 owner: Option<Name> [since 3],
+        6 markers: MarkerHistory [since 3],
     }
 }
 
@@ -53,8 +56,10 @@ pub fn write(id: &str, state: &State, cluster: &Cluster, now: ClusterNow) -> Rec
         partitions: state.unfinished().map(|(_, all)| all.clone()).unwrap_or_default(),
         earlier_truncations: state.earlier_truncations.clone(),
         owner: state.owner.clone().filter(|_| cluster.feature_level() >= OWNER_LEVEL),
+        markers: state.markers.clone(),
     };
-    let level = if extras.owner.is_some() { OWNER_LEVEL } else { FeatureLevel::OLDEST };
+    let is_extended = extras.owner.is_some() || extras.markers != MarkerHistory::default();
+    let level = if is_extended { OWNER_LEVEL } else { FeatureLevel::OLDEST };
     let key = tombstone(id).written_at(now);
     key.with_value(VALUE, |to| write_value(to, state, cluster, now)).with_extras_at(level, &extras)
 }
@@ -89,8 +94,15 @@ fn write_value(to: &mut Writer, state: &State, cluster: &Cluster, now: ClusterNo
 }
 
 fn read_value(from: &mut Reader, record: &Record, extras: TransactionExtras) -> Option<State> {
-    let TransactionExtras { serial, former, marked_as, partitions, earlier_truncations, owner } =
-        extras;
+    let TransactionExtras {
+        serial,
+        former,
+        marked_as,
+        partitions,
+        earlier_truncations,
+        owner,
+        markers,
+    } = extras;
     let producer = ProducerIdentity::from_wire(from.i64()?, from.i16()?)?;
     let (timeout, status) = (milliseconds(from.i32()?)?, from.i8()?);
     from.array(|from| Some((read_name(from)?, from.array(Reader::i32)?, from.no_tags()?)))?;
@@ -107,5 +119,15 @@ fn read_value(from: &mut Reader, record: &Record, extras: TransactionExtras) -> 
         5 => Phase::Idle { last: Some(Abort) },
         _ => return None,
     };
-    Some(State { producer, former, timeout, serial, earlier_truncations, phase, updated_at, owner })
+    Some(State {
+        producer,
+        former,
+        timeout,
+        serial,
+        earlier_truncations,
+        markers,
+        phase,
+        updated_at,
+        owner,
+    })
 }

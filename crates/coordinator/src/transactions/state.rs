@@ -15,6 +15,7 @@ use hawser_protocol::batch::Outcome;
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::transaction::{Marker, Protocol};
 
+use super::marker_history::MarkerHistory;
 use crate::{Context, Granted, Name};
 
 /// No producer is given this epoch, so that there is always one left for a marker to fence with.
@@ -69,6 +70,7 @@ pub struct State {
     /// For each of the transaction's partitions, the latest truncation by an unclean election
     /// before the partition was added.
     pub earlier_truncations: BTreeMap<PartitionId, Truncation>,
+    pub markers: MarkerHistory,
     pub phase: Phase,
     pub updated_at: Timestamp,
     /// The user to whose share of the memory budget the id is charged.
@@ -101,6 +103,7 @@ impl State {
             timeout,
             serial: TransactionSerial::default(),
             earlier_truncations: BTreeMap::new(),
+            markers: MarkerHistory::default(),
             phase: Phase::Idle { last: None },
             updated_at: context.now.latest,
             owner: context.user.clone(),
@@ -212,7 +215,7 @@ impl State {
             }
             Phase::Idle { .. } => {
                 self.former = None;
-                self.serial = self.serial.next();
+                self.serial = self.markers.begin(producer, self.serial);
                 self.earlier_truncations = truncations(context.cluster, more).collect();
                 let partitions = more.iter().copied().collect();
                 self.phase = Phase::Open { since: context.now.latest, partitions };
@@ -286,6 +289,7 @@ impl State {
             self.close(Outcome::Abort, next_epoch(self.producer));
         }
         (self.producer, self.former) = (new_identity(context), None);
+        self.markers.may_lack_transactions = false;
     }
 
     /// Aborts the open transaction. The producer has not been replaced, so it may claim the new
@@ -299,6 +303,7 @@ impl State {
         let done = matches!(&self.phase, Phase::Ending { unmarked, .. } if unmarked.is_empty());
         if done {
             self.phase = Phase::Idle { last: self.outcome() };
+            self.markers.trim(self.serial);
         }
         done
     }

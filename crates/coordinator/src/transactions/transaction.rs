@@ -3,16 +3,18 @@
 use std::time::Duration;
 
 use hawser_model::{Instant, Timestamp};
+use hawser_protocol::batch::Outcome;
 use hawser_protocol::kafka::ErrorCode;
-use hawser_protocol::peer::transaction::Delivery;
+use hawser_protocol::peer::transaction::{Delivery, Protocol};
 
 use super::late_calls::{LateCalls, Source};
 use super::marker_window::{Flight, MarkerWindow};
-use super::record;
 use super::state::{Call, Phase, State, Verdict};
+use super::{marker_history, record};
 use crate::alarms::Alarms;
 use crate::memory_budget::{
-    Account, Charge, MemoryBudget, TRANSACTION_BYTES, TRANSACTION_PARTITION_BYTES,
+    Account, Charge, MemoryBudget, REMEMBERED_MARKER_BYTES, TRANSACTION_BYTES,
+    TRANSACTION_PARTITION_BYTES,
 };
 use crate::{Context, Entry, Name, Reply, Ticket};
 
@@ -49,14 +51,18 @@ pub struct Transaction {
     timed_since: Option<Timestamp>,
     /// Calls that came while markers were on their way, each with its deadline.
     waiting: Vec<(Instant, Caller, Call)>,
+    /// The replies to v1 aborts whose markers are on their way, each with its deadline. Were the abort
+    /// known only here, a skip could lose it, and the producer's next transaction would take over the
+    /// aborted records.
+    held_aborts: Vec<(Instant, Ticket, Reply)>,
     flight: Flight,
     account: Account,
 }
 
 impl Transaction {
     pub fn new(id: Name, state: State, late_calls: LateCalls) -> Self {
-        let (due_at, timed_since, waiting, flight, account) = Default::default();
-        Self { id, state, late_calls, due_at, timed_since, waiting, flight, account }
+        let (due_at, timed_since, waiting, held_aborts, flight, account) = Default::default();
+        Self { id, state, late_calls, due_at, timed_since, waiting, held_aborts, flight, account }
     }
 
     pub fn state(&self) -> &State {
@@ -67,18 +73,43 @@ impl Transaction {
         self.late_calls = LateCalls::after_load(context.now.instant);
     }
 
+    pub fn note_skip(&mut self) {
+        self.state.markers.may_lack_transactions = true;
+    }
+
     pub fn call(&mut self, context: &mut Context, shared: &mut Shared, caller: Caller, call: Call) {
+        let deadline = context.now.instant + MARKER_WAIT_TIMEOUT;
+        let is_v1_abort =
+            matches!(call, Call::End { outcome: Outcome::Abort, protocol: Protocol::V1, .. });
         let reply = match self.decide(context, shared, caller.source, &call) {
-            Ok(Verdict::Changed | Verdict::Unchanged) => Reply::Granted(self.state.granted()),
+            Ok(Verdict::Changed | Verdict::Unchanged)
+                if is_v1_abort && self.state.marker().is_some() =>
+            {
+                shared.alarms.ring_by(&self.id, deadline);
+                return self.held_aborts.push((deadline, caller.ticket, self.grant(caller, &call)));
+            }
+            Ok(Verdict::Changed | Verdict::Unchanged) => self.grant(caller, &call),
             Err(code) => Reply::Refused(code),
             // Waiting here spares the client a back-off between one transaction and the next.
             Ok(Verdict::Busy | Verdict::Aborting) => {
-                let deadline = context.now.instant + MARKER_WAIT_TIMEOUT;
                 shared.alarms.ring_by(&self.id, deadline);
                 return self.waiting.push((deadline, caller, call));
             }
         };
         context.out.replies.push((caller.ticket, reply));
+    }
+
+    fn grant(&self, caller: Caller, call: &Call) -> Reply {
+        let earlier = match (caller.source, call) {
+            (None, Call::Add { partitions, .. } | Call::Verify { partitions, .. }) => {
+                self.state.markers.before(partitions)
+            }
+            _ => Vec::new(),
+        };
+        match earlier.is_empty() {
+            true => Reply::Granted(self.state.granted()),
+            false => Reply::GrantedAfter(self.state.granted(), earlier),
+        }
     }
 
     fn decide(
@@ -116,8 +147,11 @@ impl Transaction {
         if let Phase::Ending { marker, unmarked, .. } = &mut self.state.phase
             && *marker == receipt.marker
         {
-            let marked = receipt.partitions.iter().filter(|it| unmarked.remove(it)).count();
-            shared.window.land(&mut self.flight, marked);
+            let marked = Vec::from_iter(receipt.partitions.iter().filter(|it| unmarked.remove(it)));
+            if context.cluster.feature_level() >= marker_history::SINCE {
+                marked.iter().for_each(|&&it| self.state.markers.note_committed(it, *marker));
+            }
+            shared.window.land(&mut self.flight, marked.len());
             if !self.finish_if_delivered(context, shared) && !self.flight.is_in_flight() {
                 self.schedule(context, shared);
             }
@@ -130,8 +164,9 @@ impl Transaction {
             unreachable!("a transaction that has ended leaves the queue")
         };
         let partitions = shared.window.take_off(&mut self.flight, unmarked);
-        let transactional_id = self.id.clone();
-        context.out.deliveries.push(Delivery { transactional_id, marker: *marker, partitions });
+        let (transactional_id, earlier) = (self.id.clone(), self.state.markers.before(&partitions));
+        let delivery = Delivery { transactional_id, marker: *marker, partitions, earlier };
+        context.out.deliveries.push(delivery);
         self.due_at = context.now.instant + REDELIVERY_INTERVAL;
         shared.alarms.ring_by(&self.id, self.due_at);
     }
@@ -140,6 +175,7 @@ impl Transaction {
         let is_finished = self.state.finish();
         if is_finished {
             self.save(context, shared);
+            context.out.replies.extend(self.held_aborts.drain(..).map(|it| (it.1, it.2)));
             for (_, caller, call) in std::mem::take(&mut self.waiting) {
                 self.call(context, shared, caller, call);
             }
@@ -175,7 +211,9 @@ impl Transaction {
     /// alarm for whatever comes next.
     pub fn schedule(&mut self, context: &mut Context, shared: &mut Shared) {
         let (id, state, now) = (&self.id, &self.state, context.now);
-        let bytes = memory_size(id) + state.partition_count() * TRANSACTION_PARTITION_BYTES;
+        let bytes = memory_size(id)
+            + state.partition_count() * TRANSACTION_PARTITION_BYTES
+            + state.markers.partition_count() * REMEMBERED_MARKER_BYTES;
         shared.memory_budget.recharge(&mut self.account, state.owner.as_ref(), bytes);
         let timed_since = self.timed_since.take();
         let wait = match &state.phase {
@@ -202,6 +240,8 @@ impl Transaction {
     /// Handles the alarm, and returns whether the id has expired.
     pub fn wake(&mut self, context: &mut Context, shared: &mut Shared) -> bool {
         let now = context.now.instant;
+        let overdue = self.held_aborts.extract_if(.., |(until, ..)| *until <= now);
+        context.out.replies.extend(overdue.map(|it| (it.1, it.2)));
         for (_, Caller { ticket, .. }, _) in
             self.waiting.extract_if(.., |(until, ..)| *until <= now)
         {
@@ -210,8 +250,10 @@ impl Transaction {
         context
             .workload
             .spend(TRANSACTION_BYTES + self.state.partition_count() * TRANSACTION_PARTITION_BYTES);
-        if let Some((deadline, ..)) = self.waiting.first() {
-            shared.alarms.ring_by(&self.id, *deadline);
+        let deadlines =
+            [self.waiting.first().map(|it| it.0), self.held_aborts.first().map(|it| it.0)];
+        for deadline in deadlines.into_iter().flatten() {
+            shared.alarms.ring_by(&self.id, deadline);
         }
         match &mut self.state.phase {
             _ if self.flight.is_queued() => {}

@@ -47,8 +47,12 @@ impl Stage<Transactions> {
     }
 
     fn acknowledge(&mut self, marker: Marker, partitions: &[PartitionId]) {
-        let receipt =
-            Delivery { transactional_id: TRUCK.into(), marker, partitions: partitions.to_vec() };
+        let receipt = Delivery {
+            transactional_id: TRUCK.into(),
+            marker,
+            partitions: partitions.to_vec(),
+            earlier: Vec::new(),
+        };
         self.act(|transactions, context| transactions.delivered(context, &receipt));
     }
 
@@ -153,8 +157,11 @@ fn a_write_is_verified_only_while_its_partition_is_in_an_open_transaction() {
     let verify = |partition| Call::Verify { producer, partitions: vec![partition] };
     assert_eq!(stage.call(verify(scans)), Ok(producer));
     assert_eq!(stage.call(verify(at(scans.topic, 1))), Err(InvalidTxnState));
-    stage.call(end(producer, Abort, Protocol::V1)).unwrap();
+    let abort = stage.send(end(producer, Abort, Protocol::V1));
     assert_eq!(stage.call(verify(scans)), Err(InvalidTxnState));
+    assert_eq!(stage.answer(abort), None, "a v1 abort is answered after its markers");
+    stage.deliver();
+    assert_eq!(stage.answer(abort), Some(Ok(producer)));
 }
 
 #[test]

@@ -17,6 +17,8 @@ pub struct Evidence {
     pub commit_bounds: Vec<CommitBound>,
     /// The doubtful holders whose journal was found damaged at its end.
     pub damaged_ends: Vec<ReplicaId>,
+    /// The new replicas of the move under way that are holders, or have been.
+    pub joined: Vec<ReplicaId>,
 }
 
 /// A running broker's word that nothing is committed beyond a certain batch.

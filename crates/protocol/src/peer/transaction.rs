@@ -19,15 +19,17 @@ pub enum Message {
     /// The answer: the open transaction that includes the partitions, or a Kafka error code that is
     /// not retriable.
     PartitionsAdded(AskId, Result<TransactionSerial, i16>),
+    /// The same answer, if the transaction must follow earlier markers in those partitions.
+    PartitionsAddedAfter(AskId, TransactionSerial, Vec<EarlierMarker>),
     /// From the coordinator: asks a leader to write the transaction marker to these partitions.
     WriteMarker(Delivery),
     /// The answer: it names those of the partitions that have committed the marker.
     MarkerWritten(Delivery),
-    /// From a leader with overdue transactions, to the coordinator of this partition of
+    /// From a leader with transactions that may never end, to the coordinator of this partition of
     /// `__transaction_state`: asks which of these producers have a transaction that it has yet to end.
     FindUnfinished(AskId, u32, Vec<ProducerId>),
-    /// The answer: those that have.
-    Unfinished(AskId, u32, Vec<ProducerId>),
+    /// The answer: those that have, and the last markers of all that it was asked about.
+    Unfinished(AskId, u32, Vec<ProducerId>, Vec<EarlierMarker>),
 }
 
 #[derive(Clone, Debug)]
@@ -54,6 +56,17 @@ pub struct Delivery {
     pub transactional_id: Arc<str>,
     pub marker: Marker,
     pub partitions: Vec<PartitionId>,
+    /// The markers that this one must follow, oldest first.
+    pub earlier: Vec<EarlierMarker>,
+}
+
+/// A marker that a partition should have already. One that has lost it appends it again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct EarlierMarker {
+    pub partition: PartitionId,
+    pub marker: Marker,
+    /// No transaction after this one, and up to that of `marker`, was aborted in the partition.
+    pub last_abort: TransactionSerial,
 }
 
 /// A transaction marker, which commits or aborts one transaction in one partition.
@@ -85,7 +98,12 @@ hawser_format::schema! {
         2 WriteMarker(delivery: Delivery),
         3 MarkerWritten(delivery: Delivery),
         4 FindUnfinished(id: AskId, index: u32, producers: Vec<ProducerId>) [since 3],
-        5 Unfinished(id: AskId, index: u32, producers: Vec<ProducerId>) [since 3],
+        5 Unfinished(
+            id: AskId, index: u32, producers: Vec<ProducerId>, markers: Vec<EarlierMarker>
+        ) [since 3],
+        6 PartitionsAddedAfter(
+            id: AskId, serial: TransactionSerial, earlier: Vec<EarlierMarker>
+        ) [since 3],
     }
     struct AddPartitions {
         0 transactional_id: Arc<str>, 1 producer: ProducerIdentity, 2 protocol: Protocol,
@@ -94,6 +112,10 @@ hawser_format::schema! {
     enum Protocol { 0 V1, 1 V2 }
     struct Delivery {
         0 transactional_id: Arc<str>, 1 marker: Marker, 2 partitions: Vec<PartitionId>,
+        3 earlier: Vec<EarlierMarker> [since 3],
+    }
+    struct EarlierMarker {
+        0 partition: PartitionId, 1 marker: Marker, 2 last_abort: TransactionSerial,
     }
     struct Marker { 0 producer: ProducerIdentity, 1 serial: TransactionSerial, 2 outcome: Outcome }
 }

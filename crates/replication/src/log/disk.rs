@@ -21,6 +21,19 @@ impl Log {
         }
     }
 
+    /// Holds back further commits until the disk has recorded the current metadata, as it does with
+    /// every write. New batches need no such write, since they carry it themselves.
+    pub(crate) fn record_metadata(&mut self) {
+        if self.committed < self.end() {
+            self.queue_append(Vec::new());
+            self.durability.queue_barrier();
+        }
+    }
+
+    pub(crate) fn is_recording_metadata(&self) -> bool {
+        self.durability.awaits_barrier()
+    }
+
     /// Moves the queued changes into the write that will have `ticket`. False if there were none.
     pub fn take_changes(&mut self, ticket: Ticket, write: &mut Vec<Change>) -> bool {
         if self.changes.is_empty() {

@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use hawser_model::metadata::Witness;
 use hawser_model::{Offset, ReplicaId};
+use hawser_protocol::batch::Batch;
 
 use crate::catalog::Catalog;
 use crate::command::{Change, Compacted, Completion, Ticket};
@@ -25,6 +26,8 @@ pub struct Request {
     /// The broker's writes among the records, and the ticket of the last.
     writes: Option<(Writes, Ticket)>,
     answers: Vec<Answer>,
+    /// Batches to copy to files of their own first.
+    pub asides: Vec<(ReplicaId, Vec<Batch>)>,
 }
 
 /// What the broker is told once background work is durable.
@@ -46,12 +49,17 @@ impl Request {
         Self { records, most_bytes, answers, ..Self::default() }
     }
 
+    pub fn setting_aside(replica_id: ReplicaId, batches: Vec<Batch>) -> Self {
+        Self { asides: vec![(replica_id, batches)], ..Self::default() }
+    }
+
     /// Merges the next request into this one, so that they share a group commit.
     pub fn absorb(&mut self, later: Self) {
         self.serial = later.serial;
         self.records.extend(later.records);
         self.most_bytes += later.most_bytes;
         self.answers.extend(later.answers);
+        self.asides.extend(later.asides);
         if let Some((writes, ticket)) = later.writes {
             let count = writes.count + self.writes.map_or(0, |(earlier, _)| earlier.count);
             self.writes = Some((Writes { count, ..writes }, ticket));

@@ -9,8 +9,9 @@
 //! # Invariant
 //!
 //! A group commit is outlined only once it is durable, and before it is reported so. The outline is
-//! fsynced once a tick, and nothing waits for that. So after a power loss, or on a full disk, it may
-//! lack group commits, but it never has one that the journal has not had.
+//! fsynced once a tick, and only the batches of a partition's only holder wait for an fsync of it.
+//! So after a power loss, or on a full disk, it may lack group commits, but it never has one that
+//! the journal has not had.
 
 use std::io;
 use std::ops::Range;
@@ -75,6 +76,10 @@ impl Outline {
         let (salt, mut frame) = (folder.salt(Name::Outline(self.id)), BytesMut::new());
         let end = frame::encode(salt, self.bytes, &Entry::Bare, description, &mut frame).end;
         unless_full(file.write_at(self.bytes, &frame).map(|()| self.bytes = end))
+    }
+
+    pub fn sync_open(&self) -> io::Result<()> {
+        self.file.as_ref().map_or(Ok(()), |file| unless_full(file.sync()))
     }
 
     pub fn sync(folder: &Folder, id: JournalId) -> io::Result<()> {

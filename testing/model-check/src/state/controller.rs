@@ -360,7 +360,7 @@ impl Metadata {
             known_committed: self.known_committed.unpack(),
             start: Default::default(),
             written_off: None,
-            evidence: Evidence { commit_bounds, damaged_ends: Vec::new() },
+            evidence: Evidence { commit_bounds, ..Evidence::default() },
             skips: Vec::from_iter((self.skipped_to != SmallOffset::default()).then_some(skip)),
             moving: self.target.map(moving).map(Box::new),
         }

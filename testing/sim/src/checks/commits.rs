@@ -35,7 +35,7 @@ impl Checks {
 
     fn check_durable(&mut self, id: PartitionId, entry: &Entry) {
         let Some(partition) = self.metadata.cluster.partition(id) else { return };
-        let keepers = self.histories.entry(id).or_default().keepers(entry);
+        let keepers = self.histories.entry(id).or_default().keepers(entry).clone();
         let mut brokers: Vec<NodeId> = keepers.iter().map(|(node, _)| *node).collect();
         brokers.sort_unstable();
         brokers.dedup();
@@ -51,8 +51,13 @@ impl Checks {
             })
         };
         // While the metadata has two branches, a leader goes by the holders of the one that it follows.
+        // It is among the keepers, so a branch that none of those follows excuses nothing.
         let stray = self.metadata.stray.as_ref().and_then(|it| it.partition(id));
-        let holder = lacking(partition).filter(|_| stray.is_none_or(|it| lacking(it).is_some()));
+        let followed = keepers.iter().flat_map(|&(_, it)| self.metadata_followed_by(it));
+        let branches = followed.map(|it| stray.filter(|_| self.metadata.is_stray(it)));
+        let lacks = Vec::from_iter(branches.map(|it| lacking(it.unwrap_or(partition))));
+        let holder = if lacks.is_empty() { lacking(partition) } else { lacks[0] };
+        let holder = holder.filter(|_| lacks.iter().all(Option::is_some));
         assert!(holder.is_none(), "{entry:?} of {id} committed before {holder:?} had it on disk");
     }
 }

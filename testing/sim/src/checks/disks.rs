@@ -30,6 +30,8 @@ pub struct Shadow {
     deleted: Vec<ReplicaId>,
     /// The latest metadata that it has durably noted.
     witnessed: Position,
+    /// The metadata on which its latest write was decided.
+    decided_on: Position,
     /// The latest of which it was given a copy, since it was last full or tampered with.
     copied: Position,
     tampering: Tampering,
@@ -136,6 +138,15 @@ impl Checks {
         shadows.any(|shadow| shadow.witnessed >= self.cluster().position)
     }
 
+    /// The metadata on which the latest write was decided, for each disk that has this replica.
+    pub(super) fn metadata_followed_by(
+        &self,
+        replica_id: ReplicaId,
+    ) -> impl Iterator<Item = Position> {
+        let shadows = self.disks.values().filter(move |it| it.given.contains_key(&replica_id));
+        shadows.map(|shadow| shadow.decided_on)
+    }
+
     /// How far a disk's copy of the metadata goes.
     pub fn metadata_copy(&self, disk: DiskId) -> Position {
         self.disks.get(&disk).map(|shadow| shadow.copied).unwrap_or_default()
@@ -230,6 +241,7 @@ impl Checks {
         let shadow = self.disks.entry(disk).or_default();
         match command {
             Command::Write { ticket, witness, changes } => {
+                shadow.decided_on = witness.position;
                 shadow.writing.push_back((*ticket, witness.position, changes.clone()));
                 changes.iter().for_each(|change| self.change_given(disk, change));
             }

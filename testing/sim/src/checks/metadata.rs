@@ -47,6 +47,10 @@ impl Metadata {
         self.minimums[&partition]
     }
 
+    pub fn is_stray(&self, position: Position) -> bool {
+        self.stray_terms.contains(&position.term)
+    }
+
     fn follow_stray(&mut self, after: u64, changes: &[Arc<Change>]) {
         let Some(stray) = self.stray.as_mut().filter(|it| after <= it.position.index) else {
             return;

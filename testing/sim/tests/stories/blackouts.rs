@@ -1,7 +1,9 @@
 //! Every holder of a partition crashes, and some come back late, old, empty or not at all.
 
 use hawser_model::Offset;
+use hawser_protocol::batch::Batch;
 use hawser_protocol::peer::admin::Place;
+use hawser_storage::fs::FileSystem;
 
 use crate::stage::*;
 use crate::unclean::elect_unclean;
@@ -228,6 +230,34 @@ fn a_replica_that_returns_with_a_skipped_commit_is_kept_and_reported_until_it_is
         assert!(elect_unclean(&mut sim, scans).contains("from offset 0 on are lost"));
         sim.audit();
         assert_eq!(status(&mut sim, A).skipped_offsets[0].kept_on, []);
+    }
+}
+
+#[test]
+fn skipped_records_that_a_returning_replica_did_not_know_to_be_committed_are_set_aside() {
+    for is_replaced in [false, true] {
+        let setup = Setup { brokers: 4, ..Setup::default() };
+        let (mut sim, scans, disks) = after_a_blackout(setup, &[A, B]);
+        sim.controller_settings().comparison_wait = Some(seconds(1));
+        sim.checks.expect_loss_from(scans, Offset::new(1));
+        start_all_but(&mut sim, C);
+        sim.write(&Parcel::plain(scans, "after the skip"));
+        if is_replaced {
+            reassign(&mut sim, scans, [A, B, D]);
+            sim.run_until_settled();
+        }
+
+        sim.start(C);
+        sim.run_for(seconds(5));
+        sim.kill(C, PowerLoss);
+
+        let files = &sim.drive(disks[2]).files;
+        let name = files.list().unwrap().into_iter().find(|name| name.ends_with(".aside"));
+        let bytes = files.read(&name.expect("nothing was set aside")).unwrap();
+        let batches = Batch::parse_all(bytes.into()).unwrap();
+        assert!(batches.last().unwrap().body.windows(6).any(|it| it == b"second"));
+        sim.start(C);
+        sim.audit();
     }
 }
 

@@ -299,9 +299,7 @@ fn a_controller_that_was_never_added_does_not_hold_up_a_salvage_by_having_the_hi
     assert_served_again(&mut sim, billing);
 }
 
-// A known bug: journal/bugs/records-committed-on-two-branches.md
 #[test]
-#[should_panic(expected = "1/0 committed both")]
 fn restored_controllers_do_not_let_replicas_that_were_released_use_offsets_again() {
     let mut sim = Sim::with_brokers(4);
     let scans = sim.create_partition([A, B, C, D]);
@@ -322,6 +320,35 @@ fn restored_controllers_do_not_let_replicas_that_were_released_use_offsets_again
         let second = sim.write_at(node, &Parcel::plain(scans, "second"));
         assert_ne!(second, Ok(first), "two records were acknowledged at one offset");
     }
+    start_all(&mut sim);
+    assert!(carries_on(&mut sim));
+    sim.run_until_settled();
+    assert_eq!(sim.consume(scans), ["first"]);
+}
+
+#[test]
+fn a_partition_that_waits_for_brokers_after_a_restart_of_the_quorum_says_how_to_go_on() {
+    let mut sim = Sim::with_brokers(5);
+    let (split, whole) = (sim.create_partition([A, B, C, D]), sim.create_partition([A, B, C, E]));
+    for node in [A, B, C, D, E] {
+        sim.stop(node);
+        sim.run_until(|sim| !sim.is_running(node));
+    }
+    sim.kill(A, Blackout);
+    start(&mut sim, &CONTROLLERS);
+    start(&mut sim, &[A, B, E]);
+    sim.write(&Parcel::plain(whole, "one absent broker holds nothing up"));
+    // The next active controller waits too.
+    let active = status(&mut sim, A).active_controller;
+    sim.kill(active, Crash);
+    sim.run_for(seconds(5));
+    assert!([A, B].iter().all(|&it| sim.write_at(it, &Parcel::plain(split, "early")).is_err()));
+
+    let advice = status(&mut sim, A).under_replicated.into_iter().flat_map(|it| it.waiting_for);
+    assert!(String::from_iter(advice).contains("`hawser remove-broker 4`"));
+    sim.operate(Operation::RemoveBroker(D)).unwrap();
+
+    sim.write(&Parcel::plain(split, "next"));
 }
 
 // A known bug: journal/bugs/diverged-metadata.md

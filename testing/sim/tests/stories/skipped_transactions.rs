@@ -3,7 +3,8 @@
 use hawser_model::Offset;
 use hawser_model::metadata::Topic;
 use hawser_protocol::batch::Kind;
-use hawser_protocol::batch::Outcome::{Abort, Commit};
+use hawser_protocol::batch::Outcome::{self, Abort, Commit};
+use hawser_protocol::peer::transaction::Message::{FindUnfinished, WriteMarker};
 use hawser_protocol::peer::transaction::Protocol;
 
 use crate::groups::{coordinate, setup};
@@ -25,7 +26,8 @@ fn truck_on(coordinators: [NodeId; 3], leaders: [NodeId; 3]) -> (Sim, Truck) {
     (sim, truck)
 }
 
-/// The partition loses what `lost` writes to it, and skips offsets.
+/// The partition loses what `lost` writes to it, and skips offsets. Until the obstacles are cleared,
+/// no leader can ask the coordinators about its open transactions.
 fn lose_tail(sim: &mut Sim, partition: PartitionId, lost: impl FnOnce(&mut Sim)) {
     let disks = HARMED.map(|node| sim.disk_holding(partition, node));
     let backup = back_up_unnoticed(sim, partition, A);
@@ -34,6 +36,7 @@ fn lose_tail(sim: &mut Sim, partition: PartitionId, lost: impl FnOnce(&mut Sim))
     sim.run_for(millis(100));
     sim.kill(A, Blackout);
     sim.clear_all();
+    sim.lose(|packet| matches!(packet.message, Some(Message::Transaction(FindUnfinished(..)))));
     sim.restore_image(disks[0], &backup);
     disks[1..].iter().for_each(|&disk| sim.wipe(disk));
     sim.checks.expect_loss_from(partition, end);
@@ -43,18 +46,38 @@ fn lose_tail(sim: &mut Sim, partition: PartitionId, lost: impl FnOnce(&mut Sim))
     assert_eq!(sim.partition(partition).skips[0].from.end, end);
 }
 
-/// The truck's next transaction must not commit the one that is left open.
-fn commit_another(sim: &mut Sim, truck: &mut Truck) {
-    truck.begin(sim);
-    truck.write(sim, "next").unwrap();
-    truck.end(sim, Commit).unwrap();
-    sim.run_for(seconds(1));
+/// Runs a transaction that writes one record.
+fn transact(sim: &mut Sim, truck: &mut Truck, value: &str, outcome: Outcome) {
+    begin_with(sim, truck, value);
+    truck.end(sim, outcome).unwrap();
+    sim.run_for(millis(100));
+}
 
-    let batches = sim.consume_batches(truck.scans);
-    let headers = batches.iter().map(|batch| batch.header.contents);
-    let own = headers.filter(|it| it.producer.is_some_and(|stamp| stamp.id == truck.identity.id));
-    let is_marker = Vec::from_iter(own.map(|it| matches!(it.kind, Kind::Marker { .. })));
-    assert_ne!(is_marker, [false, false, true], "one marker ends both");
+fn begin_with(sim: &mut Sim, truck: &mut Truck, value: &str) {
+    if truck.protocol == Protocol::V1 {
+        truck.begin(sim);
+    }
+    // The first write after an abort marker must be sent twice.
+    let sequence = truck.sequence;
+    if truck.write(sim, value) == Err(ErrorCode::NotEnoughReplicas) {
+        truck.sequence = sequence;
+        truck.write(sim, value).unwrap();
+    }
+}
+
+/// The outcome of each batch of records, by the marker that follows it.
+fn outcomes(sim: &mut Sim, truck: &Truck) -> Vec<Option<Outcome>> {
+    let mut outcomes = Vec::new();
+    for batch in sim.consume_batches(truck.scans) {
+        match batch.header.contents.kind {
+            Kind::Plain => {}
+            Kind::Transactional => outcomes.push(None),
+            Kind::Marker { outcome, .. } => {
+                outcomes.iter_mut().for_each(|it| _ = it.get_or_insert(outcome));
+            }
+        }
+    }
+    outcomes
 }
 
 #[test]
@@ -65,32 +88,132 @@ fn a_transaction_is_aborted_whose_coordinator_skipped_its_record() {
         truck.write(sim, "forgotten").unwrap();
     });
 
+    sim.clear_all();
     sim.run_for(seconds(55));
     assert_eq!(truck.bounds(&mut sim), [2, 2]);
 }
 
-// A known bug: journal/bugs/skipped-marker-joins-two-transactions.md
 #[test]
-#[should_panic(expected = "one marker ends both")]
 fn the_next_transaction_does_not_decide_one_whose_marker_was_skipped() {
-    let (mut sim, mut truck) = truck_on(SPARED, HARMED);
-    truck.begin(&mut sim);
-    truck.write(&mut sim, "aborted").unwrap();
-    lose_tail(&mut sim, truck.scans, |sim| truck.end(sim, Abort).unwrap());
+    for protocol in [Protocol::V1, Protocol::V2] {
+        for (lost, next) in [(Abort, Commit), (Commit, Abort)] {
+            let (mut sim, mut truck) = truck_on(SPARED, HARMED);
+            truck.protocol = protocol;
+            begin_with(&mut sim, &mut truck, "first");
+            lose_tail(&mut sim, truck.scans, |sim| truck.end(sim, lost).unwrap());
 
-    commit_another(&mut sim, &mut truck);
+            transact(&mut sim, &mut truck, "next", next);
+
+            assert_eq!(outcomes(&mut sim, &truck), [Some(lost), Some(next)]);
+        }
+    }
 }
 
-// A known bug: journal/bugs/skipped-marker-joins-two-transactions.md
 #[test]
-#[should_panic(expected = "one marker ends both")]
-fn the_next_transaction_does_not_decide_one_whose_coordinator_skipped_its_record() {
-    let (mut sim, mut truck) = truck_on(HARMED, SPARED);
-    lose_tail(&mut sim, truck.log, |sim| {
+fn a_marker_does_not_decide_an_earlier_transaction_though_its_own_has_written_nothing() {
+    let (mut sim, mut truck) = truck_on(SPARED, HARMED);
+    begin_with(&mut sim, &mut truck, "aborted");
+    lose_tail(&mut sim, truck.scans, |sim| {
+        truck.end(sim, Abort).unwrap();
         truck.begin(sim);
-        truck.write(sim, "forgotten").unwrap();
     });
 
+    truck.end(&mut sim, Commit).unwrap();
+    sim.run_for(seconds(1));
+
+    assert_eq!(outcomes(&mut sim, &truck), [Some(Abort)]);
+}
+
+#[test]
+fn a_skipped_marker_is_sent_again_though_its_producer_is_idle() {
+    for lost in [Abort, Commit] {
+        let (mut sim, mut truck) = truck_on(SPARED, HARMED);
+        begin_with(&mut sim, &mut truck, "first");
+        lose_tail(&mut sim, truck.scans, |sim| truck.end(sim, lost).unwrap());
+        sim.clear_all();
+
+        sim.run_for(seconds(11));
+
+        assert_eq!(outcomes(&mut sim, &truck), [Some(lost)]);
+    }
+}
+
+#[test]
+fn a_skipped_abort_is_not_made_up_for_by_a_later_skipped_commit() {
+    let (mut sim, mut truck) = truck_on(SPARED, HARMED);
+    begin_with(&mut sim, &mut truck, "aborted");
+    lose_tail(&mut sim, truck.scans, |sim| {
+        truck.end(sim, Abort).unwrap();
+        transact(sim, &mut truck, "lost", Commit);
+    });
+    sim.clear_all();
+
+    sim.run_for(seconds(11));
+
+    assert_eq!(outcomes(&mut sim, &truck), [Some(Abort)]);
+}
+
+#[test]
+fn a_skip_that_lost_no_marker_ends_no_transaction() {
+    let (mut sim, mut truck) = truck_on(SPARED, HARMED);
+    transact(&mut sim, &mut truck, "aborted", Abort);
+    begin_with(&mut sim, &mut truck, "open");
+    lose_tail(&mut sim, truck.scans, |_| {});
+    sim.clear_all();
+    sim.run_for(seconds(11));
+
+    truck.write(&mut sim, "still open").unwrap();
+    truck.end(&mut sim, Commit).unwrap();
+    sim.run_for(seconds(1));
+
+    assert_eq!(outcomes(&mut sim, &truck), [Abort, Commit, Commit].map(Some));
+}
+
+#[test]
+fn the_next_transaction_does_not_decide_one_whose_coordinator_skipped_its_record() {
+    let (mut sim, mut truck) = truck_on(HARMED, SPARED);
+    lose_tail(&mut sim, truck.log, |sim| begin_with(sim, &mut truck, "forgotten"));
+
     let mut truck = Truck::new(&mut sim, "truck", Protocol::V1, truck.scans);
-    commit_another(&mut sim, &mut truck);
+    transact(&mut sim, &mut truck, "next", Commit);
+
+    assert_eq!(outcomes(&mut sim, &truck), [Some(Abort), Some(Commit)]);
+}
+
+#[test]
+fn a_transaction_whose_coordinator_skipped_its_record_writes_no_more() {
+    for protocol in [Protocol::V1, Protocol::V2] {
+        let (mut sim, mut truck) = truck_on(HARMED, SPARED);
+        truck.protocol = protocol;
+        lose_tail(&mut sim, truck.log, |sim| begin_with(sim, &mut truck, "forgotten"));
+
+        assert!(truck.write(&mut sim, "more").is_err());
+    }
+}
+
+#[test]
+fn a_producer_goes_on_though_its_coordinator_skipped_whole_transactions() {
+    let (mut sim, mut truck) = truck_on(HARMED, SPARED);
+    lose_tail(&mut sim, truck.log, |sim| transact(sim, &mut truck, "forgotten", Commit));
+
+    transact(&mut sim, &mut truck, "next", Commit);
+
+    assert_eq!(outcomes(&mut sim, &truck), [Some(Commit); 2]);
+}
+
+#[test]
+fn a_transaction_whose_abort_the_coordinator_skipped_is_not_resumed_by_the_next() {
+    let (mut sim, mut truck) = truck_on(HARMED, SPARED);
+    begin_with(&mut sim, &mut truck, "aborted");
+    lose_tail(&mut sim, truck.log, |sim| {
+        let lossy = sim.lose(|it| matches!(it.message, Some(Message::Transaction(WriteMarker(_)))));
+        sim.after(millis(300), move |sim| sim.clear(lossy));
+        truck.end(sim, Abort).unwrap();
+    });
+
+    truck.begin(&mut sim);
+    truck.end(&mut sim, Commit).unwrap();
+    sim.run_for(seconds(1));
+
+    assert_eq!(outcomes(&mut sim, &truck), [Some(Abort)]);
 }

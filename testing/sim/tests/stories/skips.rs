@@ -15,6 +15,7 @@ use crate::groups::{commit_offset, coordinate, fetch_offset, setup};
 use crate::stage::*;
 use crate::transactions::Truck;
 use crate::unclean::elect_unclean;
+use crate::witnesses::back_up_unnoticed;
 
 /// After a blackout, only [`A`] still has the partition.
 fn leave_one_survivor(sim: &mut Sim, id: PartitionId) {
@@ -56,6 +57,31 @@ fn a_plain_power_loss_skips_no_offset_though_the_new_replica_of_a_move_is_ahead(
 }
 
 #[test]
+fn a_new_replica_that_has_been_a_holder_casts_doubt_on_those_that_it_is_ahead_of() {
+    let (mut sim, scans, mut truck) = three_replicas_in(short_memory(5));
+    sim.kill(E, Crash);
+    reassign(&mut sim, scans, [B, D, E]);
+    sim.run_until(|sim| sim.state(scans, D) == Some(InSync));
+    lose_follower(&mut sim, scans, D);
+    write_history(&mut sim, &mut truck, 8);
+    sim.lose(is_backfill);
+    sim.start(D);
+    sim.run_for(seconds(2));
+    let backups = [A, B, C].map(|node| back_up_unnoticed(&mut sim, scans, node));
+    let used = sim.write(&Parcel::plain(scans, "only on D"));
+    sim.run_until(|sim| sim.on_disk(scans, D) == 9);
+    sim.kill(A, Blackout);
+    sim.clear_all();
+    for (node, backup) in [A, B, C].into_iter().zip(&backups) {
+        sim.restore_image(sim.disk_holding(scans, node), backup);
+    }
+    sim.checks.expect_loss_from(scans, Offset::new(used));
+    start_all(&mut sim);
+
+    assert!(sim.write(&Parcel::plain(scans, "new")) > used, "an offset was used twice");
+}
+
+#[test]
 fn a_comparison_ends_when_the_move_whose_new_replica_it_awaits_is_called_off() {
     let (mut sim, scans, mut truck) = three_replicas_in(short_memory(4));
     let history = write_history(&mut sim, &mut truck, 8);
@@ -79,6 +105,35 @@ fn a_comparison_ends_when_the_move_whose_new_replica_it_awaits_is_called_off() {
 
     sim.run_until_settled();
     assert_eq!(sim.consume(scans), history);
+}
+
+#[test]
+fn calling_off_a_move_does_not_discard_the_only_replica_that_knows_of_a_commit() {
+    let (mut sim, scans, mut truck) = three_replicas_in(short_memory(4));
+    write_history(&mut sim, &mut truck, 8);
+    sim.lose(is_backfill);
+    reassign(&mut sim, scans, [D, B, C]);
+    sim.run_for(seconds(2));
+    let backups = [A, B, C].map(|node| back_up_unnoticed(&mut sim, scans, node));
+    let used = ["only", "on", "D"].map(|value| sim.write(&Parcel::plain(scans, value)));
+    sim.run_until(|sim| sim.on_disk(scans, D) == 11);
+    sim.kill(A, Blackout);
+    sim.clear_all();
+    for (node, backup) in [A, B, C].into_iter().zip(&backups) {
+        sim.restore_image(sim.disk_holding(scans, node), backup);
+    }
+    start_all(&mut sim);
+    sim.run_for(seconds(5));
+    assert_eq!(sim.leader(scans), None);
+
+    sim.operate(Operation::Cancel(scans)).unwrap();
+    sim.run_for(seconds(5));
+
+    assert_eq!(sim.leader(scans), None, "offsets will be used again");
+    sim.checks.expect_loss_from(scans, Offset::new(used[2] + 1));
+    elect_unclean(&mut sim, scans);
+    assert!(sim.write(&Parcel::plain(scans, "new")) > used[2]);
+    assert_eq!(sim.consume(scans)[8..], ["only", "on", "D", "new"]);
 }
 
 #[test]
@@ -251,9 +306,7 @@ fn an_unclean_election_aborts_what_is_open_though_its_leader_crashes_and_skips_a
     assert_eq!(truck.bounds(&mut sim), [resumed_at(&sim, scans) as i64 + 1; 2]);
 }
 
-// A known bug: journal/bugs/damage-after-a-power-loss-reuses-an-offset.md
 #[test]
-#[should_panic(expected = "an offset was used twice")]
 fn damage_to_the_last_write_before_a_power_loss_gives_its_offset_to_no_other_record() {
     // What the power loss spares of the writes that were not fsynced is a matter of chance.
     (0..8).for_each(|number| damage_the_last_write(Sim::story_seed() + number));
@@ -275,9 +328,7 @@ fn damage_the_last_write(seed: u64) {
     assert!(sim.write(&Parcel::plain(scans, "new")) > used, "an offset was used twice");
 }
 
-// A known bug: journal/bugs/skips-slow-later-backfills.md
 #[test]
-#[should_panic(expected = "requests for eight records")]
 fn a_backfill_passes_over_a_skip_in_a_few_requests() {
     let mut sim = Sim::with(short_memory(4));
     let scans = sim.create_partition_with([A, B, C], &[("segment.bytes", "1048576")]);
@@ -295,5 +346,5 @@ fn a_backfill_passes_over_a_skip_in_a_few_requests() {
     reassign(&mut sim, scans, [D, B, C]);
     sim.run_for(seconds(30));
 
-    assert!(requests.get() < 50, "{} requests for eight records", requests.get());
+    assert!(requests.get() < 8, "{} requests for eight records", requests.get());
 }

@@ -178,7 +178,9 @@ pub fn is_marker(packet: &Packet) -> bool {
 }
 
 fn vouches(packet: &Packet) -> bool {
-    matches!(packet.message, Some(Message::Transaction(transaction::Message::PartitionsAdded(..))))
+    use transaction::Message::{PartitionsAdded, PartitionsAddedAfter};
+    let Some(Message::Transaction(message)) = &packet.message else { return false };
+    matches!(message, PartitionsAdded(..) | PartitionsAddedAfter(..))
 }
 
 #[test]
