@@ -14,3 +14,4 @@ We first thought that backfill walked the ten billion offsets window by window, 
 **Cost.** None.
 
 **Tests.** `a_backfill_passes_over_a_skip_in_a_few_requests` allows 7 requests. Before the fix the same story made 17.
+The scenario of the check passed afterwards on a seed that had failed. But three of its waits for health still took about 30 s on a busy machine, and two stalled writes for as long. That is not explained, so this may not have been the only cause.
