@@ -14,3 +14,5 @@ and is answered at once if that is used up.
 
 **Tests.** `a_request_that_waits_is_charged_for_its_size_in_memory_and_not_on_the_wire` and `large_fetches_without_a_session_wait_only_while_there_is_memory_for_them`.
 Each fails with its rule taken out.
+
+**Review.** Read only. The sessions' budget has no share for each user, so one user can make others read without a session.

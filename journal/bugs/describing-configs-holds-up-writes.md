@@ -11,3 +11,5 @@ Fixed. A stall. The review's K25.
 **Cost.** A millisecond's pause for each piece. A long answer is no longer a snapshot of one moment. The configs of about 50,000 topics fit one answer.
 
 **Tests.** `describe_configs_answers_for_every_topic_in_order_over_many_steps` fails with the pause taken out. The review's script holds, and so does its control.
+
+**Review.** Read only. The pieces share one barrier, and no reply of the controller can be mistaken for the end of a pause.

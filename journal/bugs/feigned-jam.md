@@ -15,3 +15,5 @@ A few late writes of 1 MB on an idle broker still narrow the window, and a clien
 **Tests.** `writes_that_take_their_turns_and_send_nothing_cannot_keep_others_out` fails with the rule taken out. It has the name of a test that a601041 deleted, and so have
 `one_slow_client_or_a_few_on_a_busy_link_or_empty_claims_are_not_congestion` and `a_connection_that_has_got_through_once_waits_no_more`. The first of those two is weaker than it was: its late writes have 50 and 100 kB, not 1 MB.
 Also `only_a_few_of_one_clients_announced_writes_stand_in_front_of_anothers`. The review's script holds, and so does its control.
+
+**Review.** Read only. A fleet that shares one user or address takes its turns first come, first served. No retry storm was run.

@@ -11,3 +11,5 @@ Fixed. A wrong answer. The review's clients 6.
 **Cost.** None to speak of. Records beyond 8,192 separate runs in one batch are named only when they are sent again.
 
 **Tests.** `a_compacted_topic_names_the_records_that_have_no_key` fails without it. The review's script holds, and so does its control.
+
+**Review.** Read only. No other refusal by a topic has this code, so none gets this message wrongly.

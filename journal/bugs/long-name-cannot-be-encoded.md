@@ -12,3 +12,5 @@ Fixed. A wrong answer. One of the review's smaller things in shell.
 **Cost.** None. A quota with such a name that was set earlier stays until it is removed.
 
 **Tests.** `a_very_long_name_is_never_put_where_a_client_cannot_read_it` fails without the shortening.
+
+**Review.** The shortening was read. Nothing was found.

@@ -13,3 +13,6 @@ the longest step that the request lived through, up to 3 s. One Metadata request
 
 **Tests.** `a_request_has_only_as_many_items_as_one_step_can_serve` and `an_admin_lane_rests_after_work_that_was_done_when_the_controller_answered`. Each fails with its rule
 taken out. The review's script holds, but only because its request now closes the connection. It also holds with 131,000 names, and so does its control.
+
+**Review.** Read only. 20,000 partitions fit every request that lists partitions. But the limit counts all strings, so one request can no longer carry 60,000 ACLs or SCRAM users,
+or create 20,000 topics with three configs each. A stock admin client then sees only a closed connection, and must be given smaller lists.

@@ -19,3 +19,6 @@ A topic that is named by id is screened only if the user may write to no topic a
 **Tests.** `a_batch_that_its_user_may_not_write_is_not_decompressed`, `an_ordinary_request_does_not_wait_behind_those_that_expand_enormously`,
 `a_thread_decompresses_only_so_much_in_a_round_however_many_connections_it_has` and `empty_batches_take_room_in_the_window_for_the_work_that_they_cause`.
 Each fails with its rule taken out. The review's script holds, and so does its control.
+
+**Review.** Read only. Every codec spends the whole allowance when it meets it, so a valid batch is always tried again with more.
+The screen learns new ACLs before the answers of that step leave. Turns in the pools go by connection, not by user.

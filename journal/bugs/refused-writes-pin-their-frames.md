@@ -11,3 +11,5 @@ Fixed. A crash. The review's shell 3.
 **Cost.** One small allocation for each topic of a Produce.
 
 **Tests.** `the_name_that_an_answer_keeps_does_not_keep_the_frame` fails without the copy. The review's script holds, and so does its control.
+
+**Review.** Read only. Nothing was found.

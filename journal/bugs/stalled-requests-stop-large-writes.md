@@ -17,3 +17,9 @@ Without authentication, a client that shares the address of thousands of stalled
 **Tests.** `a_frame_is_granted_memory_for_what_has_come_and_not_for_what_it_announces`, `one_users_stalled_requests_do_not_hold_up_those_of_another` and
 `a_slow_request_is_not_dropped_for_memory_that_complete_ones_hold` each fail with their rule taken out.
 Also `a_frame_on_a_slow_link_has_not_stalled_but_one_that_holds_much_and_trickles_has`. The review's script holds, and so does its control.
+
+**Review.** One client could still take the whole budget: a frame that waits for memory never counts as stalled, so it was enough to trickle one frame on the overdraft.
+A fleet that shares one user could then send only one large request at a time. Now a client gets at most three quarters of the budget, which also holds for such a fleet.
+`one_users_requests_leave_memory_for_many_of_another_users_at_once` was seen to fail before that. `a_slow_request_is_not_dropped_for_memory_that_complete_ones_hold` now needs two clients to fill the budget.
+Partly read frames did not deadlock in `one_users_frames_all_arrive_although_together_they_are_many_times_the_budget`.
+By reading, several users, or several addresses without authentication, can still take the budget and the overdrafts together, as `docs/limits.md` says.

@@ -11,3 +11,5 @@ Fixed. A stall. The review's shell 4.
 **Cost.** None. Stock clients ask once or twice.
 
 **Tests.** `a_stranger_gets_only_a_few_answers` fails without the limit. The review's script holds, and so does its control.
+
+**Review.** Read only. The limits on SASL's own messages did not change.

@@ -12,3 +12,7 @@ on the broker's other disk, and then began to even out the load. Torture stopped
 **Cost.** A few seconds for each run.
 
 **Tests.** None of its own: the cause is taken from the controller's log of the failed run.
+
+**Review.** The logs bear the cause out. Six moves began 8 s before the stop and three of them ended. The three faulty replicas were on the disk that had stalled,
+and the same broker had each of them complete on its other disk. The test is as strict: the new wait can only fail a run, and every replica is still read and compared.
+It gives the cluster about 3 s more to mend itself, after a wait of the same kind and a passed `hawser verify`.

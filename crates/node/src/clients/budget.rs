@@ -5,7 +5,7 @@
 //! A frame is granted at most as much again as has come of it, whatever length it claims. Frames that
 //! are under way are served before most of those that have no memory yet. When the budget is used up, a
 //! few frames may finish on an overdraft, so that partly read frames cannot deadlock. They are of
-//! different clients, so one that stalls does not stop the others.
+//! different clients, so one that stalls does not stop the others. No client gets the whole budget.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -14,7 +14,7 @@ use std::time::Duration;
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::sleep;
 
-use super::shares::Share;
+use super::shares::{BUDGET_PARTS, Share};
 
 const OVERDRAFTS: usize = 4;
 /// The budget is crowded while frames that are incomplete hold more than this part of it.
@@ -90,18 +90,23 @@ impl Incomplete<'_> {
 
     async fn obtain(&mut self, bytes: u32) {
         let (budget, share, is_new) = (self.budget, self.share, self.bytes == 0);
-        if let Ok(permit) = Arc::clone(&budget.pool).try_acquire_many_owned(bytes) {
-            return self.advance.granted.push(permit);
+        let parts = (u64::from(bytes) * BUDGET_PARTS).div_ceil(budget.pool_bytes.into()) as u32;
+        if let Ok(own) = Arc::clone(&share.budget_parts).try_acquire_many_owned(parts)
+            && let Ok(permit) = Arc::clone(&budget.pool).try_acquire_many_owned(bytes)
+        {
+            return self.advance.granted.extend([own, permit]);
         }
         let _waiting = Waiting::new(&budget.waiting);
         let from_pool = async {
+            let _is_next = if is_new { Some(share.entrance.lock().await) } else { None };
+            let own = acquire(&share.budget_parts, parts).await;
             let _entered = if is_new { Some(budget.entrance.lock().await) } else { None };
-            acquire(&budget.pool, bytes).await
+            [own, acquire(&budget.pool, bytes).await]
         };
         let overdraft =
             async { [acquire(&share.overdraft, 1).await, acquire(&budget.overdrafts, 1).await] };
         tokio::select! {
-            permit = from_pool => self.advance.granted.push(permit),
+            permits = from_pool => self.advance.granted.extend(permits),
             permits = overdraft => self.advance.overdraft = Some(permits),
         }
     }

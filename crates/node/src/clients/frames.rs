@@ -112,7 +112,8 @@ impl<'a, R: AsyncRead + Unpin> Frames<'a, R> {
         let heading = timeout(LINGER, self.fill(WRITE_HEADING_BYTES)).await;
         let rest = heading.ok().and_then(|_| kafka::without_only_batch(&self.unread));
         let mut left = self.unread.get_u32() as usize;
-        let rest = rest.filter(|_| left <= i32::MAX as usize).ok_or(too_large)?;
+        let is_large = (WRITE_HEADING_BYTES..=i32::MAX as usize).contains(&left);
+        let rest = rest.filter(|_| is_large).ok_or(too_large)?;
         while left > self.unread.len() {
             left -= self.unread.len();
             self.unread.clear();

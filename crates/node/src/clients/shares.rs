@@ -10,7 +10,7 @@ use std::hash::{BuildHasher, Hash, RandomState};
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::{Mutex, Semaphore, SemaphorePermit};
 
 /// Clients are hashed into this many shares, so that there is nothing to clean up when one leaves.
 /// Two that collide count as one.
@@ -18,6 +18,10 @@ const SHARES: usize = 4096;
 /// How many bytes one client's first large writes may have announced to the admission queue, while
 /// they wait there for their turns to arrive.
 const MOST_ANNOUNCED_BYTES: usize = 4 << 20;
+/// The [budget for frames](super::budget) is shared out in this many parts.
+pub const BUDGET_PARTS: u64 = 1 << 20;
+/// The rest is for the other clients, since an overdraft lets in only one frame of each at a time.
+const MOST_BUDGET_PARTS: usize = BUDGET_PARTS as usize * 3 / 4;
 
 pub struct Shares {
     hasher: RandomState,
@@ -25,6 +29,9 @@ pub struct Shares {
 }
 
 pub struct Share {
+    pub budget_parts: Arc<Semaphore>,
+    /// Frames that have no memory yet wait here, so that only one of them queues for those parts.
+    pub entrance: Mutex<()>,
     /// One of a client's frames at a time may [overdraw the budget](super::budget).
     pub overdraft: Arc<Semaphore>,
     pub unread_bytes: AtomicUsize,
@@ -44,6 +51,8 @@ impl Shares {
 impl Default for Share {
     fn default() -> Self {
         Self {
+            budget_parts: Arc::new(Semaphore::new(MOST_BUDGET_PARTS)),
+            entrance: Mutex::new(()),
             overdraft: Arc::new(Semaphore::new(1)),
             unread_bytes: AtomicUsize::new(0),
             announced: Semaphore::new(MOST_ANNOUNCED_BYTES),

@@ -167,7 +167,8 @@ async fn a_slow_request_is_not_dropped_for_memory_that_complete_ones_hold() {
     let mut slow = budget.begin(share);
     slow.extend(MIB / 4).await;
     let mut complete = Vec::new();
-    for bytes in [7 * MIB / 2, MIB] {
+    let other = &Default::default();
+    for (share, bytes) in [(other, 2 * MIB), (share, 3 * MIB / 2), (share, MIB)] {
         let mut frame = budget.begin(share);
         frame.extend(bytes).await;
         complete.push(frame.complete());
@@ -205,5 +206,57 @@ async fn a_batch_that_is_larger_than_a_request_may_be_is_refused_and_the_next_is
         assert_eq!(refused.index, 4);
         assert!(matches!(refused.batch, Err(Refusal { code: ErrorCode::MessageTooLarge, .. })));
         assert!(rig.write().await.1.partitions[0].batch.is_ok());
+    }
+}
+
+#[tokio::test]
+async fn one_users_requests_leave_memory_for_many_of_another_users_at_once() {
+    let rig = Rig::cramped().await;
+    let (budget, mallory, trucks) = (&rig.clients.budget, Default::default(), Default::default());
+    // None of these counts as stalled: one trickles on the overdraft, and the others wait for it.
+    let mut hoard = Vec::new();
+    loop {
+        let mut frame = budget.begin(&mallory);
+        if timeout(A_WHILE, frame.extend(MIB / 8)).await.is_err() {
+            break;
+        }
+        hoard.push(frame);
+    }
+
+    let mut arriving = [(); 8].map(|()| budget.begin(&trucks));
+    for (number, frame) in arriving.iter_mut().enumerate() {
+        let granted = timeout(A_WHILE, frame.extend(MIB / 8)).await;
+        assert!(granted.is_ok(), "only {number} can arrive at once");
+    }
+}
+
+#[tokio::test]
+async fn a_frame_that_is_too_short_is_not_taken_for_one_that_is_too_large() {
+    let mut rig = Rig::new(|_| {}).await;
+    let mut write = produce(Compression::None, &[2000]);
+    write[..4].copy_from_slice(&5u32.to_be_bytes());
+    let mut client = rig.client_sending(&write).await;
+    assert_eq!(next_answer(&mut client).await, None);
+    rig.expect_no_request().await;
+}
+
+#[tokio::test]
+async fn one_users_frames_all_arrive_although_together_they_are_many_times_the_budget() {
+    const CONNECTIONS: usize = 60;
+    let mut rig = Rig::cramped().await;
+    for connection in 0..CONNECTIONS {
+        let sizes = [32_700 + connection, 65_400 + connection, 30_000 * connection, 10];
+        let writes = sizes.map(|size| write_within(0, size)).concat();
+        // Each read brings a kilobyte at most, so all the frames are incomplete together.
+        let mut truck = rig.logged_in("truck");
+        tokio::spawn(async move {
+            truck.write_all(&writes).await.unwrap();
+            tokio::io::copy(&mut truck, &mut tokio::io::sink()).await
+        });
+    }
+    for _ in 0..4 * CONNECTIONS {
+        let (id, write) = rig.write().await;
+        assert!(write.partitions[0].batch.is_ok());
+        rig.answer(id);
     }
 }
