@@ -14,5 +14,6 @@ the budget, and all together twice. Beyond that a Fetch gets no large batch, whe
 **Tests.** `small_answers_that_wait_are_counted_and_stop_their_connection_from_being_read` and `a_user_who_reads_nothing_leaves_room_for_the_large_answers_of_others`.
 Each fails with its rule taken out. The review's script holds, and so does its control.
 
-**Review.** Read only. A connection's first 64 KiB are counted but never refused. So one user with over 8,000 connections can hold twice the budget, and deny others their large answers.
-It must keep reconnecting, since each of those connections is closed after 5 s.
+**Review.** A connection's first 64 KiB are counted but never refused. So one user with over 8,000 connections could hold twice the budget, and deny all others their large answers.
+What a client holds beyond its one and a half budgets no longer counts toward that limit.
+`one_users_small_answers_on_many_connections_leave_room_for_the_large_answers_of_others` was seen to fail before that.

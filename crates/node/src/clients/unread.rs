@@ -10,17 +10,19 @@
 //!
 //! Other responses cannot be shortened, and nor can a Fetch's first batch. They may overdraw the
 //! budget, until it is taken twice over, or one and a half times by their own client. From then on a
-//! connection that would hold over [`LARGE_BYTES`] gets no records, or is closed.
+//! connection that would hold over [`LARGE_BYTES`] gets no records, or is closed. The smaller responses of
+//! a client that is over its part do not count toward that limit for the others.
 
 mod held;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use hawser_protocol::kafka::{Request, RequestBody, Response};
 use tokio::time::sleep;
 
+use self::held::Totals;
 pub use self::held::{Held, LARGE_BYTES};
 use super::pipeline::Pipeline;
 use super::shares::Share;
@@ -35,7 +37,7 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 pub struct Unread {
     limit_bytes: usize,
-    held_bytes: Arc<AtomicUsize>,
+    totals: Arc<Totals>,
 }
 
 /// The response is large, cannot be shortened, and must be dropped.
@@ -44,7 +46,7 @@ pub struct OverBudget;
 
 impl Unread {
     pub fn new(limit_bytes: usize) -> Self {
-        Self { limit_bytes, held_bytes: Arc::default() }
+        Self { limit_bytes, totals: Arc::default() }
     }
 
     /// Lowers a Fetch's `max_bytes`, so that the broker does not read more than the response could
@@ -64,8 +66,9 @@ impl Unread {
         waiting_bytes: usize,
         client: &Arc<Share>,
     ) -> Result<(usize, Option<Held>), OverBudget> {
-        let is_overdrawn = self.held_bytes() >= 2 * self.limit_bytes
-            || client.unread_bytes.load(Ordering::Relaxed) >= self.limit_bytes * 3 / 2;
+        let is_excess = client.unread_bytes.load(Ordering::Relaxed) >= self.limit_bytes * 3 / 2;
+        let is_overdrawn =
+            is_excess || self.totals.within_parts.load(Ordering::Relaxed) >= 2 * self.limit_bytes;
         let is_refused = |bytes| is_overdrawn && waiting_bytes + bytes > LARGE_BYTES;
         let bytes = match response {
             Response::Fetch(fetch) => {
@@ -85,12 +88,12 @@ impl Unread {
         } else if is_refused(bytes) {
             Err(OverBudget)
         } else {
-            Ok((bytes, Some(Held::new(bytes, &self.held_bytes, client))))
+            Ok((bytes, Some(Held::new(bytes, is_excess, &self.totals, client))))
         }
     }
 
     pub fn held_bytes(&self) -> usize {
-        self.held_bytes.load(Ordering::Relaxed)
+        self.totals.all.load(Ordering::Relaxed)
     }
 
     /// Returns once this connection has been too slow to read a large response while others need

@@ -260,3 +260,14 @@ async fn one_users_frames_all_arrive_although_together_they_are_many_times_the_b
         rig.answer(id);
     }
 }
+
+#[test]
+fn one_users_small_answers_on_many_connections_leave_room_for_the_large_answers_of_others() {
+    let (unread, mallory, billing) = (Unread::new(MIB), Arc::default(), Arc::default());
+    let hold =
+        |bytes, client| unread.hold(&mut Response::Encoded(vec![0; bytes].into()), 0, client);
+    let _small = [(); 100].map(|()| hold(60_000, &mallory).unwrap());
+
+    assert!(hold(MIB, &mallory).is_err());
+    assert!(hold(MIB, &billing).is_ok());
+}

@@ -8,24 +8,43 @@ use crate::clients::shares::Share;
 /// No Fetch response is shortened to less, and a connection can always have this much waiting.
 pub const LARGE_BYTES: usize = 64 << 10;
 
+/// The bytes that all clients hold.
+#[derive(Default)]
+pub(super) struct Totals {
+    pub all: AtomicUsize,
+    /// Leaves out the responses that came while their client was over its part of the budget.
+    pub within_parts: AtomicUsize,
+}
+
 /// The share is given back when this is dropped.
 pub struct Held {
     bytes: usize,
-    total: Arc<AtomicUsize>,
+    is_excess: bool,
+    totals: Arc<Totals>,
     client: Arc<Share>,
 }
 
 impl Held {
-    pub(super) fn new(bytes: usize, total: &Arc<AtomicUsize>, client: &Arc<Share>) -> Self {
-        total.fetch_add(bytes, Ordering::Relaxed);
-        client.unread_bytes.fetch_add(bytes, Ordering::Relaxed);
-        Self { bytes, total: Arc::clone(total), client: Arc::clone(client) }
+    pub(super) fn new(
+        bytes: usize,
+        is_excess: bool,
+        totals: &Arc<Totals>,
+        client: &Arc<Share>,
+    ) -> Self {
+        let held =
+            Self { bytes, is_excess, totals: Arc::clone(totals), client: Arc::clone(client) };
+        held.counts().for_each(|count| _ = count.fetch_add(bytes, Ordering::Relaxed));
+        held
+    }
+
+    fn counts(&self) -> impl Iterator<Item = &AtomicUsize> {
+        let within_parts = (!self.is_excess).then_some(&self.totals.within_parts);
+        [&self.totals.all, &self.client.unread_bytes].into_iter().chain(within_parts)
     }
 }
 
 impl Drop for Held {
     fn drop(&mut self) {
-        self.total.fetch_sub(self.bytes, Ordering::Relaxed);
-        self.client.unread_bytes.fetch_sub(self.bytes, Ordering::Relaxed);
+        self.counts().for_each(|count| _ = count.fetch_sub(self.bytes, Ordering::Relaxed));
     }
 }
