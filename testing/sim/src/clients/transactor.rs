@@ -21,6 +21,7 @@ use hawser_protocol::kafka::messages::{
     AddOffsetsToTxnRequest, AddPartitionsToTxnRequest, EndTxnRequest, InitProducerIdRequest,
     ProduceRequest, ProduceResponse, TxnOffsetCommitRequest,
 };
+use hawser_protocol::kafka::produce::UNCHANGED_RETRIES_VERSION;
 use hawser_protocol::kafka::{ErrorCode, StrBytes};
 use hawser_protocol::peer::transaction::Protocol;
 
@@ -261,7 +262,14 @@ impl Transactor {
                 requests.extend_from_within(..);
             }
             self.actor.abandon(&leader, requests, version).await;
-            self.reused.insert(partition);
+            // If the write before this was stored, the leader refuses this one, and then believes
+            // the next under the same sequence, as it does for KafkaJS.
+            if !self.reused.insert(partition) && version < UNCHANGED_RETRIES_VERSION {
+                let stamp = Stamp { id: producer.id, epoch: producer.epoch, sequence: Some(first) };
+                self.actor
+                    .with(move |port| port.sim.checks.expect_out_of_turn(partition, stamp))
+                    .await;
+            }
             return Ok(false);
         }
         self.sequences.insert(partition, first.plus(count));
