@@ -53,3 +53,5 @@ no last marker, so the leader takes those from the archive.
 
 Nothing in the archive depends on a producer having expired, so it also bounds memory. Over `broker.producer_memory_bytes`, the largest table is halved at each tick. Refusing new producers alone would have let
 one client shut all others out for a day. A table is also halved at 262,144 producers. That bounds a sweep, a full save and a load, without cutting any of them into pieces that a crash could separate.
+
+The budget is sized for a fleet, so each connection also has a share of new pairs (`produce/newcomers.rs`). A share for each address or user was rejected, since a whole fleet may have one of each.

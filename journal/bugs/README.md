@@ -50,6 +50,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A broker that was cut off went on serving a user who had been shut out](cut-off-broker-serves-a-revoked-user.md)
 - [A deleted user could finish a half-done login over HTTP, at any later time](deleted-user-finishes-a-login.md)
 - [A Deny in Kafka's spelling did not shut out a certificate](deny-misses-a-certificate.md)
+- [A user of the same topic could hold up another's transaction until it timed out](fellow-writer-holds-up-a-transaction.md)
 - [A revocation was acknowledged although most brokers were cut off, and went on serving the user](most-brokers-miss-a-revocation.md)
 - [A producer from before logins, or before feature level 3, could be fenced by another user](producer-from-before-logins-is-fenced.md)
 - [SCRAM told a stranger which users exist](scram-tells-which-users-exist.md)
@@ -192,7 +193,11 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Equal records are acknowledged and dropped if a client of Produce version 7 restarts its sequence after one batch](equal-first-batch-dropped-in-old-versions.md)
 - [A reader sees the rest of a committed transaction of which a batch was given up](given-up-batch-tears-a-transaction.md)
 - [A late EndTxn of transactions v1 can end the next transaction, if it is its connection's first request](late-end-passes-for-a-timely-one.md)
-- [A user of the same topic can hold up another's transaction until it times out](fellow-writer-holds-up-a-transaction.md)
+- [An aborted transaction's write joins the next one if two late copies of it arrive far apart](late-copies-far-apart-pass-for-a-repeat.md)
+- [A late OffsetCommit can undo a rewind, if it was sent to a broker that later became the coordinator](late-commit-undoes-a-rewind.md)
+- [A late EndTxn of version 0 or 1 can end the next transaction, if it was sent to a broker that later became the coordinator](late-end-of-an-old-version-is-trusted.md)
+- [A compacted topic's list of aborted transactions only grows](aborted-transactions-pile-up.md)
+- [After a billion archived producers, a broker's fullest partitions take no new ones](archived-producers-fill-their-budget.md)
 - [Two histories of the metadata that both changed topics cannot be joined](diverged-metadata.md)
 - [Emptied controllers found a second cluster if an emptied broker reaches them first](empty-broker-founds-a-second-cluster.md)
 - [A link that drops many packets gets a running broker fenced](lossy-link-fences-a-broker.md)

@@ -12,3 +12,5 @@ That holds up to Produce version 7, and not in a transaction. Writing the first 
 **Cost.** One more send fails, and the application is told so.
 
 **Tests.** `a_client_that_skips_a_sequence_goes_on_at_the_next_leader_after_one_more_failure` replaces the expected failure, which asked for no further failure at all. It fails without the fix. aiokafka itself was not run through this case.
+
+**Review.** Read only. Nothing was found.

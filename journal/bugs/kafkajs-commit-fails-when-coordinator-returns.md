@@ -14,3 +14,5 @@ A connection that brought no call during the coordinator's earlier time is still
 
 **Tests.** `a_client_that_never_repeats_an_end_commits_at_a_coordinator_that_has_returned` replaces the expected failure, whose client spoke version 3 and had never called. It fails without the fix.
 `transactions_go_on_through_aborts_and_moves` no longer lets KafkaJS commit before the move.
+
+**Review.** Read only. The real KafkaJS's test is now stricter, since its early commit had avoided this bug.

@@ -16,3 +16,5 @@ Refusing a first request once would only help clients that repeat it on the same
 **Cost.** After a change of coordinator, franz-go and sarama reconnect once.
 
 **Tests.** `a_late_end_is_kept_out_by_a_broker_that_has_only_since_become_the_coordinator` was an expected failure. `a_late_end_is_kept_out_although_its_handshake_was_delayed_with_it` still is one.
+
+**Review.** The first case [remains for versions 0 and 1](late-end-of-an-old-version-is-trusted.md), and is now an expected failure. The argument for the second holds.

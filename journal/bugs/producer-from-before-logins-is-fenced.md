@@ -12,3 +12,5 @@ The same happened if the producer began before logins were turned on.
 **Cost.** Such a producer has two entries in the producer state until the old one expires.
 
 **Tests.** `a_producer_from_before_logins_goes_on_and_cannot_be_fenced_by_another_user` replaces the script that was expected to fail. It fails if batches are appended under the plain id.
+
+**Review.** Read only, for retries from before and after the first bound batch, for older epochs and for archived states. Nothing was found.

@@ -9,9 +9,13 @@ With millions of producers in one partition, expiring, saving or loading them wa
 
 **Fix.** Over `broker.producer_memory_bytes`, the replica with the most producers [archives](../retries.md#idle-producers) the half that has been silent longest. So does any replica with more than 262,144, which bounds those steps.
 An eighth over the budget, leaders refuse new producers retriably, except in partitions that have few. Nothing is forgotten, and a producer that is in memory goes on.
+That budget must be large enough for a fleet, so each connection also has a share: 200,000 new pairs at once, and then 1,000 a second. A batch beyond that gets a retriable error after half a second.
 
-**Cost.** An archived producer's next write gets one retriable error. The default of 4 GiB holds 33 million pairs, since 60,000 producers that write to all of a broker's 400 replicas make 24 million.
+**Cost.** A proxy that writes for thousands of producers on one connection may be slowed while they are new. An archived producer's next write gets one retriable error. The default of 4 GiB holds 33 million pairs, since 60,000 producers that write to all of a broker's 400 replicas make 24 million.
 Below feature level 3 nothing can be archived, so new producers wait until old ones have expired.
 
 **Tests.** `a_flood_of_producers_stays_within_its_budget_and_none_is_forgotten` replaces the script that was expected to fail, and fails if idle producers are not archived. `a_budget_for_producers_that_is_far_too_small_shuts_none_out`.
-The review's script kills a broker that grows by 250 MiB, which is less than the default budget, so it needs a larger `MOST_MIB`. With a budget of 64 MiB, the three brokers stayed between 210 and 350 MiB in all for the whole run.
+`a_connection_that_keeps_adding_producers_is_slowed_down_and_no_other_is` fails without the share. With default settings the review's script now leaves the brokers at 107 to 144 MiB.
+
+**Review.** The review's script still broke, since one connection could take the whole budget, so the share was added. A client that opens a connection for every few hundred producers looks like a fleet behind one address,
+and is bound only by the budget. A smaller budget would not do: a fleet's producers would be archived between any two writes. One [stop is left](archived-producers-fill-their-budget.md).

@@ -8,7 +8,6 @@ Listed. None has a test yet. Each gets a file of its own once it has been reprod
 | R19 | Creating tens of thousands of partitions, or changing many configs, holds up other writes for seconds |
 | R19 | Creating tens of thousands of partitions, changing many configs, or a flood of empty batches holds up other writes for seconds. A creation is still one step: 45,000 partitions on three brokers took 0.2 s of the controller's processor time and 0.3 s of each broker's, and `controller.max_replicas_per_broker` allows little more |
 | R21 | Metadata for all topics and DescribeAcls take the broker's thread, and the node's budgets are shared by connection and not by user |
-| R22 | A compacted topic's list of aborted transactions only grows, by about 100 bytes for each. Dropping an entry with its purged marker is not safe: a replica from an older disk image still has the aborted records, takes the leader's list when it jumps, and would show them as committed |
 
 Those who wrote or attacked the fixes since have named these, which have no test either:
 

@@ -11,3 +11,5 @@ Fixed. A crash. The review's replication 5 and shell 10.
 **Cost.** During such a flood, a producer that really is out of order learns it up to a minute later.
 
 **Tests.** `a_flood_of_refusals_takes_bounded_memory_and_lets_no_pipelined_batch_fail` replaces the two scripts that were expected to fail, and fails without the bound. Both of the review's scripts now hold.
+
+**Review.** Read only. Nothing was found.

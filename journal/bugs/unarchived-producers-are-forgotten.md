@@ -14,3 +14,5 @@ That is the rule for producers that really are older, and it keeps the order of 
 **Cost.** The first marker of a transactional producer that comes back from the archive may be 200 ms late.
 
 **Tests.** `an_archived_producer_keeps_its_sequence_and_its_last_marker` replaces the expected failure, which tested the list that only level 2 now adds to. It fails if the last marker, or the sequence, is not taken from the archive. A third of the simulator's runs archive producers as soon as a partition has five.
+
+**Review.** Read only. Nothing was found.

@@ -65,6 +65,8 @@ pub struct Settings {
     pub page_producers: usize,
     /// How many producers one replica keeps in memory. Only tests change it.
     pub table_producers: usize,
+    /// How many pairs of producer and partition one connection may add at once. Only tests change it.
+    pub connection_producers: u32,
     /// How much memory the producers of all replicas may take before idle ones go to disk.
     pub producer_memory_bytes: usize,
     /// How many bytes a replica may append before its producer state is saved again. This bounds
@@ -103,6 +105,7 @@ impl Default for Settings {
             producer_expiry: Duration::from_secs(24 * 3600),
             page_producers: 8192,
             table_producers: 1 << 18,
+            connection_producers: 200_000,
             producer_memory_bytes: 4 << 30,
             replay_bytes: 1 << 20,
             backfill_chunk_bytes: 8 << 20,

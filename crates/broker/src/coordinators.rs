@@ -21,7 +21,7 @@ mod workloads;
 
 use hawser_coordinator::transactions::{Call, Source};
 use hawser_coordinator::{Context, Groups, Name, Reply, Ticket, Transactions, Workload};
-use hawser_model::{NodeId, PartitionId, ProducerId};
+use hawser_model::{Instant, NodeId, PartitionId, ProducerId};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::transaction::{AddPartitions, Marker, Message, Protocol};
 
@@ -231,6 +231,11 @@ impl Coordinators {
 
     pub fn disconnect(&mut self, connection: ConnectionId) {
         self.callers.disconnect(connection);
+    }
+
+    /// Whether an earlier coordinator of this partition's groups has run here at or after `time`.
+    pub fn has_coordinated_groups_since(&self, index: u32, time: Instant) -> bool {
+        self.shards.groups.has_run_since(index, time)
     }
 
     pub fn late_commits(&mut self) -> &mut LateCommits {

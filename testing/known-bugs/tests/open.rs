@@ -12,7 +12,6 @@ macro_rules! expected_failures {
 }
 
 expected_failures! { expect_failure:
-    fellow_writer_holds_up_a_transaction
     lossy_link_fences_a_broker
     given_up_batch_tears_a_transaction
 }

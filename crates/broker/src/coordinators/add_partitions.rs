@@ -12,13 +12,14 @@
 //! They need not ask again if they come under the transactional id that the coordinator vouched
 //! for. So a user who knows a producer's id cannot write into its transaction. They do ask
 //! again after a skip, which may have cost the partition a marker, or the coordinator a transaction.
+//! Writes under another transactional id or epoch wait apart, so no user can hold up another's.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use hawser_coordinator::{Reply, Transactions};
-use hawser_model::{Instant, NodeId, PartitionId, ProducerId, ProducerIdentity, TransactionSerial};
+use hawser_model::{Instant, NodeId, PartitionId, ProducerIdentity, TransactionSerial};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::control::AskId;
 use hawser_protocol::peer::transaction::{AddPartitions, EarlierMarker, Message, Protocol};
@@ -48,9 +49,17 @@ pub struct Writer {
 type Admission = Result<(), ErrorCode>;
 type Answer = Result<TransactionSerial, ErrorCode>;
 
+/// The writes that wait for one answer of a coordinator.
+#[derive(Default)]
+struct Queue {
+    writes: Vec<(Writer, RequestItem)>,
+    /// How many of them had arrived when the coordinator was first asked.
+    asked_for: usize,
+}
+
 #[derive(Default)]
 pub struct PartitionAdds {
-    queues: BTreeMap<(PartitionId, ProducerId), Vec<(Writer, RequestItem)>>,
+    queues: BTreeMap<(PartitionId, ProducerIdentity, Arc<str>), Queue>,
     /// The partitions to add. They are sent at the end of the step, so that all the partitions of
     /// one Produce request share one message.
     unsent: BTreeMap<Writer, Vec<PartitionId>>,
@@ -85,7 +94,7 @@ impl PartitionAdds {
         partition: PartitionId,
         waiter: RequestItem,
     ) {
-        let key = (partition, writer.producer.id);
+        let key = (partition, writer.producer, writer.transactional_id.clone());
         if !self.queues.contains_key(&key) {
             let vouched = self.vouched.get((partition, writer.producer.id, writer.producer.epoch));
             let is_owner =
@@ -101,12 +110,17 @@ impl PartitionAdds {
             }
             self.unsent.entry(writer.clone()).or_default().push(partition);
         }
-        self.queues.entry(key).or_default().push((writer, waiter));
+        self.queues.entry(key).or_default().writes.push((writer, waiter));
     }
 
     pub fn send(&mut self, env: &mut Env) {
         for (writer, partitions) in std::mem::take(&mut self.unsent) {
             let Writer { transactional_id, producer, protocol, .. } = writer;
+            for &partition in &partitions {
+                let queue = self.queues.get_mut(&(partition, producer, transactional_id.clone()));
+                let queue = queue.expect("a queue lasts until its request is answered");
+                queue.asked_for = queue.writes.len();
+            }
             // In transactions v1 one partition may be refused and another not, so each is sent
             // alone.
             let together = if protocol == Protocol::V1 { 1 } else { partitions.len() };
@@ -174,18 +188,17 @@ impl PartitionAdds {
     }
 
     /// Passes the coordinator's answer to the writes that wait for it. A non-retriable error
-    /// applies only to the first write of each queue. Later writes may have arrived after the
-    /// coordinator answered, and belong to a transaction that had not yet begun, so the coordinator
-    /// is asked again.
+    /// applies only to those that had arrived when it was asked. Later writes may have arrived after
+    /// the coordinator answered, and belong to a transaction that had not yet begun, so the
+    /// coordinator is asked again.
     fn release(&mut self, out: &mut Outbox, request: &AddPartitions, answer: Answer) {
         let is_final = answer.is_err_and(|code| !code.is_retriable());
         for &partition in &request.partitions {
-            let queue = self.queues.remove(&(partition, request.producer.id));
-            let queue = queue.expect("a queue lasts until its request is answered");
-            for (place, (writer, waiter)) in queue.into_iter().enumerate() {
-                let applies = writer.producer == request.producer
-                    && writer.transactional_id == request.transactional_id
-                    && !(is_final && place > 0);
+            let key = (partition, request.producer, request.transactional_id.clone());
+            let queue =
+                self.queues.remove(&key).expect("a queue lasts until its request is answered");
+            for (place, (writer, waiter)) in queue.writes.into_iter().enumerate() {
+                let applies = !is_final || place < queue.asked_for;
                 self.released.push_back((writer, partition, waiter, applies.then_some(answer)));
                 out.wake(CoordinatorTask::AdmitWrite, Outcome::Due);
             }

@@ -11,7 +11,8 @@ use hawser_coordinator::transactions::{Call, Source};
 use hawser_coordinator::{Context as ShardContext, Name, Ticket, Workload};
 use hawser_model::metadata::Partition;
 use hawser_model::{
-    LeaderEpoch, NodeId, Offset, PartitionId, ProducerId, ProducerIdentity, ReplicaId, Timestamp,
+    Instant, LeaderEpoch, NodeId, Offset, PartitionId, ProducerId, ProducerIdentity, ReplicaId,
+    Timestamp,
 };
 use hawser_protocol::batch::Submitted;
 use hawser_protocol::kafka::{ErrorCode, Response, TopicRef};
@@ -282,6 +283,10 @@ impl Context<'_> {
             partition,
             waiter,
         );
+    }
+
+    pub fn has_coordinated_groups_since(&self, log: PartitionId, time: Instant) -> bool {
+        self.coordinators.has_coordinated_groups_since(log.index, time)
     }
 
     pub fn late_commits(&mut self) -> &mut LateCommits {

@@ -6,6 +6,7 @@
 
 mod decision;
 mod failed_sends;
+mod newcomers;
 mod ownership;
 mod refusals;
 mod resume_points;
@@ -223,6 +224,10 @@ impl Producers {
                 self.counters.batches_fenced += u64::from(code == ErrorCode::InvalidProducerEpoch);
                 cx.confirm_leader(place, replica_id);
                 return Ok(Stage::Rejecting(code, attempt));
+            }
+            Decision::SlowDown => {
+                cx.sleep(place, newcomers::REFUSAL_PAUSE);
+                return Err(ErrorCode::NotEnoughReplicas);
             }
             Decision::TryAgain(code) => {
                 self.refusals.record_inherited(origin);

@@ -140,6 +140,35 @@ fn a_members_late_commit_does_not_set_its_offset_back_at_a_coordinator_that_has_
 }
 
 #[test]
+fn a_late_commit_does_not_undo_a_rewind_at_a_coordinator_that_has_returned() {
+    let (mut sim, scans, offsets, coordinator) = billing();
+    let abandoned = sim.open(coordinator);
+    lead_elsewhere(&mut sim, offsets, |sim| {
+        let heir = sim.leader(offsets).unwrap();
+        [101, 73].into_iter().for_each(|it| commit_offset(sim, heir, scans, it).unwrap());
+    });
+
+    _ = sim.request_on(&abandoned, &requests::offset_commit(&GROUP, &sim.target(scans), 101), 9);
+    assert_eq!(fetch_offset(&mut sim, coordinator, scans), Ok(73), "the rewind was undone");
+}
+
+// A known bug: journal/bugs/late-commit-undoes-a-rewind.md
+#[test]
+#[should_panic(expected = "the rewind was undone")]
+fn a_late_commit_does_not_undo_a_rewind_at_a_broker_that_has_since_become_the_coordinator() {
+    let (mut sim, scans, offsets, coordinator) = billing();
+    let heir = if coordinator == A { B } else { A };
+    let abandoned = sim.open(heir);
+    [101, 73].into_iter().for_each(|it| commit_offset(&mut sim, coordinator, scans, it).unwrap());
+
+    lead_elsewhere(&mut sim, offsets, |sim| {
+        let late = requests::offset_commit(&GROUP, &sim.target(scans), 101);
+        _ = sim.request_on(&abandoned, &late, 9);
+        assert_eq!(fetch_offset(sim, heir, scans), Ok(73), "the rewind was undone");
+    });
+}
+
+#[test]
 fn a_late_commit_of_a_client_that_is_no_member_does_not_set_its_offset_back() {
     let (mut sim, scans, _, coordinator) = billing();
     let abandoned = sim.open(coordinator);

@@ -1,6 +1,8 @@
 //! In transactions v1, a request that arrives late on a connection that its producer has given up
 //! does nothing to the next transaction. A producer that still uses such a connection goes on.
 
+use std::time::Duration;
+
 use hawser_model::metadata::Topic;
 use hawser_protocol::batch::Outcome::{Abort, Commit};
 use hawser_protocol::kafka::ErrorCode::{
@@ -191,6 +193,7 @@ fn late_offsets_neither_go_back_nor_commit_with_the_next_transaction() {
                 if outcome != Some(Abort) {
                     let request = truck.offset_request(sim, offset);
                     let first_try = commit(sim, &group, &request);
+                    // The back-off of stock clients. A repeat that comes at once closes its connection.
                     sim.run_for(millis(100));
                     first_try.or_else(|_| commit(sim, &group, &request)).unwrap();
                 }
@@ -214,6 +217,17 @@ fn late_offsets_neither_go_back_nor_commit_with_the_next_transaction() {
 
 #[test]
 fn a_late_end_is_kept_out_by_a_broker_that_has_only_since_become_the_coordinator() {
+    end_late_at_the_next_coordinator(3);
+}
+
+// A known bug: journal/bugs/late-end-of-an-old-version-is-trusted.md
+#[test]
+#[should_panic(expected = "half of the second transaction is committed")]
+fn a_late_end_of_an_old_version_is_kept_out_by_a_broker_that_has_since_become_the_coordinator() {
+    end_late_at_the_next_coordinator(KAFKAJS);
+}
+
+fn end_late_at_the_next_coordinator(version: i16) {
     let (mut sim, mut truck) = under_way();
     let heir = if sim.leader(truck.log) == Some(A) { B } else { A };
     let (abandoned, late) = (connect_to(&mut sim, heir), truck.end_request(Commit));
@@ -221,7 +235,7 @@ fn a_late_end_is_kept_out_by_a_broker_that_has_only_since_become_the_coordinator
     truck.begin(&mut sim);
     truck.write(&mut sim, "half of the second").unwrap();
 
-    lead_elsewhere(&mut sim, truck.log, |sim| _ = sim.request_on(&abandoned, &late, 3));
+    lead_elsewhere(&mut sim, truck.log, |sim| _ = sim.request_on(&abandoned, &late, version));
 
     assert_eq!(truck.bounds(&mut sim), [2, 3], "half of the second transaction is committed");
 }
@@ -244,6 +258,17 @@ fn a_late_end_is_kept_out_although_its_handshake_was_delayed_with_it() {
 
 #[test]
 fn a_late_write_is_kept_out_although_it_was_sent_twice_on_its_connection() {
+    write_late_twice(Duration::ZERO);
+}
+
+// A known bug: journal/bugs/late-copies-far-apart-pass-for-a-repeat.md
+#[test]
+#[should_panic(expected = "the aborted write is in the next transaction")]
+fn a_late_write_is_kept_out_although_its_two_copies_arrive_far_apart() {
+    write_late_twice(millis(200));
+}
+
+fn write_late_twice(apart: Duration) {
     let (mut sim, mut truck) = under_way();
     let abandoned = connect(&mut sim, truck.scans);
     let late = Truck { ..truck }.write_request(&sim, "aborted");
@@ -252,6 +277,7 @@ fn a_late_write_is_kept_out_although_it_was_sent_twice_on_its_connection() {
 
     for _ in 0..2 {
         sim.begin_on(&abandoned, &late, 9);
+        sim.run_for(apart);
     }
 
     assert_eq!(truck.bounds(&mut sim), [2, 2], "the aborted write is in the next transaction");
@@ -285,8 +311,15 @@ fn late_offsets_are_kept_out_although_they_were_sent_twice_on_their_connection()
         outcome.into_iter().for_each(|it| truck.end(&mut sim, it).unwrap());
     }
 
-    let results = [(); 2].map(|()| commit(&mut sim, &abandoned, &late));
-    assert_eq!(results, [Err(CoordinatorLoadInProgress), Err(NetworkException)]);
+    for _ in 0..2 {
+        sim.begin_on(&abandoned, &late, 3);
+    }
+    sim.run_for(seconds(1));
+    truck.end(&mut sim, Commit).unwrap();
+    sim.run_for(seconds(1));
+
+    let coordinator = sim.leader(offsets).unwrap();
+    assert_eq!(fetch_offset(&mut sim, coordinator, truck.scans), Ok(-1));
 }
 
 #[test]

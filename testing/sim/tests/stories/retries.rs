@@ -2,6 +2,7 @@
 
 use hawser_protocol::kafka::messages::describe_producers_request::TopicRequest;
 use hawser_protocol::kafka::messages::{DescribeProducersRequest, ProduceRequest};
+use hawser_sim::clients::requests;
 use hawser_storage::fs::Damage;
 
 use crate::stage::*;
@@ -173,6 +174,25 @@ fn a_flood_of_producers_stays_within_its_budget_and_none_is_forgotten() {
 }
 
 #[test]
+fn a_connection_that_keeps_adding_producers_is_slowed_down_and_no_other_is() {
+    let mut setup = short_memory(3);
+    setup.broker.connection_producers = 10;
+    let (mut sim, scans, _) = three_replicas_in(setup);
+    let scans_of_many: Vec<_> =
+        (0..300).map(|it| sim.sender(scans).pack(&format!("{it}"))).collect();
+    let target = sim.target(scans);
+    let batches: Vec<_> = scans_of_many.iter().map(|it| (&target, &it.batch)).collect();
+    let (flood, request) = (sim.open(A), requests::produce(&batches, seconds(10)));
+    let stored = |sim: &mut Sim| {
+        let response = sim.request_on(&flood, &request, 9).unwrap();
+        response.responses[0].partition_responses.iter().filter(|it| it.error_code == 0).count()
+    };
+
+    assert_eq!([stored(&mut sim), stored(&mut sim)], [10, 20]);
+    assert_eq!(sim.write_at(A, &scans_of_many[299]), Ok(20));
+}
+
+#[test]
 fn a_budget_for_producers_that_is_far_too_small_shuts_none_out() {
     let mut setup = short_memory(3);
     setup.broker.producer_memory_bytes = 1;
@@ -180,6 +200,19 @@ fn a_budget_for_producers_that_is_far_too_small_shuts_none_out() {
     for number in 0..300 {
         let scan = sim.sender(scans).pack(&format!("scan {number}"));
         assert_eq!(sim.write(&scan), number);
+    }
+}
+
+// A known bug: journal/bugs/archived-producers-fill-their-budget.md
+#[test]
+#[should_panic(expected = "NotEnoughReplicas")]
+fn a_partition_takes_new_producers_however_many_it_has_archived() {
+    let mut setup = short_memory(3);
+    (setup.broker.producer_memory_bytes, setup.broker.page_producers) = (1, 8);
+    let (mut sim, scans, _) = three_replicas_in(setup);
+    for number in 0..400 {
+        let scan = sim.sender(scans).pack(&format!("scan {number}"));
+        sim.write(&scan);
     }
 }
 
@@ -214,6 +247,18 @@ fn a_retry_is_stored_once_although_one_replica_has_lost_both_files_of_its_page()
     }
     sim.run_for(seconds(1));
     assert_remembered(&mut sim, A, &mut trucks);
+}
+
+#[test]
+fn a_lost_page_is_mended_while_a_replica_is_down() {
+    let (mut sim, scans, trucks) = with_archived_trucks(3);
+    sim.kill(C, Crash);
+    sim.write(&Parcel::plain(scans, "without the third replica"));
+    delete_saved_state(&mut sim, scans, A, &[".state", ".twin"]);
+
+    let (offset, scan) = &trucks[0].sent[0];
+    assert_eq!(sim.write(scan), *offset);
+    sim.write(&Parcel::plain(scans, "with two in sync again"));
 }
 
 #[test]

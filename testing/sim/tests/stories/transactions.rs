@@ -193,6 +193,36 @@ fn a_write_that_arrives_after_its_marker_is_refused() {
 }
 
 #[test]
+fn writes_under_another_transactional_id_hold_up_no_producer_and_are_refused_together() {
+    let (mut sim, mut truck) = truck(Protocol::V1);
+    truck.begin(&mut sim);
+    truck.write(&mut sim, "first").unwrap();
+    truck.end(&mut sim, Commit).unwrap();
+    truck.begin(&mut sim);
+    let mut forged = Truck { name: "mallory", ..truck }.write_request(&sim, "forged");
+    let batches = &mut forged.topic_data[0].partition_data;
+    *batches = vec![batches[0].clone(); 100];
+    let questions = sim.hold(|packet| {
+        matches!(&packet.message, Some(Message::Transaction(transaction::Message::AddPartitions(_, it)))
+            if &*it.transactional_id == "mallory")
+    });
+    let forged = sim.begin(sim.leader(truck.scans).unwrap(), &forged, 9);
+    sim.run_until(|sim| !sim.held(questions).is_empty());
+
+    assert_eq!(truck.write(&mut sim, "second"), Ok(2));
+    assert!(!forged.is_answered(), "the producer has waited for the other's writes");
+
+    let question = sim.take_held(questions).remove(0);
+    let further = sim.hold(|packet| {
+        matches!(packet.message, Some(Message::Transaction(transaction::Message::AddPartitions(id, _)))
+            if id.serial > 3)
+    });
+    sim.deliver(question);
+    assert_eq!(sim.receipt(&forged), Err(ErrorCode::InvalidProducerIdMapping));
+    assert!(sim.held(further).is_empty(), "each refused batch costs a round trip");
+}
+
+#[test]
 fn a_marker_that_overtakes_the_coordinators_word_keeps_the_write_out() {
     let (mut sim, mut truck) = truck(Protocol::V1);
     truck.begin(&mut sim);
@@ -446,4 +476,30 @@ fn compaction_leaves_an_aborted_transaction_alone_while_it_ends_the_log() {
     assert_eq!(transact(&mut sim, "aborted", Abort), [0, 1]);
     assert_eq!(transact(&mut sim, "committed", Commit), [2, 3]);
     sim.audit();
+}
+
+// A known bug: journal/bugs/aborted-transactions-pile-up.md
+#[test]
+#[should_panic(expected = "the aborted transactions are still listed")]
+fn an_aborted_transaction_is_forgotten_once_compaction_has_removed_it() {
+    let saved_bytes = [Commit, Abort].map(|outcome| {
+        let mut setup = setup();
+        setup.broker.replay_bytes = 1;
+        let (mut sim, mut truck) = truck_in(setup, Protocol::V2, &EAGER);
+        for number in 0..340 {
+            truck.write(&mut sim, "scan").unwrap();
+            truck.end(&mut sim, if number < 300 { outcome } else { Commit }).unwrap();
+            sim.run_for(if number < 300 { millis(20) } else { seconds(1) });
+        }
+        assert!(sim.consume_batches(truck.scans).len() < 40, "the partition is not compacted");
+        let leader = sim.leader(truck.scans).unwrap();
+        let bay = sim.disk_holding(truck.scans, leader);
+        let files = sim.drive(bay).files.files();
+        files.iter().filter(|it| it.0.ends_with(".state")).map(|it| it.1).max().unwrap_or(0)
+    });
+    let [committed, aborted] = saved_bytes;
+    assert!(
+        aborted < committed + 3000,
+        "the aborted transactions are still listed: {saved_bytes:?}"
+    );
 }

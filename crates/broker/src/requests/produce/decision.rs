@@ -32,6 +32,8 @@ pub enum Decision {
         base: Offset,
         log_append_time: Option<Timestamp>,
     },
+    /// The batch's connection has added too many producers to partitions, and must retry later.
+    SlowDown,
     /// The decision waits for the headers of this range.
     Read(Range<Offset>, Box<RetrySearch>),
     /// A final error, which is returned only if this replica is confirmed as the leader. It comes
@@ -121,8 +123,13 @@ fn decide_on_new(
     }
     check_writable(cx, named)?;
     let leading = cx.leading(named.partition)?;
-    if leading.log.producer(stamp.id).is_none() && !cx.has_room_for_producer(leading) {
-        return Err(ErrorCode::NotEnoughReplicas);
+    if leading.log.producer(stamp.id).is_none() {
+        let share = cx.view.config.settings.connection_producers;
+        if !cx.has_room_for_producer(leading) {
+            return Err(ErrorCode::NotEnoughReplicas);
+        } else if !refusals.newcomers.admit(origin.connection, share, now) {
+            return Ok(Decision::SlowDown);
+        }
     }
     let failed_sends = &mut refusals.failed_sends;
     let due = || due_sequence(leading.log, stamp);

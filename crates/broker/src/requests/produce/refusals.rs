@@ -6,6 +6,7 @@ use hawser_protocol::batch::{Fingerprints, Keyless, Stamp};
 use hawser_protocol::kafka::{ErrorCode, TopicRef};
 
 use super::failed_sends::FailedSends;
+use super::newcomers::Newcomers;
 use super::resume_points::ResumePoints;
 use super::retriable_errors::{RetriableErrors, Writer};
 use super::retries::UnfinishedSearches;
@@ -32,6 +33,7 @@ pub struct Refusals {
     errors: RetriableErrors,
     resume_points: ResumePoints,
     pub failed_sends: FailedSends,
+    pub newcomers: Newcomers,
     pub unfinished_searches: UnfinishedSearches,
 }
 
@@ -45,10 +47,12 @@ impl Origin {
 impl Refusals {
     pub fn connect(&mut self, connection: ConnectionId) {
         self.errors.connect(connection);
+        self.newcomers.connect(connection);
     }
 
     pub fn disconnect(&mut self, connection: ConnectionId) {
         self.errors.disconnect(connection);
+        self.newcomers.disconnect(connection);
     }
 
     pub fn record(
