@@ -15,3 +15,8 @@ It remembers 100 separate places for each replica. It remembers none for batches
 **Cost.** A field in the checkpoint at level 3. A gap that nobody can repair keeps one segment file or journal file, even on a full disk, until retention or an operator removes it.
 
 **Tests.** `a_sector_that_can_be_read_again_costs_nothing` was an expected failure, and now also covers the journal and a whole segment. `batches_that_were_to_be_forgotten_are_not_read_again`.
+
+**Review.** Found two faults in the fix, and mended both. A pass of compaction that had copied a batch before its sector failed could be recorded just ahead of the batch that was read again. Superseded records then came back in a
+log that counted as clean, and would have outlived their tombstones. Reading a batch again now ends its replica's pass. And a replica that had once discarded stale records ignored, until its restart, whatever was read again at those offsets.
+`a_sector_that_works_again_never_brings_back_what_compaction_dropped_meanwhile` and `a_range_that_is_read_again_counts_unless_it_may_be_what_the_disk_was_told_to_forget` were seen to fail.
+Races with new marks, a trim, a deletion and a write-off were only read.

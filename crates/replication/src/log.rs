@@ -70,7 +70,7 @@ pub struct Log {
     /// The batches that are in memory: all uncommitted ones, and the latest committed ones.
     tail: Tail,
     gaps: Gaps,
-    /// The disk has been told to discard the records before this offset, since it was opened.
+    /// The disk has been told to discard the records before this offset, and they are not all back.
     forgotten: Offset,
     pub(crate) compaction: Compaction,
     producer_state: ProducerState,

@@ -282,7 +282,9 @@ impl Maintenance {
             Work::Fill(job) => self.fills.finish(job, had_space, cx),
             Work::Compact(job) => self.compactor.finish(job, had_space, cx),
             Work::Scrub(job) => self.checkpointer.is_wanted |= self.scrub.finish(job, cx),
-            Work::Reread(job) => self.rereader.finish(*job, &mut self.fills, cx),
+            Work::Reread(job) => {
+                self.rereader.finish(*job, &mut self.fills, &mut self.compactor, cx)
+            }
             Work::Sort(job) => {
                 rest(Task::Sort);
                 self.sorter.finish(*job, had_space, cx);

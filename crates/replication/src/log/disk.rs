@@ -73,5 +73,8 @@ impl Log {
 
     pub fn filled(&mut self, range: Range<Offset>) {
         self.gaps.remove(range);
+        if self.gaps().is_empty() {
+            self.forgotten = Offset::ZERO;
+        }
     }
 }

@@ -13,6 +13,7 @@ use hawser_model::{Instant, Offset, ReplicaId};
 use hawser_protocol::batch::Batch;
 use hawser_protocol::peer::backfill::Chunk;
 
+use super::compaction::Compactor;
 use super::context::Context;
 use super::fill::Fills;
 use crate::catalog::Lost;
@@ -80,8 +81,17 @@ impl Rereader {
         Some(Job { attempt: Attempt { from: gap.start, ..attempt }, walk, batches: Vec::new() })
     }
 
-    pub fn finish(&mut self, Job { attempt, walk, batches }: Job, fills: &mut Fills, cx: &Context) {
+    pub fn finish(
+        &mut self,
+        Job { attempt, walk, batches }: Job,
+        fills: &mut Fills,
+        compactor: &mut Compactor,
+        cx: &Context,
+    ) {
         if !batches.is_empty() {
+            // A pass that went by before these batches were lost could be recorded just ahead of
+            // them. They would then undo it, and bring back records whose tombstones get purged.
+            compactor.cancel(attempt.replica_id);
             let chunk = Chunk { range: attempt.from..walk.range.start, batches };
             fills.add_reread(attempt.replica_id, chunk, attempt.lost, cx.commits.submitted());
         }

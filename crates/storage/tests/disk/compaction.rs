@@ -13,7 +13,7 @@ use hawser_storage::{
     WorkQueue,
 };
 
-use crate::rig::{PLACES, REPLICA, Rig, offsets, quiet};
+use crate::rig::{PLACES, REPLICA, Rig, batch, offsets, quiet, until_idle};
 
 const TRUCK: ProducerId = ProducerId::new(5);
 const EPOCH: ProducerEpoch = ProducerEpoch::new(0);
@@ -325,4 +325,38 @@ fn a_topic_that_is_slow_to_compact_does_not_hold_up_another() {
         _ => None,
     });
     assert_eq!(done, [108, 100, 101, 102, 103, 104, 105, 106, 107]);
+}
+
+#[test]
+fn a_sector_that_works_again_never_brings_back_what_compaction_dropped_meanwhile() {
+    let log: Vec<_> = (0..1000).map(|scan| format!("parcel={scan}")).collect();
+    let mut rereads = 0;
+    for turns_before_the_fault in 0..30 {
+        let (mut rig, end) = holding(&log);
+        rig.checkpoint();
+        let name = rig.files(".segment").remove(0);
+        let intact = rig.contents(&name);
+        rig.submit(Command::Compact { replica_id: REPLICA, order: order(0..end, 0) });
+        (0..turns_before_the_fault).for_each(|_| _ = rig.work(WorkQueue::Maintenance));
+        rig.overwrite(&name, 0, &[0xff; 200]);
+        assert_eq!(rig.read_at_once(0..1), Err(ReadError::Missing));
+        rig.overwrite(&name, 0, &intact);
+
+        // A write that fills a group commit holds up what is read again, while the pass goes on.
+        let committed = Offset::new(end);
+        let batches = vec![batch(committed, &[0], &vec![0; 4 << 20])];
+        rig.queue(vec![Change::Append { replica_id: REPLICA, batches, committed }]);
+        for _ in 0..40 {
+            rig.now.instant = rig.now.instant + rig.options.scrub_pause;
+            (0..2).for_each(|_| _ = rig.work(WorkQueue::Maintenance));
+        }
+        until_idle(|queue| queue == WorkQueue::Journal && !rig.is_all_durable() && rig.work(queue));
+        until_idle(|queue| queue == WorkQueue::Maintenance && rig.work(queue));
+        rig.run();
+
+        rereads += rig.heard.iter().filter(|it| matches!(it, Completion::Reread { .. })).count();
+        let expected = if outcome(&mut rig).is_some() { &log[999..] } else { &log[..] };
+        assert_eq!(contents(&mut rig, end), expected, "after {turns_before_the_fault}");
+    }
+    assert!(rereads > 0);
 }
