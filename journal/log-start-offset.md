@@ -42,7 +42,7 @@ the kept verdict, and a full follower's trimming by itself. Neither other option
 - The controllers must be able to commit on a full file system. At first [they could not](bugs-hunt-deletion.md).
 - Each advance is one small metadata record. A broker has one request open at a time, which carries all of its proposals,
   and the controller commits them at most every 50 ms.
-- A full replica of a partition that has no leader [frees nothing by retention](bugs/offline-partition-keeps-expired-records.md).
+- A full replica of a partition that had no leader freed nothing by retention. [Now it proposes the start itself](bugs/offline-partition-keeps-expired-records.md).
 
 The start carries the epoch of the leader that proposed it. After an unclean election the log may end before the start, and new records then
 take offsets below it. Their later epoch protects them.

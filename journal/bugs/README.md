@@ -148,6 +148,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [One AlterReplicaLogDirs hung the controllers for minutes](moves-between-disks-hang-the-controllers.md)
 - [A new cluster served clients before it could spare a controller](new-cluster-cannot-spare-a-controller.md)
 - [No alert fired when the whole cluster was down](no-alert-for-a-dead-cluster.md)
+- [Retention freed nothing of a partition that had no leader](offline-partition-keeps-expired-records.md)
 - [One user could fill a coordinator, and lock others out of their groups](one-user-fills-a-coordinator.md)
 - [A regular expression stopped a broker for seconds, and stored ones stalled each coordinator in turn](patterns-stall-a-broker.md)
 - [After a pause, a broker answered no Metadata for twice as long](pause-silences-metadata.md)
@@ -187,7 +188,6 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 ## Open
 
 - [A bad sector still costs the rest of a journal that the previous release wrote last](journal-without-an-outline-is-not-mended.md)
-- [Retention frees nothing of a partition that has no leader](offline-partition-keeps-expired-records.md)
 - [After a salvage under clocks that are behind, offsets, producers and transactional ids expire late](salvage-under-slow-clocks-delays-expiry.md)
 - [A corrupt batch that the last replica did not know to be committed ends its log](corrupt-uncommitted-batch-ends-the-log.md)
 - [Equal records are acknowledged and dropped if a client of Produce version 7 restarts its sequence after one batch](equal-first-batch-dropped-in-old-versions.md)

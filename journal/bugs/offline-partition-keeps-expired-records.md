@@ -1,13 +1,17 @@
-# Retention frees nothing of a partition that has no leader
+# Retention freed nothing of a partition that had no leader
 
-Open. A stop. The review's R10, which it had found by reading.
+Fixed at feature level 3. A stop. The review's R10, which it had found by reading.
 
-**How it shows.** A partition's holders are down, and a replica that is behind them runs on a full disk. Its records expire, and keep their space until the partition has a leader again. They do not grow meanwhile.
-Deleting the topic frees them, and retention goes on for the disk's other partitions.
+**How it showed.** A partition's holders were down, and a replica that was behind them ran on a full disk. Its records expired, and kept their space until the partition had a leader again.
 
-**Cause.** Only a leader proposes a [log start offset](../log-start-offset.md), and every replica deletes by that alone.
+**Cause.** Only a leader proposed a [log start offset](../log-start-offset.md), and every replica deletes by that alone.
 
-**Fix.** None has been built. The review suggests that a holder propose the start, but a running holder is nearly always elected, so that would seldom help. A replica that is not a holder may have other records at those
-offsets than the partition has, after an unclean election. It could discard its own expired records as a gap, but an operator may yet want to elect it, and that gap would then count as lost data.
+**Fix.** While a partition has no leader, any replica on a full disk proposes what has expired among its committed records. The controller checks the leader epoch and the retention settings as it does for a leader.
+Those records are the partition's own: an unclean election drops the replicas that it does not elect, and any other election that may have lost records leaves a skip.
 
-**Tests.** `a_full_disk_is_freed_of_expired_records_although_their_partition_is_offline` is expected to fail.
+A replica that has missed a skip still frees nothing until there is a leader, since it may hold the only copy of records that the election passed over. Nor does any at feature level 2, which has no skips.
+
+**Cost.** The earliest offset of an offline partition may advance. No format has changed.
+
+**Tests.** `a_full_disk_is_freed_of_expired_records_although_their_partition_is_offline` was an expected failure. It now also checks that nothing goes from a disk with room or before it expires, and that the partition carries on.
+`without_a_leader_only_a_replica_that_is_known_to_have_missed_no_skip_proposes`. The review has no script for this. Nobody but its author has read the fix.

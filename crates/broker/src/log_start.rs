@@ -1,4 +1,5 @@
-//! Asks the controller to advance the log start offsets of the partitions that this broker leads.
+//! Asks the controller to advance the log start offsets of the partitions that this broker leads, and
+//! of those without a leader whose expired records lie on a full disk.
 //!
 //! # Invariant
 //!
@@ -9,9 +10,10 @@
 
 use std::time::Duration;
 
-use hawser_model::Offset;
-use hawser_model::metadata::LogStart;
+use hawser_model::metadata::{Cluster, EVIDENCE_LEVEL, LogStart};
+use hawser_model::{LeaderEpoch, Offset};
 use hawser_protocol::peer::admin::{DeletionReason, Request, StartProposal};
+use hawser_replication::LocalReplica;
 
 use crate::env::Env;
 use crate::outbox::Outbox;
@@ -29,19 +31,39 @@ pub struct StartProposals {
     asking: Vec<Waiter>,
 }
 
+/// The leader epoch in which a replica may propose a start. `None` if it may not.
+pub fn proposing_epoch(
+    cluster: &Cluster,
+    replica: &LocalReplica,
+    is_disk_full: bool,
+    reason: DeletionReason,
+) -> Option<LeaderEpoch> {
+    if let Some(leader) = replica.leader() {
+        return Some(leader.epoch());
+    }
+    let partition = cluster.partition(replica.partition)?;
+    let is_needed = partition.leader.is_none() && is_disk_full;
+    // A replica that has missed a skip may hold records that the partition lacks. Below this level
+    // no skip would show that. An unclean election drops every replica that it does not elect.
+    let is_prefix = cluster.feature_level() >= EVIDENCE_LEVEL
+        && partition.skips.last().is_none_or(|skip| skip.epoch <= replica.log.position().epoch);
+    (is_needed && is_prefix && matches!(reason, DeletionReason::Retention(_)))
+        .then_some(partition.epoch)
+}
+
 impl StartProposals {
-    /// Proposes to delete the committed records before `offset`, if the replica leads. When the
-    /// wait ends, the log start offset shows whether the controller agreed.
+    /// Proposes to delete the committed records before `offset`, if there is a replica that may. When
+    /// the wait ends, the log start offset shows whether the controller agreed.
     pub fn propose(
         &mut self,
         out: &mut Outbox,
-        hosted: Option<&Hosted>,
+        proposer: Option<(&Hosted, LeaderEpoch)>,
         offset: Offset,
         reason: DeletionReason,
         waiter: Waiter,
     ) {
-        let proposal = hosted.and_then(|Hosted { replica, .. }| {
-            let (epoch, log) = (replica.leader()?.epoch(), &replica.log);
+        let proposal = proposer.and_then(|(Hosted { replica, .. }, epoch)| {
+            let log = &replica.log;
             let start = LogStart { epoch, offset: offset.min(log.committed()) };
             let partition = replica.partition;
             (start.offset > log.start()).then_some(StartProposal { partition, start, reason })
@@ -63,5 +85,34 @@ impl StartProposals {
 
     pub fn finish(&mut self, out: &mut Outbox) {
         self.asking.drain(..).for_each(|waiter| out.wake(waiter, Outcome::Due));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hawser_model::metadata::{OffsetSkip, Partition, Record};
+    use hawser_model::{LogPosition, TopicSettings};
+
+    use super::*;
+    use crate::fixtures::{SCANS, leader_of, partition, shared};
+
+    #[test]
+    fn without_a_leader_only_a_replica_that_is_known_to_have_missed_no_skip_proposes() {
+        let (mut cluster, mut replica) = (shared().view.cluster, leader_of(&partition()));
+        let mut offline = Partition { leader: None, epoch: LeaderEpoch::new(3), ..partition() };
+        replica.assign(&offline, false, Default::default());
+        cluster.apply(&Record::Partition(SCANS, offline.clone()));
+        let expiry = DeletionReason::Retention(TopicSettings::default().effective_retention());
+        assert_eq!(proposing_epoch(&cluster, &replica, true, expiry), None);
+
+        cluster.apply(&Record::FeatureLevel(EVIDENCE_LEVEL));
+        assert_eq!(proposing_epoch(&cluster, &replica, true, expiry), Some(offline.epoch));
+        assert_eq!(proposing_epoch(&cluster, &replica, true, DeletionReason::DeleteRecords), None);
+
+        let (epoch, from) = (LeaderEpoch::new(2), LogPosition::default());
+        let to = OffsetSkip::target(from.end);
+        offline.skips.push(OffsetSkip { epoch, from, to, is_written_off: false });
+        cluster.apply(&Record::Partition(SCANS, offline));
+        assert_eq!(proposing_epoch(&cluster, &replica, true, expiry), None);
     }
 }

@@ -37,7 +37,7 @@ use crate::confirmation::Confirmations;
 use crate::disks::{Disks, Query};
 use crate::env::Env;
 use crate::event::ConnectionId;
-use crate::log_start::StartProposals;
+use crate::log_start::{StartProposals, proposing_epoch};
 use crate::metrics::WaitHistogram;
 use crate::overload_detector::OverloadDetector;
 use crate::replicas::{Hosted, Leading, Replicas};
@@ -189,13 +189,12 @@ impl ReplicaManager {
         reason: DeletionReason,
         waiter: Waiter,
     ) {
-        self.start_proposals.propose(
-            env.out,
-            self.replicas.get(replica_id),
-            offset,
-            reason,
-            waiter,
-        );
+        let hosted = self.replicas.get(replica_id);
+        let epoch = hosted.and_then(|it| {
+            let is_disk_full = self.disks.get(it.slot).is_full();
+            proposing_epoch(&env.view.cluster, &it.replica, is_disk_full, reason)
+        });
+        self.start_proposals.propose(env.out, hosted.zip(epoch), offset, reason, waiter);
     }
 
     pub fn take_changed_partitions(&mut self) -> impl Iterator<Item = PartitionId> {

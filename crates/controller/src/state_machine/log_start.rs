@@ -1,8 +1,8 @@
-//! Commits the log start offsets that leaders propose.
+//! Commits the log start offsets that brokers propose.
 //!
 //! # Invariant
 //!
-//! Records are deleted only when the partition's current leader proposes it, and only for a reason
+//! Records are deleted only on a proposal from the partition's current leader epoch, and for a reason
 //! that holds under the topic's current configuration. A leader that was paused or cut off while
 //! `retention.ms` was raised therefore deletes nothing by the old value.
 

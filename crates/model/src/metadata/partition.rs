@@ -52,7 +52,7 @@ pub struct Partition {
 /// log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct LogStart {
-    /// The epoch of the leader that proposed it.
+    /// The leader epoch in which it was proposed.
     pub epoch: LeaderEpoch,
     pub offset: Offset,
 }

@@ -310,28 +310,41 @@ fn a_power_cut_while_jammed_disks_are_making_room_needs_no_operator() {
     }
 }
 
-// A known bug: journal/bugs/offline-partition-keeps-expired-records.md
-#[test]
-#[should_panic(expected = "the expired records are still there")]
-fn a_full_disk_is_freed_of_expired_records_although_their_partition_is_offline() {
+/// Only the third replica runs, and it lacks the last record. Returns the offset of that.
+fn offline_with_a_replica_that_is_behind(retention_ms: &str) -> (Sim, PartitionId, u64) {
     let mut sim = Sim::with_brokers(3);
-    let scans = sim.create_partition_with([A, B, C], &[("retention.ms", "20000")]);
+    let scans = sim.create_partition_with([A, B, C], &[("retention.ms", retention_ms)]);
     let mut truck = sim.sender(scans);
     write_history(&mut sim, &mut truck, 30);
     sim.run_for(seconds(3));
     lose_follower(&mut sim, scans, C);
-    sim.write(&truck.pack("too new for the third replica"));
+    let last = sim.write(&truck.pack("too new for the third replica"));
     sim.kill(A, Crash);
     sim.kill(B, Crash);
     sim.start(C);
-    let disk = sim.disk_holding(scans, C);
-    sim.drive(disk).files.set_capacity(Some(0));
+    (sim, scans, last)
+}
 
-    sim.run_for(seconds(60));
+#[test]
+fn a_full_disk_is_freed_of_expired_records_although_their_partition_is_offline() {
+    for (retention_ms, is_full, is_freed) in
+        [("20000", true, true), ("20000", false, false), ("600000", true, false)]
+    {
+        let (mut sim, scans, last) = offline_with_a_replica_that_is_behind(retention_ms);
+        let disk = sim.disk_holding(scans, C);
+        let files = sim.drive(disk).files.clone();
+        files.set_capacity(is_full.then_some(0));
 
-    assert_eq!(sim.leader(scans), None);
-    assert!(
-        sim.partition(scans).start.offset > Offset::ZERO,
-        "the expired records are still there"
-    );
+        sim.run_for(seconds(60));
+
+        assert_eq!(sim.leader(scans), None);
+        let start = sim.partition(scans).start.offset.get();
+        assert_eq!(start > 0, is_freed, "the log starts at {start}");
+        assert!(start <= last);
+        files.set_capacity(None);
+        start_all(&mut sim);
+        sim.run_for(seconds(10));
+        sim.write(&Parcel::plain(scans, "after the outage"));
+        sim.audit();
+    }
 }
