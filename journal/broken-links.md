@@ -24,6 +24,8 @@ None of these was measured. The reports are kept only in the active controller's
 We first let a doubtful holder take over only if its log ended in the same batch as the leader's. The first story failed: a leader that is cut off nearly always has a last write
 that nobody else got. So it now remembers how far it had committed when it stopped leading, and the holder need only have that much.
 
+We also took a later epoch for proof. But that epoch's leader may have been elected without some records, so only shared batches count now.
+
 ## What is left
 
 A partition stays under min ISR if its only trusted holder is cut off, and no doubtful holder can be shown to have every committed record.

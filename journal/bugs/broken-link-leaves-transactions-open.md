@@ -11,3 +11,5 @@ Fixed. A stall. The review's promises 2 and devices 7.
 **Cost.** Two new messages, from feature level 3 on. The controller carries the transaction messages of a broken link. Each end takes about 3 s to find the link broken.
 
 **Tests.** `transactions_end_and_begin_although_their_coordinator_cannot_reach_the_leader`, seen to fail without the pings. The review's script was rerun, and holds.
+
+**Review.** `relayed_transaction_messages_do_no_harm_when_they_arrive_again_in_a_later_transaction` repeats every relayed message, in reverse order, before, during and after two more transactions of version 2. It found nothing.

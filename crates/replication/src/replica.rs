@@ -45,7 +45,8 @@ impl LocalReplica {
 
     fn take_role(&mut self, partition: &Partition, has_free_space: bool, now: Timestamp) {
         let epoch = partition.epoch;
-        if partition.leader.is_some_and(|leader| leader != self.id) {
+        let is_holder = partition.holders().any(|holder| holder.id == self.id);
+        if !is_holder || partition.leader.is_some_and(|leader| leader != self.id) {
             self.bound_from_leading = None;
         } else if self.leader().is_some_and(|it| it.knows_high_watermark(&self.log)) {
             self.bound_from_leading = self.commit_bound();
@@ -77,7 +78,8 @@ impl LocalReplica {
     }
 
     /// For a partition without a leader: the last batch that was committed when this replica last led
-    /// it, unless it has followed another since. No other leader commits without a holder following.
+    /// it, unless it has since followed another or been released. No other leader commits without a
+    /// holder following.
     pub fn bound_from_leading(&self) -> Option<LogPosition> {
         self.bound_from_leading
     }

@@ -33,6 +33,9 @@ pub struct Bounds {
     /// The operator has set `controller.comparison_wait`, and so accepts a loss but no reused offset.
     #[arg(long)]
     pub impatient: bool,
+    /// The controller may hear that any one broker cannot reach the others.
+    #[arg(long)]
+    pub broken_links: bool,
 }
 
 /// A rule to leave out, to show that the check notices.
@@ -53,6 +56,7 @@ pub enum Weakness {
     ResumeWithoutASkip,
     VouchByAFollowersHighWatermark,
     EndAMoveUnasked,
+    StandInWithoutProof,
 }
 
 #[derive(Clone, Copy, clap::Parser)]

@@ -5,6 +5,7 @@
 //!
 //! - The controller may suspect any brokers at any moment, and may take any time to notice a
 //!   lost disk or to hear from one that is opened late.
+//! - It may hear that a broker has lost its links to the others, whether that is so or not.
 //! - A leader acts on stale metadata and stale acknowledgements for as long as it likes, and may
 //!   propose to drop anyone. Followers may hold records that it has not synced.
 //! - A broker may restart cleanly or not, with its disk intact, emptied, or restored to any earlier
@@ -32,7 +33,7 @@ impl Model for Check {
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         state.replica_actions(self.bounds, actions);
-        state.controller_actions(actions);
+        state.controller_actions(self.bounds, actions);
     }
 
     fn next_state(&self, state: &State, action: Action) -> Option<State> {

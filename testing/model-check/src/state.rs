@@ -37,6 +37,8 @@ pub struct ModelReplica {
     pub reign: Option<Reign>,
     /// What it has heard to be committed since it started. Kept only while its disk may yet fail.
     pub committed: Position,
+    /// The last record that was committed when it last led. Kept only if links may break.
+    pub bound_from_leading: Option<Position>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]

@@ -13,6 +13,7 @@ const NO_BAD_DISKS: Bounds = Bounds {
     failed_disks: 0,
     moving: false,
     impatient: false,
+    broken_links: false,
 };
 const ONE_OLD_DISK: Bounds = Bounds { old_disks: 1, ..NO_BAD_DISKS };
 
@@ -75,6 +76,19 @@ fn no_move_drops_the_last_replica_for_disks_whose_loss_is_yet_to_be_noticed() {
     let bounds = Bounds { moving: true, lost_disks: 2, ..NO_BAD_DISKS };
     holds(bounds);
     breaks(bounds, Some(EndAMoveUnasked));
+}
+
+#[test]
+fn a_holder_that_is_cut_off_gives_way_to_no_old_disk() {
+    let bounds = Bounds {
+        broken_links: true,
+        old_disks: 2,
+        restarts: 0,
+        early_images: true,
+        ..NO_BAD_DISKS
+    };
+    holds(bounds);
+    breaks(bounds, Some(StandInWithoutProof));
 }
 
 #[test]

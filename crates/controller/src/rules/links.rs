@@ -63,15 +63,64 @@ pub fn unless_stranded(
     Some(trusted.id)
 }
 
-/// Two logs that share a batch share all before it, and each epoch's batches have one order.
+/// Whether the doubtful holder has the trusted one's commit bound. Two logs that share a batch share
+/// all before it, and each epoch's batches have one order. A later epoch proves nothing, since its
+/// leader may have been elected without some records.
 fn has_all_committed(doubtful: Report, trusted: Report) -> bool {
-    let has_bound = || {
-        let (last, bound, longer) =
-            (doubtful.last_batch?, trusted.commit_bound?, trusted.last_batch?);
-        let is_between = last.epoch == longer.epoch && (bound.end..=longer.end).contains(&last.end);
-        Some(last == bound || is_between)
+    let (Some(last), Some(bound), Some(trusted_last)) =
+        (doubtful.last_batch, trusted.commit_bound, trusted.last_batch)
+    else {
+        return false;
     };
     doubtful.complete
         && doubtful.is_fsynced
-        && (doubtful.position >= trusted.position || has_bound() == Some(true))
+        && last.end >= bound.end
+        && [bound.epoch, trusted_last.epoch].contains(&last.epoch)
+}
+
+#[cfg(test)]
+mod tests {
+    use hawser_model::{LeaderEpoch, LogPosition, Offset};
+
+    use super::*;
+
+    fn at((epoch, end): (u32, u64)) -> LogPosition {
+        LogPosition { epoch: LeaderEpoch::new(epoch), end: Offset::new(end) }
+    }
+
+    fn log_ending_with(last: (u32, u64)) -> Report {
+        Report {
+            position: at(last),
+            committed: LogPosition::default(),
+            complete: true,
+            is_fsynced: true,
+            last_batch: Some(at(last)),
+            commit_bound: None,
+            reaches_commit_bound: false,
+        }
+    }
+
+    /// The trusted holder has committed up to offset 10, in epoch 1, and has written more in epoch 3.
+    fn stands_in(doubtful: Report) -> bool {
+        let trusted = Report { commit_bound: Some(at((1, 10))), ..log_ending_with((3, 20)) };
+        has_all_committed(doubtful, trusted)
+    }
+
+    #[test]
+    fn a_doubtful_holder_stands_in_only_if_it_has_the_last_committed_batch() {
+        for last in [(1, 10), (1, 12), (3, 15), (3, 25)] {
+            assert!(stands_in(log_ending_with(last)), "{last:?}");
+        }
+        for last in [(1, 9), (0, 30), (2, 15)] {
+            assert!(!stands_in(log_ending_with(last)), "{last:?}");
+        }
+    }
+
+    #[test]
+    fn a_later_epoch_does_not_show_that_a_holder_has_every_committed_batch() {
+        // It followed a leader that had lost records, and that skipped their offsets.
+        assert!(!stands_in(log_ending_with((4, 1 << 40))));
+        // Its log was cut after it had adopted the epoch.
+        assert!(!stands_in(Report { position: at((4, 9)), ..log_ending_with((1, 9)) }));
+    }
 }

@@ -7,7 +7,7 @@
 //! # Invariant
 //!
 //! This only delays commits, and only while the replica goes on fsyncing. So the new replica's
-//! failure cannot stop the partition.
+//! failure holds them up for one stall timeout at most, as that of any follower does.
 
 use std::time::Duration;
 
@@ -16,23 +16,22 @@ use hawser_model::{Instant, Offset};
 /// A new replica jumps once as it begins, and may do so once more by chance.
 const JUMPS_UNTIL_AWAITED: u32 = 3;
 const TIMEOUTS_OF_TRAILING_UNTIL_AWAITED: u32 = 8;
-/// A failed broker or disk is known much sooner from the metadata. This is for all else, and is long
-/// because many moves may share one slow disk.
-const TIMEOUTS_UNTIL_GIVEN_UP: u32 = 4;
 
 #[derive(Debug, Default)]
 pub struct Newcomer {
     jumps: u32,
     /// The time for which it has been too far behind to join the ISR, less that for which it has not.
     trailing: Duration,
-    is_awaited: bool,
+    is_slow: bool,
+    /// Whether it has stood still for the stall timeout.
+    is_stalled: bool,
     /// The end of its fsynced log, and since when it has had more to fsync without doing so.
     standstill: Option<(Option<Offset>, Instant)>,
 }
 
 impl Newcomer {
     pub fn is_awaited(&self) -> bool {
-        self.is_awaited
+        self.is_slow && !self.is_stalled
     }
 
     pub fn note_jump(&mut self) {
@@ -55,14 +54,12 @@ impl Newcomer {
         timeout: Duration,
         now: Instant,
     ) {
-        self.is_awaited |= self.jumps >= JUMPS_UNTIL_AWAITED
+        self.is_slow |= self.jumps >= JUMPS_UNTIL_AWAITED
             || self.trailing >= TIMEOUTS_OF_TRAILING_UNTIL_AWAITED * timeout;
-        self.standstill.take_if(|(at, _)| *at != durable);
+        self.standstill.take_if(|(at, _)| durable > *at || durable >= Some(end));
         if durable < Some(end) {
-            let (_, since) = *self.standstill.get_or_insert((durable, now));
-            if now - since > TIMEOUTS_UNTIL_GIVEN_UP * timeout {
-                *self = Self::default();
-            }
+            self.standstill.get_or_insert((durable, now));
         }
+        self.is_stalled = self.standstill.is_some_and(|(_, since)| now - since > timeout);
     }
 }

@@ -584,3 +584,18 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn a_released_leader_no_longer_says_where_the_commits_end() {
+    let mut trio = Trio::led_by_a();
+    trio.commit(scan(0));
+    trio.append(scan(1));
+    (trio.partition.leader, trio.partition.epoch) = (None, trio.partition.epoch.next());
+    trio.set_replica_state(A, ReplicaState::Eligible);
+    assert_eq!(trio.replicas[A].bound_from_leading().map(|it| it.end), Some(at(1)));
+
+    // A never hears of the leader that released it, and then committed the second batch.
+    trio.partition.epoch = trio.partition.epoch.next().next();
+    trio.set_replica_state(A, ReplicaState::Behind);
+    assert_eq!(trio.replicas[A].bound_from_leading(), None);
+}

@@ -9,8 +9,8 @@ use hawser_protocol::peer::control::{self, FinalCommit};
 
 use super::log::{Position, SmallOffset};
 use super::replica::Reign;
-use super::{Action, Broker, Condition, Disk, ModelReplica, State, brokers};
-use crate::check::{BROKERS, Check, Weakness};
+use super::{Action, Broker, Condition, ModelReplica, State, brokers};
+use crate::check::{BROKERS, Bounds, Check, Weakness};
 
 const ORIGINAL: [Broker; 2] = [0, 1];
 const TARGET: [Broker; 2] = [1, 2];
@@ -35,6 +35,8 @@ pub enum ControllerAction {
     Review {
         away: [bool; BROKERS],
     },
+    /// Thinks that all brokers are running, and that this one cannot reach the others.
+    ReviewWithoutLinksOf(Broker),
     /// The leader proposes, and is answered. One that is void or late only makes it wait longer.
     Grant(Proposal),
     Restart(Broker, Restart),
@@ -69,6 +71,7 @@ struct Outlook {
     away: [bool; BROKERS],
     reports: [Option<Report>; BROKERS],
     is_impatient: bool,
+    cut_off: Option<Broker>,
 }
 
 impl ControllerAction {
@@ -78,11 +81,14 @@ impl ControllerAction {
 }
 
 impl State {
-    pub fn controller_actions(&self, actions: &mut Vec<Action>) {
+    pub fn controller_actions(&self, bounds: Bounds, actions: &mut Vec<Action>) {
         let mut offer = |action| actions.push(Action::Controller(action));
         for mask in 0..1 << BROKERS {
             let away = std::array::from_fn(|broker| mask >> broker & 1 == 1);
             offer(ControllerAction::Review { away });
+        }
+        if bounds.broken_links {
+            brokers().map(ControllerAction::ReviewWithoutLinksOf).for_each(&mut offer);
         }
         if self.metadata.target == Some(TARGET) {
             offer(ControllerAction::CancelMove);
@@ -140,6 +146,10 @@ impl State {
                 outlook.away.iter_mut().zip(away).for_each(|(known, away)| *known |= away);
                 self.take_reports(check, &mut outlook);
             }
+            ControllerAction::ReviewWithoutLinksOf(broker) => {
+                outlook.cut_off = Some(broker);
+                self.take_reports(check, &mut outlook);
+            }
             ControllerAction::Grant(proposal) => {
                 self.grant(check, proposal, &mut partition, &outlook)
             }
@@ -194,14 +204,16 @@ impl State {
         if self.metadata.leader.is_some() {
             return;
         }
-        for (slot, replica) in self.replicas.iter_mut().enumerate() {
+        for (slot, replica) in self.replicas.into_iter().enumerate() {
             let state = self.metadata.replica_states[slot].filter(|_| replica.is_open());
             if outlook.away[slot] {
                 outlook.gone[slot] = replica.condition == Condition::Lost
                     || check.has(Weakness::ElectALoneDoubtfulReplica);
-            } else if matches!(state, Some(ReplicaState::Doubtful | ReplicaState::Behind)) {
-                (replica.epoch, replica.reign) = (self.metadata.epoch, None);
-                outlook.reports[slot] = Some(report(check, replica.disk, &self.metadata));
+            } else if matches!(state, Some(ReplicaState::Doubtful | ReplicaState::Behind))
+                || (state.is_some() && outlook.cut_off.is_some())
+            {
+                self.hear_of_epoch(check, slot as Broker);
+                outlook.reports[slot] = Some(report(check, self.replicas[slot], &self.metadata));
             }
         }
     }
@@ -242,6 +254,7 @@ impl State {
         (self.replica_mut(broker).epoch, self.replica_mut(broker).reign) =
             (self.metadata.epoch, None);
         self.replica_mut(broker).committed = Position::default();
+        self.replica_mut(broker).bound_from_leading = None;
         self.reigns().for_each(|reign| reign.follower_restarted(broker));
     }
 
@@ -263,7 +276,12 @@ impl State {
 }
 
 /// What a running replica remembers could only bar more of the old disks, so it is left out.
-fn report(check: &Check, disk: Disk, metadata: &Metadata) -> Report {
+fn report(check: &Check, replica: ModelReplica, metadata: &Metadata) -> Report {
+    let disk = replica.disk;
+    let commit_bound = match check.has(Weakness::StandInWithoutProof) {
+        true => Position::default(),
+        false => replica.bound_from_leading.unwrap_or(disk.log.last()),
+    };
     let mut position = disk.position();
     if check.has(Weakness::CompareByLengthAlone) {
         position.epoch = 0;
@@ -276,8 +294,8 @@ fn report(check: &Check, disk: Disk, metadata: &Metadata) -> Report {
         committed,
         complete: true,
         is_fsynced: true,
-        last_batch: None,
-        commit_bound: None,
+        last_batch: Some(disk.log.last().unpack()),
+        commit_bound: Some(commit_bound.unpack()),
         reaches_commit_bound,
     }
 }
@@ -387,5 +405,10 @@ impl Environment for Outlook {
 
     fn leader_count(&self, _: &Replica) -> u32 {
         0
+    }
+
+    fn are_linked(&self, one: NodeId, other: NodeId) -> bool {
+        one == other
+            || self.cut_off.is_none_or(|it| ![one, other].contains(&NodeId::new(it.into())))
     }
 }

@@ -125,11 +125,26 @@ impl State {
         }
     }
 
-    fn learn(&mut self, check: &Check, broker: Broker) {
+    /// Ends the broker's reign, if the latest metadata has ended it.
+    pub fn hear_of_epoch(&mut self, check: &Check, broker: Broker) {
         let metadata = self.metadata;
         let replica = self.replica_mut(broker);
         replica.epoch = metadata.epoch;
-        replica.reign.take_if(|reign| reign.epoch != metadata.epoch);
+        let ended = replica.reign.take_if(|reign| reign.epoch != metadata.epoch);
+        let state = metadata.replica_states[usize::from(broker)];
+        if metadata.leader.is_some_and(|leader| leader != broker)
+            || !state.is_some_and(ReplicaState::is_holder)
+        {
+            replica.bound_from_leading = None;
+        } else if let Some(reign) = ended.filter(|it| it.committed >= it.epoch_start) {
+            replica.bound_from_leading = check.bounds.broken_links.then(|| reign.commit_bound());
+        }
+    }
+
+    fn learn(&mut self, check: &Check, broker: Broker) {
+        self.hear_of_epoch(check, broker);
+        let metadata = self.metadata;
+        let replica = self.replica_mut(broker);
         if metadata.leader != Some(broker) {
             return;
         }
@@ -167,7 +182,7 @@ impl State {
         } else if let Some(&next) = reign.log.records().get(usize::from(common)) {
             log.push(next);
         }
-        (replica.epoch, replica.reign) = (reign.epoch, None);
+        (replica.epoch, replica.reign, replica.bound_from_leading) = (reign.epoch, None, None);
         let has_adopted = log.length >= reign.epoch_start;
         if has_adopted && !is_hasty {
             replica.disk.adopted = reign.epoch;

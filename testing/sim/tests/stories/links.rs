@@ -1,7 +1,11 @@
 //! Links between running brokers break for good. Wherever two replicas reach each other, work goes on.
 
+use std::cell::RefCell;
+use std::rc::Rc;
+
 use hawser_model::metadata::Topic;
-use hawser_protocol::batch::Outcome::Commit;
+use hawser_protocol::batch::Outcome::{Abort, Commit};
+use hawser_protocol::peer::control::FromController;
 use hawser_protocol::peer::transaction::Protocol;
 
 use crate::groups::{commit_offset, coordinate, setup};
@@ -125,4 +129,64 @@ fn a_move_ends_although_the_leader_cannot_reach_the_new_replica() {
     sim.run_until(|sim| brokers_of(sim, scans) == [A, B, D]);
     assert_eq!(sim.write(&truck.pack("moved")), 10);
     mend_and_audit(sim);
+}
+
+#[test]
+fn relayed_transaction_messages_do_no_harm_when_they_arrive_again_in_a_later_transaction() {
+    let (mut sim, mut truck) = truck(Protocol::V2);
+    let [coordinator, leader] = [truck.log, truck.scans].map(|id| sim.leader(id).unwrap());
+    let relayed = Rc::new(RefCell::new(Vec::new()));
+    let seen = relayed.clone();
+    sim.lose(move |packet| {
+        if let Some(Message::ToBroker(FromController::Relayed { .. })) = &packet.message {
+            seen.borrow_mut().push((packet.from, packet.to, packet.message.clone()));
+        }
+        false
+    });
+    let repeat_all = |sim: &mut Sim| {
+        let so_far = relayed.borrow().clone();
+        for (from, to, message) in so_far.into_iter().rev() {
+            sim.deliver(Packet { from, to, message });
+        }
+        sim.run_for(seconds(1));
+    };
+    cut(&mut sim, coordinator, leader);
+    let first = truck.sequence;
+    assert!((0..5).any(|_| {
+        truck.sequence = first;
+        truck.write(&mut sim, "0").is_ok()
+    }));
+    assert_eq!(truck.end(&mut sim, Commit), Ok(()));
+    assert!(relayed.borrow().len() >= 4);
+
+    for (begin, outcome) in [(2, Abort), (4, Commit)] {
+        repeat_all(&mut sim);
+        assert_eq!(truck.write(&mut sim, &begin.to_string()), Ok(begin as u64));
+        repeat_all(&mut sim);
+        assert_eq!(truck.bounds(&mut sim), [begin, begin + 1]);
+        assert_eq!(truck.end(&mut sim, outcome), Ok(()));
+        repeat_all(&mut sim);
+        assert_eq!(truck.bounds(&mut sim), [begin + 2; 2]);
+    }
+    mend_and_audit(sim);
+}
+
+#[test]
+fn a_paused_broker_moves_no_leader_of_another_when_it_resumes() {
+    let (mut sim, scans, mut truck) = three_replicas();
+    let epoch = sim.partition(scans).epoch;
+    for (round, node) in [B, C].into_iter().cycle().take(6).enumerate() {
+        let is_pong = move |it: &Packet| it.to == node && matches!(it.message, Some(Message::Pong));
+        let pongs = sim.hold(is_pong);
+        sim.run_until(|sim| !sim.held(pongs).is_empty());
+        sim.pause(node);
+        sim.run_for(seconds(1 + round as u64));
+        sim.resume(node);
+        sim.run_for(millis(100));
+        sim.clear(pongs);
+        sim.write(&truck.pack("scan"));
+        sim.run_until_settled();
+    }
+    assert_eq!(sim.partition(scans).epoch, epoch);
+    sim.audit();
 }

@@ -1,6 +1,7 @@
 //! Moves end, whatever dies on the way, and cost neither records nor in-sync replicas.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use hawser_protocol::peer::admin::{Place, Request};
 use hawser_protocol::peer::pull::{Feed, Step};
@@ -391,4 +392,52 @@ fn a_new_replica_that_crashes_between_two_pieces_of_producer_state_still_learns_
 
     assert_eq!(Vec::from_iter(parcels.iter().map(|parcel| sim.write(parcel))), offsets);
     sim.audit();
+}
+
+/// Moves a replica to D, whose progress is slow to arrive, until commits wait for it.
+fn slowed_for_a_new_replica() -> (Sim, PartitionId, ObstacleId) {
+    let (mut sim, scans, _) = three_replicas_in(Setup { brokers: 4, ..Setup::default() });
+    let is_from_d = |packet: &Packet| packet.from == D && is_pull(packet);
+    let (mut on_their_way, mut held) =
+        (VecDeque::from_iter((0..10).map(|_| vec![])), sim.hold(is_from_d));
+    reassign(&mut sim, scans, [A, B, D]);
+    for round in 0..1000 {
+        let write = sim.send(A, &Parcel::plain(scans, &round.to_string()));
+        sim.run_for(millis(50));
+        if round > 50 && !write.is_answered() {
+            assert_eq!(sim.state(scans, D), Some(Behind));
+            return (sim, scans, held);
+        }
+        on_their_way.push_back(sim.take_held(held));
+        on_their_way.pop_front().into_iter().flatten().for_each(|packet| sim.deliver(packet));
+        held = sim.hold(is_from_d);
+    }
+    panic!("commits never wait for the new replica");
+}
+
+#[test]
+fn a_slow_new_replica_that_fails_holds_up_writes_no_longer_than_any_follower() {
+    for fault in ["dead", "paused", "hung", "cut off", "unheard"] {
+        let (mut sim, scans, held) = slowed_for_a_new_replica();
+        let disk = sim.disk_holding(scans, D);
+        match fault {
+            "dead" => sim.kill(D, PowerLoss),
+            "paused" => sim.pause(D),
+            "hung" => {
+                sim.drive(disk).pace = Pace::Hung;
+                sim.clear(held);
+            }
+            "cut off" => _ = sim.lose(|it| it.from == D && [A, B, C].contains(&it.to)),
+            _ => {}
+        }
+
+        let mut waited = Duration::ZERO;
+        for round in 0..20 {
+            let began = sim.now();
+            sim.write(&Parcel::plain(scans, &format!("after {round}")));
+            waited = waited.max(sim.now() - began);
+            sim.run_for(millis(500));
+        }
+        assert!(waited < millis(1400), "writes waited {waited:?} for a replica that is {fault}");
+    }
 }
