@@ -25,7 +25,7 @@ mod transactions;
 
 use std::collections::BTreeMap;
 
-use hawser_model::metadata::Cluster;
+use hawser_model::metadata::{Cluster, Position};
 use hawser_model::{DiskId, LeaderEpoch, Map, Offset, PartitionId, ProducerId, ReplicaId, Set};
 use hawser_protocol::kafka::StrBytes;
 use hawser_protocol::peer::Message;
@@ -70,6 +70,11 @@ pub struct Checks {
 impl Checks {
     pub fn new(setup: Setup) -> Self {
         Self { setup, ..Self::default() }
+    }
+
+    /// The metadata on which the latest write was decided, for each disk that has this replica.
+    fn metadata_followed_by(&self, replica_id: ReplicaId) -> impl Iterator<Item = Position> {
+        self.disks.values().filter_map(move |shadow| shadow.metadata_followed_by(replica_id))
     }
 
     pub fn cluster(&self) -> &Cluster {

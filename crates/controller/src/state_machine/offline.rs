@@ -9,10 +9,10 @@
 use hawser_model::PartitionId;
 use hawser_model::metadata::{DiskState, Replica};
 
+use super::pending::rivals::{holds_up_election, possible_rivals};
 use super::pending::{PendingImage, View};
 use super::progress::ReplicaProgress;
 use super::unclean::{running_candidates, unclean_election_command};
-use super::unheard::{holds_up_election, possible_rivals};
 use crate::rules::{self, Comparison, Environment, Health, Report};
 
 /// How things would be if the operator removed every broker and disk that is away.

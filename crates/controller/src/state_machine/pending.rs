@@ -9,6 +9,7 @@
 //! Every partition is checked before it is recorded, so a bug in a decision stops this controller
 //! before the decision reaches the log.
 
+pub mod rivals;
 mod savepoint;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -25,7 +26,6 @@ use super::confirmed_times::ConfirmedTimes;
 use super::index::{Index, Size, is_displaced, place};
 use super::racks::{Racks, most_in_one_rack};
 use super::reporter::{ChangeCounts, ChangeKind, EventReporter, EventText};
-use super::unheard;
 use crate::Settings;
 use crate::image::{Decisions, MetadataImage};
 use crate::notes::{Note, Notes};
@@ -508,7 +508,7 @@ impl Environment for View<'_> {
     }
 
     fn may_have_rival_leader(&self, partition: &Partition) -> bool {
-        unheard::holds_up_election(self.pending, partition)
+        rivals::holds_up_election(self.pending, partition)
     }
 
     fn leader_count(&self, replica: &Replica) -> u32 {

@@ -6,7 +6,7 @@ use hawser_protocol::peer::control::{Candidate, Joiner, Proposal};
 
 use super::index::place;
 use super::pending::PendingImage;
-use super::unheard::possible_rivals;
+use super::pending::rivals::possible_rivals;
 use crate::rules::{self, Environment, Health};
 
 pub fn consider_proposal(pending: &mut PendingImage, from: NodeId, proposal: &Proposal) {

@@ -11,7 +11,7 @@
 //! nothing.
 
 use hawser_model::NodeId;
-use hawser_model::metadata::{EVIDENCE_LEVEL, Partition, Replica, ReplicaState, count_brokers};
+use hawser_model::metadata::EVIDENCE_LEVEL;
 use hawser_protocol::peer::control::Heartbeat;
 
 use super::pending::PendingImage;
@@ -32,27 +32,4 @@ pub fn hear(pending: &mut PendingImage, from: NodeId, heartbeat: &Heartbeat) {
         let is_here = |id: &_| pending.partition(*id).holders().any(|it| it.node == from);
         pending.review(Vec::from_iter(offline.filter(is_here)));
     }
-}
-
-/// The holders that may have committed records without the others. Empty unless they are enough.
-pub fn possible_rivals(pending: &PendingImage, partition: &Partition) -> Vec<Replica> {
-    let unheard = partition.holders().filter(|it| {
-        pending.notes().is_unheard(it.node) && pending.cluster().disk_state(it).is_some()
-    });
-    let heard = || partition.holders().filter(|it| !pending.notes().is_unheard(it.node));
-    // A follower that crashed may not have recorded the release of a replica that would now be
-    // elected without a comparison. Only its leader surely has.
-    let has = |state| heard().any(|it| it.state == state && pending.is_running(it));
-    let trusts_unseen = has(ReplicaState::Eligible) && !has(ReplicaState::InSync);
-    let crashed = heard().filter(|it| trusts_unseen && it.state == ReplicaState::Doubtful);
-    let are_enough =
-        count_brokers(unheard.clone().chain(crashed)) >= usize::from(partition.min_isr).max(2);
-    unheard.filter(|_| are_enough).copied().collect()
-}
-
-/// Whether there are possible rivals, and the other holders would be enough to take writes.
-pub fn holds_up_election(pending: &PendingImage, partition: &Partition) -> bool {
-    let heard = partition.holders().filter(|it| !pending.notes().is_unheard(it.node));
-    count_brokers(heard) >= usize::from(partition.min_isr)
-        && !possible_rivals(pending, partition).is_empty()
 }

@@ -41,6 +41,13 @@ pub struct Shadow {
     was_ever_full: bool,
 }
 
+impl Shadow {
+    /// The metadata on which the disk's latest write was decided, if it has this replica.
+    pub(super) fn metadata_followed_by(&self, replica_id: ReplicaId) -> Option<Position> {
+        self.given.contains_key(&replica_id).then_some(self.decided_on)
+    }
+}
+
 /// What has been done to a disk behind its back, mildest first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Tampering {
@@ -136,15 +143,6 @@ impl Checks {
         let disks = self.cluster().broker(node).into_iter().flat_map(|it| it.disks.keys());
         let mut shadows = disks.filter_map(|disk| self.disks.get(disk));
         shadows.any(|shadow| shadow.witnessed >= self.cluster().position)
-    }
-
-    /// The metadata on which the latest write was decided, for each disk that has this replica.
-    pub(super) fn metadata_followed_by(
-        &self,
-        replica_id: ReplicaId,
-    ) -> impl Iterator<Item = Position> {
-        let shadows = self.disks.values().filter(move |it| it.given.contains_key(&replica_id));
-        shadows.map(|shadow| shadow.decided_on)
     }
 
     /// How far a disk's copy of the metadata goes.
