@@ -11,3 +11,5 @@ Fixed. A stall. The review's replication 6.
 **Cost.** Idle partitions count as under-replicated too while the link is down.
 
 **Tests.** `a_coordinator_loads_without_a_follower_that_it_cannot_reach`, seen to fail without the pings. The review's script was rerun, and holds.
+
+**Review.** Read, and its story was run with the seeds 1 to 40. Nothing was found.
