@@ -91,7 +91,7 @@ three partitions again. In 12 runs of 16 plain consumers, 8 got stuck. In each l
 thread fell silent for good just after it dropped a broker that had left the metadata with an
 `OffsetForLeaderEpoch` queued. Listing dead brokers for a while would avoid that, but would leave the request to
 time out, a minute by default, for every client. A later run under a debugger showed the two stacks of librdkafka's issue 5476:
-the main thread holds a partition's lock and wants the client's, and a broker's thread the reverse. Dead brokers are now [listed under a live one's address](bugs/dead-broker-leaves-metadata-at-once.md).
+the main thread holds a partition's lock and wants the client's, and a broker's thread the reverse. Dead brokers are now [listed to its producers and consumers for a while](bugs/dead-broker-leaves-metadata-at-once.md).
 
 ## Where the harness had no teeth
 

@@ -115,6 +115,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A leader that lost its links evicted both followers, and refused writes](cut-off-leader-evicts-its-followers.md)
 - [A controller that the brokers could not reach took over, and stayed](cut-off-standby-stays.md)
 - [A broker's restart or death could hang librdkafka's transactions and consumers](dead-broker-leaves-metadata-at-once.md)
+- [A dead broker that was listed under a live one's address hung kcat](dead-broker-under-a-live-address.md)
 - [A dead group member stayed while coordinators kept changing](dead-member-outlives-coordinator-changes.md)
 - [Requests that waited took far more memory than they were charged for](decoded-requests-escape-the-budget.md)
 - [Many large DescribeConfigs held up all writes](describing-configs-holds-up-writes.md)

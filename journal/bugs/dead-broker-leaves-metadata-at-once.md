@@ -4,13 +4,19 @@ Fixed. A stall. The review's K17, R1 and clients 3.
 
 **How it showed.** After a graceful restart of a group's coordinator, `send_offsets_to_transaction` never returned. After the deaths of a leader and its successor, some consumers deadlocked.
 
-**Cause.** A broker that was down left the Metadata answer at once. That sets off two faults in librdkafka, its issues 5476 and 5511.
+**Cause.** A broker that was down left the Metadata answer at once. Since version 2.10, librdkafka then destroys its handle of that broker, which sets off two faults of its own, its issues 5476 and 5511.
 
-**Fix.** For 15 minutes, a broker that is down stays in the answers to librdkafka, under the address of the broker that answers. The client is recognised by the software name in its ApiVersions,
-also when that comes before a login. Other clients are told what they were told before, because they send some requests to one broker by its id.
+**Fix.** For 15 minutes, a broker that is down stays listed, under its own address, when librdkafka asks for the metadata of topics by name, as its producers and consumers do.
+The client is recognised by the software name in its ApiVersions, also when that comes before a login. A request for all topics or for none, and any other client's, gets only the brokers that are up:
+an admin client sends some requests to every broker that it knows, and would wait for the dead one.
 
-**Cost.** During those minutes librdkafka's admin client counts the broker as present, and may list the answering broker's groups twice. An application that sets a `client.software.name`
-which neither contains `rdkafka` nor begins with `confluent-kafka` is not protected.
+**Cost.** During those minutes, a librdkafka admin client that has just described a topic by name counts the broker as present, so its listing of groups can time out.
+A request that librdkafka has already queued for the dead broker is no longer cancelled by the next Metadata answer.
+A client is not protected at a moment when it asks for all topics, as a classic consumer with a pattern does, or for none.
+Nor is one whose `client.software.name` neither contains `rdkafka` nor begins with `confluent-kafka`.
 
-**Tests.** `only_librdkafka_is_told_of_a_dead_broker_under_a_live_ones_address_and_only_for_a_while` was seen to fail with the fix switched off. The review's two scripts, which failed before, pass.
+**Tests.** `librdkafkas_readers_and_writers_are_told_of_a_dead_broker_at_its_own_address_for_a_while`. Its first form was seen to fail with the fix switched off. The review's two scripts, which failed before, pass.
 Torture's worker no longer replaces a consumer or abandons a call.
+
+**Review.** The first fix gave the dead broker a live one's address, which [hung kcat](dead-broker-under-a-live-address.md). With the present one, the rolling restart held in three runs and the two deaths in ten rounds.
+With a leader and its successor left dead, 24 consumers caught up within 4 s in both of two rounds, and an admin client saw only the live brokers. The two costs that name a timeout or a queue come from reading, and were not provoked.

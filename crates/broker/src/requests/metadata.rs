@@ -1,8 +1,8 @@
 //! Metadata: the brokers, and who leads each partition. May create the topics that it names.
 
 mod cache;
+mod departed;
 mod describe;
-mod stand_ins;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -16,9 +16,9 @@ use hawser_protocol::kafka::{ErrorCode, Response, TopicRef};
 use hawser_protocol::peer::admin::{Layout, NewTopic, Reply, Request};
 
 use self::cache::MetadataCache;
+use self::departed::Departed;
+pub use self::departed::is_librdkafka;
 use self::describe::{Question, describe, refusal};
-use self::stand_ins::StandIns;
-pub use self::stand_ins::is_librdkafka;
 use super::context::{Context, Progress, respond};
 use super::wire::text;
 use crate::clock::Every;
@@ -37,7 +37,7 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 #[derive(Default)]
 pub struct Responder {
     cache: MetadataCache,
-    stand_ins: StandIns,
+    departed: Departed,
     /// The number of partitions in the responses that wait for a topic to be created.
     awaited_partitions: usize,
     creation_warnings: Every,
@@ -55,7 +55,7 @@ pub struct AwaitingTopics {
 
 impl Responder {
     pub fn forget_responses(&mut self, view: &View) {
-        self.stand_ins.review(view);
+        self.departed.review(view);
         self.cache = MetadataCache::default();
     }
 
@@ -73,7 +73,7 @@ impl Responder {
         let (question, denied) =
             remove_denied(view, &rights, question(version, request.topics), may_create);
         let names = if may_create { missing_topics(view, &question) } else { Vec::new() };
-        let stand_ins = self.stand_ins.listed(is_librdkafka, view.now());
+        let departed = self.departed.listed(is_librdkafka, &question, view.now());
         let extras = Extras {
             rights,
             denied,
@@ -83,9 +83,9 @@ impl Responder {
         if !names.is_empty() {
             self.create(cx, question, names, extras, is_librdkafka)
         } else if extras.are_none() {
-            respond(Response::Encoded(self.cache.answer(view, version, question, stand_ins)))
+            respond(Response::Encoded(self.cache.answer(view, version, question, departed)))
         } else {
-            respond(extras.add_to(describe(view, &question, &stand_ins, &BTreeMap::new())))
+            respond(extras.add_to(describe(view, &question, &departed, &BTreeMap::new())))
         }
     }
 
@@ -135,11 +135,11 @@ impl Responder {
             let error = lasting.into_iter().find(|code| Some(code.code()) == refused);
             (name, error.unwrap_or(ErrorCode::LeaderNotAvailable))
         });
-        let stand_ins = self.stand_ins.listed(request.is_librdkafka, view.now());
+        let departed = self.departed.listed(request.is_librdkafka, &request.question, view.now());
         request.extras.add_to(describe(
             view,
             &request.question,
-            &stand_ins,
+            &departed,
             &creation_errors.collect(),
         ))
     }

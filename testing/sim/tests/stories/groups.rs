@@ -3,13 +3,14 @@
 use hawser_model::metadata::Topic;
 use hawser_protocol::kafka::StrBytes;
 use hawser_protocol::kafka::messages::join_group_request::JoinGroupRequestProtocol;
+use hawser_protocol::kafka::messages::metadata_request::MetadataRequestTopic;
 use hawser_protocol::kafka::messages::offset_fetch_request::{
     OffsetFetchRequestGroup, OffsetFetchRequestTopics,
 };
 use hawser_protocol::kafka::messages::{
     ApiVersionsRequest, ConsumerGroupHeartbeatRequest, DeleteGroupsRequest, FindCoordinatorRequest,
     HeartbeatRequest, JoinGroupRequest, ListGroupsRequest, MetadataRequest, OffsetCommitRequest,
-    OffsetFetchRequest, SyncGroupRequest,
+    OffsetFetchRequest, SyncGroupRequest, TopicName,
 };
 use hawser_protocol::peer::admin;
 use hawser_sim::agenda::micros;
@@ -429,24 +430,35 @@ fn a_broker_that_is_not_the_coordinator_tells_librdkafka_to_ask_for_the_offsets_
 }
 
 #[test]
-fn only_librdkafka_is_told_of_a_dead_broker_under_a_live_ones_address_and_only_for_a_while() {
+fn librdkafkas_readers_and_writers_are_told_of_a_dead_broker_at_its_own_address_for_a_while() {
     let (mut sim, _, offsets, dead) = billing();
     cut_off(&mut sim, dead);
     let live = successor(&mut sim, offsets, dead);
-    let own = sim.cluster().broker(live).unwrap().kafka.clone();
-    let addresses = |sim: &mut Sim, software: &'static str| {
+    let count_brokers = |sim: &mut Sim, software: &'static str, topics: Option<&[&'static str]>| {
         let connection = sim.open(live);
         let hello = ApiVersionsRequest::default().with_client_software_name(software.into());
         sim.request_on(&connection, &hello, 3).unwrap();
-        let brokers = sim.request_on(&connection, &MetadataRequest::default(), 9).unwrap().brokers;
-        let is_own = |host: &str, port| host == own.host && port == i32::from(own.port);
-        (brokers.len(), brokers.iter().filter(|it| is_own(&it.host, it.port)).count())
+        let named = |name: &&'static str| {
+            MetadataRequestTopic::default().with_name(Some(TopicName((*name).into())))
+        };
+        let topics = topics.map(|names| names.iter().map(named).collect());
+        let request = MetadataRequest::default().with_topics(topics);
+        let brokers = sim.request_on(&connection, &request, 9).unwrap().brokers;
+        for listed in &brokers {
+            let cluster = sim.cluster();
+            let broker = cluster.brokers().find(|it| it.id.to_wire() == *listed.node_id).unwrap();
+            let own = (broker.kafka.host.as_str(), i32::from(broker.kafka.port));
+            assert_eq!((listed.host.as_str(), listed.port), own);
+        }
+        brokers.len()
     };
 
-    assert_eq!(addresses(&mut sim, "confluent-kafka-python"), (3, 2));
-    assert_eq!(addresses(&mut sim, "apache-kafka-java"), (2, 1));
+    assert_eq!(count_brokers(&mut sim, "confluent-kafka-python", Some(&["scans"])), 3);
+    assert_eq!(count_brokers(&mut sim, "confluent-kafka-python", Some(&[])), 2);
+    assert_eq!(count_brokers(&mut sim, "confluent-kafka-python", None), 2);
+    assert_eq!(count_brokers(&mut sim, "apache-kafka-java", Some(&["scans"])), 2);
     sim.run_for(seconds(15 * 60));
-    assert_eq!(addresses(&mut sim, "librdkafka"), (2, 1));
+    assert_eq!(count_brokers(&mut sim, "librdkafka", Some(&["scans"])), 2);
 }
 
 #[test]

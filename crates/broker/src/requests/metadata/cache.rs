@@ -31,9 +31,9 @@ impl MetadataCache {
         view: &View,
         version: i16,
         question: Question,
-        stand_ins: Vec<NodeId>,
+        departed: Vec<NodeId>,
     ) -> Bytes {
-        let key = (version, question, stand_ins);
+        let key = (version, question, departed);
         if let Some(known) = self.answers.get(&key) {
             return known.clone();
         }

@@ -17,11 +17,11 @@ use crate::view::View;
 pub type Question = Option<BTreeSet<TopicRef>>;
 
 /// `creation_errors` has the error for each topic that could not be auto-created. The
-/// brokers in `stand_ins` are down, and are listed under this broker's address.
+/// brokers in `departed` are listed although they are down.
 pub fn describe(
     view: &View,
     question: &Question,
-    stand_ins: &[NodeId],
+    departed: &[NodeId],
     creation_errors: &BTreeMap<String, ErrorCode>,
 ) -> MetadataResponse {
     let cluster = &view.cluster;
@@ -37,12 +37,11 @@ pub fn describe(
         None => cluster.topics().map(|topic| describe_topic(cluster, topic)).collect(),
     };
     let brokers =
-        cluster.brokers().filter(|it| it.is_up() || stand_ins.contains(&it.id)).map(|it| {
-            let address = if it.is_up() { &it.kafka } else { &view.config.kafka };
+        cluster.brokers().filter(|it| it.is_up() || departed.contains(&it.id)).map(|it| {
             MetadataResponseBroker::default()
                 .with_node_id(broker_id(it.id))
-                .with_host(text(&address.host))
-                .with_port(address.port.into())
+                .with_host(text(&it.kafka.host))
+                .with_port(it.kafka.port.into())
                 .with_rack(it.rack.as_ref().map(text))
         });
     MetadataResponse::default()

@@ -1,0 +1,42 @@
+//! The brokers that are down, and that librdkafka's producers and consumers are still told of.
+//!
+//! When a broker leaves a Metadata response, librdkafka 2.10 and later destroy their handle of it.
+//! That can deadlock the client if a request is queued there, and hangs a transaction whose group
+//! coordinator it was (librdkafka's issues 5476 and 5511). So the broker stays listed, under its own
+//! address, in the responses to requests that name topics.
+//!
+//! An admin client asks for no topics or for all, and then sends some requests to every broker. It
+//! is told only of the brokers that are up, as by Kafka, and so are other clients.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use hawser_model::{Instant, NodeId};
+
+use super::describe::Question;
+use crate::view::View;
+
+/// Longer than librdkafka keeps a leader or a coordinator without asking again, by default.
+const LISTED_FOR: Duration = Duration::from_secs(15 * 60);
+
+/// When each broker that is down was first seen to be.
+#[derive(Default)]
+pub struct Departed(BTreeMap<NodeId, Instant>);
+
+impl Departed {
+    pub fn review(&mut self, view: &View) {
+        let down = view.cluster.brokers().filter(|it| !it.is_up());
+        self.0 = down.map(|it| (it.id, *self.0.get(&it.id).unwrap_or(&view.now()))).collect();
+    }
+
+    pub fn listed(&self, is_librdkafka: bool, question: &Question, now: Instant) -> Vec<NodeId> {
+        let is_told = is_librdkafka && question.as_ref().is_some_and(|named| !named.is_empty());
+        let recent = self.0.iter().filter(|(_, since)| is_told && now - **since < LISTED_FOR);
+        recent.map(|(id, _)| *id).collect()
+    }
+}
+
+/// Whether the software that a client names in ApiVersions is librdkafka, or one of its bindings.
+pub fn is_librdkafka(software: &str) -> bool {
+    software.contains("rdkafka") || software.starts_with("confluent-kafka")
+}
