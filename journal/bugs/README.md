@@ -105,6 +105,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [On a saturated disk, checkpoints starved repairs and moves](checkpoints-starve-a-repair.md)
 - [Client ids escaped a coordinator's memory budget](client-ids-escape-the-budget.md)
 - [Two batches with one fingerprint crashed every broker](colliding-retry-kills-brokers.md)
+- [Each pass of compaction put off the expiry of records that were stamped in the future](compaction-puts-off-expiry.md)
 - [A replica that had every record was not elected](complete-replica-not-elected.md)
 - [A librdkafka consumer read nothing if its coordinator moved just after an assignment](consumer-stalls-when-coordinator-moves.md)
 - [Repeated changes of large configs grew a controller by gigabytes](config-changes-fill-controller.md)

@@ -11,3 +11,5 @@ Fixed. A stall. The rest of the review's storage 5, after [each read was made qu
 **Cost.** None that we know of. It was not measured.
 
 **Tests.** `the_reads_of_clients_that_have_gone_do_not_hold_up_the_next` fails without the limit. `a_connection_with_many_reads_takes_turns_with_the_others`.
+
+**Review.** Read only. The review's script holds.

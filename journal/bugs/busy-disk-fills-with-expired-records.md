@@ -12,3 +12,5 @@ so the two settle where it frees as much as is written.
 **Cost.** On such a disk a group commit waits for up to 0.4 s. A disk on which nearly all that is sorted is still live can fill even so, since the writes never stop altogether.
 
 **Tests.** `a_saturated_disk_slows_its_writes_rather_than_fill_with_what_has_expired` and `writes_are_slowed_for_waste_that_arises_while_a_pass_of_sorting_crawls` fail without the fix. The review's script passes, with about 104 MB/s written of the 131 that the device takes.
+
+**Review.** Read only. The script holds with the disk's later bandwidth shares too.

@@ -15,3 +15,5 @@ A replica whose uncommitted batch is hit [ends before it](corrupt-uncommitted-ba
 
 **Tests.** `a_cut_within_a_group_commit_costs_only_the_batches_beyond_it` and `a_bad_sector_in_the_last_group_commit_costs_only_the_batches_in_it` were expected failures, and now also lose the power at each step of the recovery.
 `one_damaged_file_costs_only_the_batches_that_are_hit` no longer allows for the cut.
+
+**Review.** Read only, with the changed tests, which are as strict as before. The position that is reported for a cut is the one that was reported before the fix. The review's 14 damage cases hold.

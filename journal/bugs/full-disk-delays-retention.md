@@ -11,3 +11,5 @@ Fixed. A stop. The review's devices 6.
 **Cost.** None.
 
 **Tests.** `retention_goes_on_from_a_trim_that_could_not_be_journaled` fails without the fix. The review's script passes.
+
+**Review.** Read only. The script was run again and holds.

@@ -18,3 +18,6 @@ until that is committed or truncated, so several such files can use up the emerg
 
 **Tests.** `a_delete_frees_shared_journal_files_although_there_is_no_free_space_to_sort_them`, `a_disk_that_fills_between_two_ticks_says_so_while_it_can_still_write`,
 `a_trim_frees_what_follows_the_last_durable_save_although_the_next_is_stuck` and `a_new_leader_can_adopt_its_epoch_although_a_write_is_stuck` fail without the fix. The review's two scripts pass.
+
+**Review.** Read, and both scripts were run again and hold. The previous release passes over files whose names it does not know, so it opens a disk that has the `emergency` file; the upgrade runbook now says to remove it. That was read, not run.
+A folder with nothing but that file is refused as holding data, as one with only `standby` is. The tests that now withhold the file still check a disk that has none. The limits above were not tried.

@@ -11,3 +11,5 @@ Fixed. A stop. The review's storage 4.
 **Cost.** Sorting goes oldest first. Waste that lies only in the newest files is freed after all the older ones have been copied, which takes hours for a terabyte.
 
 **Tests.** `a_delete_frees_a_full_disk_although_it_is_a_small_part_of_the_journal` fails without the fix. The review's script passes.
+
+**Review.** Read only. The script was run again and holds.

@@ -12,3 +12,5 @@ A replica with under half of the disk's average number keeps its topic's limits.
 **Cost.** On a disk with very many segments, records expire later than `segment.ms` allows: by 32 s with 100,000, and by 17 minutes with 200,000.
 
 **Tests.** `a_topic_with_tiny_segments_does_not_make_the_checkpoint_grow_without_bound` fails without the fix. The review's script passes.
+
+**Review.** The script was run again and holds: the other topic's slowest write took 0.13 s. The code was not read.

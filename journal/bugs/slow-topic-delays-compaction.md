@@ -11,3 +11,5 @@ Fixed. A stall. The review's R23, which it had found by reading.
 **Cost.** Up to four maps of keys in memory for each disk, of 24 MB each by default. Four slow topics still hold up a fifth for one of their passes.
 
 **Tests.** `a_topic_that_is_slow_to_compact_does_not_hold_up_another` fails with one pass at a time.
+
+**Review.** Read only.

@@ -62,6 +62,8 @@ impl Retainer {
 
     pub fn forget(&mut self, replica_id: ReplicaId) {
         self.leader_gaps.remove(&replica_id);
+        self.written_by.remove(&replica_id);
+        self.undated.remove(&replica_id);
     }
 
     pub fn set_time(&mut self, now: ClusterNow) {
@@ -147,6 +149,14 @@ struct Part {
     newest: Option<FileId>,
 }
 
+impl Part {
+    /// Compaction makes new segments of old records.
+    fn has(&self, segment: &Segment) -> bool {
+        let is_old = Some(segment.id) <= self.newest || segment.origin == Origin::Compaction;
+        is_old && segment.end <= self.end
+    }
+}
+
 enum Verdict {
     Now(Completion),
     Wait(Duration),
@@ -162,9 +172,7 @@ struct Ages {
 impl Ages {
     /// How long it is until a stamp in the segment has the given age.
     fn until(&mut self, age: Duration, stamp: Timestamp, segment: &Segment) -> Duration {
-        let known = self
-            .written_by
-            .filter(|(it, _)| segment.end <= it.end && Some(segment.id) <= it.newest);
+        let known = self.written_by.filter(|(part, _)| part.has(segment));
         let stamp = known.map_or(stamp, |(_, time)| stamp.min(time));
         self.has_met_the_future |= known.is_none() && stamp > self.now.latest + MOST_STAMP_LEAD;
         age.saturating_sub(self.now.age_of(stamp))

@@ -5,7 +5,8 @@ use std::time::Duration;
 use hawser_model::{Compaction, Offset, Retention, Timestamp};
 use hawser_protocol::peer::backfill::Chunk;
 use hawser_storage::{
-    Change, Command, Completion, Options, Priority, ReadError, ReadId, SavedState, WorkQueue,
+    Change, Command, CompactionOrder, Completion, Options, Priority, ReadError, ReadId, SavedState,
+    WorkQueue,
 };
 
 use crate::rig::{PLACES, REPLICA, Rig, batch, batches, offsets, quiet};
@@ -81,6 +82,19 @@ fn nor_does_such_a_segment_hold_up_compaction() {
     let is_whole_log =
         |it: &_| matches!(it, Completion::Compactable { before, .. } if before.get() == 2);
     assert!(rig.heard.iter().any(is_whole_log));
+}
+
+#[test]
+fn nor_does_compaction_make_such_a_segment_young_again() {
+    let mut rig = retaining(Retention { age: Some(10 * SECOND), ..FOR_EVER });
+    append_at(&mut rig, 0, 0, TEN_DAYS_MS);
+    rig.save(1, b"state");
+    assert_eq!(expired_within(&mut rig, 8 * SECOND), None);
+
+    let order = CompactionOrder { dirty: offsets(0..1), ..CompactionOrder::default() };
+    rig.submit(Command::Compact { replica_id: REPLICA, order });
+
+    assert_eq!(expired_within(&mut rig, 4 * SECOND), Some(1));
 }
 
 #[test]
