@@ -191,6 +191,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 - [A bad sector still costs the rest of a journal that the previous release wrote last](journal-without-an-outline-is-not-mended.md)
 - [After a salvage under clocks that are behind, offsets, producers and transactional ids expire late](salvage-under-slow-clocks-delays-expiry.md)
+- [Restored controllers use offsets again that a single absent holder had gone on to commit](one-absent-holder-may-have-gone-on.md)
 - [A corrupt batch that the last replica did not know to be committed ends its log](corrupt-uncommitted-batch-ends-the-log.md)
 - [Equal records are acknowledged and dropped if a client of Produce version 7 restarts its sequence after one batch](equal-first-batch-dropped-in-old-versions.md)
 - [A reader sees the rest of a committed transaction of which a batch was given up](given-up-batch-tears-a-transaction.md)

@@ -24,7 +24,7 @@ use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::control::AskId;
 use hawser_protocol::peer::transaction::{AddPartitions, EarlierMarker, Message, Protocol};
 
-use super::lost_markers::{self, Skips, latest_skips};
+use super::lost_markers::{self, Need, Skips, latest_skips};
 use super::topics::coordinator_of;
 use crate::env::Env;
 use crate::generations::Generations;
@@ -166,7 +166,7 @@ impl PartitionAdds {
             return Ok(());
         };
         let has_written = |it: &EarlierMarker| {
-            lost_markers::replacement(view, replicas, it).is_some()
+            matches!(lost_markers::need(view, replicas, it), Some(Need::Marker(_)))
                 && admit(view, replicas, request.producer, it.partition, None) == Some(Ok(()))
         };
         if earlier.iter().any(has_written) { Err(ErrorCode::InvalidTxnState) } else { Ok(()) }

@@ -26,32 +26,41 @@ pub fn latest_skips(view: &View, partition: PartitionId, transactional_id: &str)
     [Some(partition), coordinating].map(|id| latest(view.cluster.partition(id?)?))
 }
 
-/// The marker to append, if this broker leads the partition and its log lacks `earlier`.
-pub fn replacement(view: &View, replicas: &Replicas, earlier: &EarlierMarker) -> Option<Marker> {
+/// What a partition needs before a later transaction may write or end there.
+#[derive(Clone, Copy)]
+pub enum Need {
+    Marker(Marker),
+    /// Only the archive knows which transaction ended before the one that is open.
+    ArchiveRead,
+}
+
+/// `None` unless this broker leads the partition and its log may lack `earlier`.
+pub fn need(view: &View, replicas: &Replicas, earlier: &EarlierMarker) -> Option<Need> {
     let EarlierMarker { partition, marker, last_abort } = *earlier;
     let partition = view.cluster.partition(partition)?;
     let log = replicas.leading(view.config.id, partition).ok()?.log;
     let id = marker.producer.id;
+    let is_open = log.in_transaction(id);
     // An unclean election has either aborted what it left open, or lost no marker at the log's end.
     // But it may have rebuilt the producer state from a log that no longer has the earlier ones.
     let open_since = log.producer_state().transactions.open_since(id);
-    let spans_write_off = log.in_transaction(id)
+    let spans_write_off = is_open
         && partition.skips.iter().any(|skip| {
             skip.is_written_off && open_since.is_some_and(|first| first < skip.from.end)
         });
-    if spans_write_off || !log.awaits_marker(id, marker.serial) {
+    let known = log.last_marker(id);
+    if spans_write_off || known.is_ok() && !log.awaits_marker(id, marker.serial) {
         return None;
     }
     // Only a skip leaves a transaction open that has ended. A corrupt archive can lose a marker's number too.
     let mut coordinating = view.cluster.topic_named(Topic::TRANSACTIONS)?.partitions.iter();
-    if log.in_transaction(id)
-        && partition.skips.is_empty()
-        && coordinating.all(|it| it.skips.is_empty())
-    {
+    if is_open && partition.skips.is_empty() && coordinating.all(|it| it.skips.is_empty()) {
         return None;
     }
+    // With nothing open, no write or marker is let in before the archive has been read.
+    let Ok(known) = known else { return is_open.then_some(Need::ArchiveRead) };
     // Several markers may be lost, and the first of those would have ended what is open.
-    let known = log.last_state(id).and_then(|it| it.last_marker()).unwrap_or_default();
-    let outcome = if last_abort.follows(known) { Outcome::Abort } else { Outcome::Commit };
-    Some(Marker { outcome, ..marker })
+    let was_aborted = last_abort.follows(known.unwrap_or_default());
+    let outcome = if was_aborted { Outcome::Abort } else { Outcome::Commit };
+    Some(Need::Marker(Marker { outcome, ..marker }))
 }

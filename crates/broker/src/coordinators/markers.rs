@@ -17,7 +17,7 @@ use hawser_protocol::peer::transaction::{Delivery, EarlierMarker, Marker, Messag
 use slab::Slab;
 
 use super::late_writes::LateWrites;
-use super::lost_markers;
+use super::lost_markers::{self, Need};
 use super::outputs::last;
 use super::shard::{self, Intent, Shards};
 use crate::env::Env;
@@ -134,12 +134,18 @@ impl Markers {
     ) -> BTreeSet<PartitionId> {
         let mut lacking = BTreeSet::new();
         for earlier in markers {
-            if let Some(marker) = lost_markers::replacement(env.view, replicas.replicas(), earlier)
-            {
-                self.append(env, replicas, groups, earlier.partition, marker, Waiter::Nobody);
-                let still = lost_markers::replacement(env.view, replicas.replicas(), earlier);
-                lacking.extend(still.map(|_| earlier.partition));
+            let partition = earlier.partition;
+            match lost_markers::need(env.view, replicas.replicas(), earlier) {
+                Some(Need::Marker(marker)) => {
+                    self.append(env, replicas, groups, partition, marker, Waiter::Nobody);
+                }
+                Some(Need::ArchiveRead) => {
+                    replicas.want_last_marker(env.view, partition, earlier.marker.producer.id);
+                }
+                None => continue,
             }
+            let still = lost_markers::need(env.view, replicas.replicas(), earlier);
+            lacking.extend(still.map(|_| partition));
         }
         lacking
     }

@@ -146,7 +146,8 @@ impl Log {
         self.last_marker(id).err()
     }
 
-    fn last_marker(&self, id: ProducerId) -> Result<Option<TransactionSerial>, u32> {
+    /// The transaction of this producer that ended last, or the page that must be read to know it.
+    pub fn last_marker(&self, id: ProducerId) -> Result<Option<TransactionSerial>, u32> {
         let found = self.states(id).find_map(|state| match state {
             Archived::State(producer) => producer.last_marker().map(Ok),
             Archived::Unread(page) => Some(Err(page)),

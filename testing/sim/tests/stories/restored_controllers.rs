@@ -351,6 +351,77 @@ fn a_partition_that_waits_for_brokers_after_a_restart_of_the_quorum_says_how_to_
     sim.write(&Parcel::plain(split, "next"));
 }
 
+#[test]
+fn one_dead_broker_holds_up_no_partition_after_a_restart_of_the_quorum() {
+    for (dead, is_blackout) in [(A, false), (A, true), (C, false), (C, true)] {
+        let mut setup = Setup::default();
+        setup.controller.comparison_wait = Some(seconds(1));
+        let mut sim = Sim::with(setup);
+        let lax = [("min.insync.replicas", "1")];
+        let partitions = [
+            sim.create_partition([A, B, C]),
+            sim.create_partition_with([A, B, C], &lax),
+            sim.create_partition([B]),
+        ];
+        sim.kill(dead, if is_blackout { Blackout } else { Crash });
+        CONTROLLERS.into_iter().for_each(|node| sim.kill(node, Crash));
+        sim.nodes().filter(|&node| node != dead).for_each(|node| sim.start(node));
+
+        sim.run_for(seconds(10));
+
+        for id in partitions {
+            let parcel = Parcel::plain(id, &format!("scan for {id}"));
+            sim.write_at(sim.leader(id).unwrap(), &parcel).unwrap();
+        }
+    }
+}
+
+#[test]
+fn one_of_two_replicas_goes_on_alone_after_a_restart_of_the_quorum() {
+    let mut sim = Sim::with_brokers(3);
+    let scans = sim.create_partition_with([A, B], &[("min.insync.replicas", "1")]);
+    CONTROLLERS.into_iter().chain([A]).for_each(|node| sim.kill(node, Crash));
+    start(&mut sim, &CONTROLLERS);
+
+    sim.run_for(seconds(10));
+
+    assert_eq!(sim.write_at(B, &Parcel::plain(scans, "scan")), Ok(0));
+}
+
+#[test]
+fn a_failover_of_the_controller_makes_no_partition_wait_for_dead_brokers() {
+    let mut sim = Sim::with_brokers(4);
+    let scans = sim.create_partition([A, B, C, D]);
+    let active = status(&mut sim, A).active_controller;
+    [active, A, B].into_iter().for_each(|node| sim.kill(node, Crash));
+
+    sim.run_for(seconds(10));
+
+    assert!(sim.write_at(sim.leader(scans).unwrap(), &Parcel::plain(scans, "scan")).is_ok());
+}
+
+// A known bug: journal/bugs/one-absent-holder-may-have-gone-on.md
+#[test]
+#[should_panic(expected = "committed both")]
+fn restored_controllers_do_not_use_the_offsets_of_one_absent_holder_again() {
+    let mut sim = Sim::with_brokers(3);
+    let scans = sim.create_partition_with([A, B], &[("min.insync.replicas", "1")]);
+    sim.stop(B);
+    sim.run_until(|sim| !sim.is_running(B));
+    sim.kill(C, Crash);
+    let backups = back_up_controllers(&mut sim);
+    let first = sim.write(&Parcel::plain(scans, "first"));
+    black_out_brokers(&mut sim);
+    restore_controllers(&mut sim, &backups);
+
+    start(&mut sim, &CONTROLLERS);
+    start(&mut sim, &[B, C]);
+    sim.run_for(seconds(20));
+
+    let second = sim.write_at(B, &Parcel::plain(scans, "second"));
+    assert_ne!(second, Ok(first), "two records were acknowledged at one offset");
+}
+
 // A known bug: journal/bugs/diverged-metadata.md
 #[test]
 #[should_panic(expected = "this broker's disks have seen metadata that the controllers lack")]

@@ -8,6 +8,7 @@ use hawser_protocol::peer::transaction::Message::{FindUnfinished, WriteMarker};
 use hawser_protocol::peer::transaction::Protocol;
 
 use crate::groups::{coordinate, setup};
+use crate::retries::producers_in_memory;
 use crate::stage::*;
 use crate::transactions::Truck;
 use crate::witnesses::back_up_unnoticed;
@@ -16,7 +17,9 @@ const HARMED: [NodeId; 3] = [A, B, C];
 const SPARED: [NodeId; 3] = [D, E, NodeId::new(6)];
 
 fn truck_on(coordinators: [NodeId; 3], leaders: [NodeId; 3]) -> (Sim, Truck) {
-    let mut sim = Sim::with(Setup { brokers: 6, ..setup() });
+    let mut setup = Setup { brokers: 6, ..setup() };
+    setup.broker.table_producers = 2;
+    let mut sim = Sim::with(setup);
     let log = coordinate(&mut sim, Topic::TRANSACTIONS);
     reassign(&mut sim, log, coordinators);
     let scans = sim.create_partition(leaders);
@@ -43,7 +46,7 @@ fn lose_tail(sim: &mut Sim, partition: PartitionId, lost: impl FnOnce(&mut Sim))
     start_all(sim);
     sim.run_until_settled();
     sim.run_for(seconds(1));
-    assert_eq!(sim.partition(partition).skips[0].from.end, end);
+    assert_eq!(sim.partition(partition).skips.last().unwrap().from.end, end);
 }
 
 /// Runs a transaction that writes one record.
@@ -106,6 +109,75 @@ fn the_next_transaction_does_not_decide_one_whose_marker_was_skipped() {
 
             assert_eq!(outcomes(&mut sim, &truck), [Some(lost), Some(next)]);
         }
+    }
+}
+
+/// The producer aborts a transaction, is archived, and comes back with one that it leaves open.
+fn back_from_the_archive() -> (Sim, Truck) {
+    let (mut sim, mut truck) = truck_on(SPARED, HARMED);
+    transact(&mut sim, &mut truck, "before", Abort);
+    for number in 0..4 {
+        sim.run_for(millis(500));
+        let other = sim.sender(truck.scans).pack(&format!("other {number}"));
+        sim.write(&other);
+    }
+    assert!(!producers_in_memory(&mut sim, truck.scans).contains(&truck.identity.id.to_wire()));
+    begin_with(&mut sim, &mut truck, "first");
+    (sim, truck)
+}
+
+#[test]
+fn the_next_transaction_does_not_decide_one_whose_producer_had_been_archived() {
+    for (lost, next) in [(Abort, Commit), (Commit, Abort), (Commit, Commit)] {
+        let (mut sim, mut truck) = back_from_the_archive();
+        lose_tail(&mut sim, truck.scans, |sim| truck.end(sim, lost).unwrap());
+
+        transact(&mut sim, &mut truck, "next", next);
+
+        assert_eq!(outcomes(&mut sim, &truck), [Abort, lost, next].map(Some));
+    }
+}
+
+#[test]
+fn a_skipped_commit_is_sent_again_though_its_idle_producer_had_been_archived() {
+    let (mut sim, mut truck) = back_from_the_archive();
+    lose_tail(&mut sim, truck.scans, |sim| truck.end(sim, Commit).unwrap());
+    sim.clear_all();
+
+    sim.run_for(seconds(60));
+
+    assert_eq!(outcomes(&mut sim, &truck), [Abort, Commit].map(Some));
+}
+
+#[test]
+fn a_skipped_marker_keeps_its_outcome_under_the_producers_next_instance() {
+    for (lost, next) in [(Abort, Commit), (Commit, Abort)] {
+        let (mut sim, mut truck) = truck_on(SPARED, HARMED);
+        begin_with(&mut sim, &mut truck, "first");
+        lose_tail(&mut sim, truck.scans, |sim| truck.end(sim, lost).unwrap());
+
+        let mut truck = Truck::new(&mut sim, "truck", Protocol::V1, truck.scans);
+        transact(&mut sim, &mut truck, "next", next);
+
+        assert_eq!(outcomes(&mut sim, &truck), [lost, next].map(Some));
+    }
+}
+
+#[test]
+fn each_of_several_skips_has_its_marker_sent_again() {
+    for protocol in [Protocol::V1, Protocol::V2] {
+        let (mut sim, mut truck) = truck_on(SPARED, HARMED);
+        truck.protocol = protocol;
+        let decided = [Commit, Abort, Commit];
+        for lost in decided {
+            begin_with(&mut sim, &mut truck, "scan");
+            lose_tail(&mut sim, truck.scans, |sim| truck.end(sim, lost).unwrap());
+        }
+        sim.clear_all();
+
+        sim.run_for(seconds(11));
+
+        assert_eq!(outcomes(&mut sim, &truck), decided.map(Some));
     }
 }
 
