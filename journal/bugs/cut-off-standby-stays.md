@@ -12,3 +12,7 @@ Fixed. A stop. The review's faults 2.
 
 **Tests.** `a_standby_that_the_brokers_cannot_reach_does_not_stay_once_it_has_taken_over`.
 It fails with the fix taken out.
+
+**Review.** The script sometimes gave no verdict. It waits for the standby with the lowest id to take over, but a controller that was stopped always chose the highest id among
+equals, so the lowest was never chosen. It now chooses the next id below its own, going round. `a_controller_that_is_stopped_hands_over_to_each_of_the_others_in_turn` was seen to fail
+without that. The standby still takes over while it is cut off, and then gives way.

@@ -154,8 +154,8 @@ impl Quorum {
         leadership.transfer.take_if(|transfer| now - transfer.since >= timeout);
 
         let members = self.raft.members();
-        let successor =
-            leadership.best_heir(|id| members.stays_voter(id) && !missing.contains(&id));
+        let successor = leadership
+            .best_heir(self.raft.id(), |id| members.stays_voter(id) && !missing.contains(&id));
         let is_leaving = !members.stays_voter(self.raft.id());
         let minds_slowness = now >= self.next_slow_handover;
         let is_slow = leadership.has_the_worse_disk(now, &self.raft, successor, minds_slowness);

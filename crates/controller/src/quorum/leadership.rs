@@ -96,10 +96,12 @@ impl Leadership {
         transfer.is_heir_told.then_some(transfer.successor)
     }
 
-    /// Of the `candidates`, the one that has most on disk.
-    pub fn best_heir(&self, candidates: impl Fn(NodeId) -> bool) -> Option<NodeId> {
+    /// Of the `candidates`, the one that has most on disk. Among equals it is the next id below `own`,
+    /// going round, so that every standby has its turn and a restart in the order of the ids hands
+    /// over to one that is done.
+    pub fn best_heir(&self, own: NodeId, candidates: impl Fn(NodeId) -> bool) -> Option<NodeId> {
         let followers = self.followers.iter().filter(|&(&id, _)| candidates(id));
-        followers.max_by_key(|(_, progress)| progress.matched).map(|(&id, _)| id)
+        followers.max_by_key(|&(&id, it)| (it.matched, id < own, id)).map(|(&id, _)| id)
     }
 
     /// Called at each tick. A disk that is merely slow counts only if `minds_slowness`.

@@ -74,7 +74,7 @@ impl Quorum {
                 }
             }
         }
-        match leadership.best_heir(|id| members.stays_voter(id) && keeps_up(id)) {
+        match leadership.best_heir(own, |id| members.stays_voter(id) && keeps_up(id)) {
             Some(successor) if !members.stays_voter(own) => leadership.hand_over(now, successor),
             _ => self.raft.propose_members(&members),
         }

@@ -1,6 +1,6 @@
 //! Controllers die, are cut off, and return with disks that are empty, old or rotted.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroU32;
 
 use hawser_controller::{Event, Settings};
@@ -458,6 +458,23 @@ fn a_standby_that_the_brokers_cannot_reach_does_not_stay_once_it_has_taken_over(
 
     assert_ne!(world.active(), Some(standby));
     assert!(world.partition(scans).meets_min_isr());
+}
+
+#[test]
+fn a_controller_that_is_stopped_hands_over_to_each_of_the_others_in_turn() {
+    let mut world = three_controllers(0);
+    let mut have_led = BTreeSet::new();
+    for _ in 0..3 {
+        let old = world.active().unwrap();
+        world.tell(old, Event::Stop);
+        world.run_for(seconds(1));
+        world.kill(old);
+        world.start(old);
+        world.run_for(millis(2500));
+        have_led.insert(world.active().unwrap());
+    }
+
+    assert_eq!(have_led.len(), 3);
 }
 
 #[test]
