@@ -40,6 +40,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A returning replica was cut if it had not noted that its further records were committed](returning-replica-cut-unseen.md)
 - [What a broker wrote on waking from a suspension expired early, if it died before a controller answered it](suspended-broker-dies-unheard.md)
 - [What a broker wrote on waking from a suspension expired early](suspended-broker-stamps-early.md)
+- [A follower that woke from a suspension and died purged tombstones early](suspended-follower-purges-tombstones-early.md)
 - [One flipped bit in each checkpoint lost a whole disk](two-flipped-bits-lost-a-disk.md)
 - [One sector that could not be read failed its whole disk at every opening](unreadable-sector-failed-its-disk.md)
 - [Writes were acknowledged in a journal file that had been deleted](writes-to-a-deleted-journal-file.md)

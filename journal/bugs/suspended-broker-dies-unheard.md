@@ -15,3 +15,6 @@ A partition keeps three gaps, and merges those of like length, so a long absence
 Each partition's metadata grows by up to 60 bytes. It needs feature level 3.
 
 **Tests.** `what_a_leader_writes_on_waking_is_kept_even_if_it_dies_before_a_controller_answers` was an expected failure, and passes unchanged.
+
+**Review.** The merging of gaps, and each place that judges an age, were read. Merging only ever delays. One stamp was not covered, since
+[followers make it too](suspended-follower-purges-tombstones-early.md). That is fixed.

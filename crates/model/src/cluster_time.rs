@@ -67,11 +67,17 @@ impl ClusterNow {
     pub fn age_of(self, stamp: Timestamp) -> Duration {
         let AgeAdjustments { began_at, suspension, outage } = self.adjustments;
         let unconfirmed = self.leader_gaps.map(|gap| gap.postpone(stamp));
-        let stamp = stamp.max(began_at);
-        let stamp = stamp.max((stamp + suspension.length).min(suspension.stamps_before));
+        let stamp = suspension.postpone(stamp.max(began_at));
         let stamp = unconfirmed.into_iter().fold(stamp, Timestamp::max);
         let added = if stamp < outage.stamps_before { outage.length } else { Duration::ZERO };
         (self.earliest - stamp).saturating_add(added)
+    }
+
+    /// The latest time at which this process may truly have made a stamp. `None` until a controller
+    /// has told it of a later time, and so of any suspension before the stamp.
+    pub fn confirm(self, stamp: Timestamp) -> Option<Timestamp> {
+        let stamp = self.adjustments.suspension.postpone(stamp);
+        (stamp < self.earliest).then_some(stamp)
     }
 
     /// The date of a stamp, for display. It is too late by any outage that has come since.
@@ -86,6 +92,11 @@ impl ClusterNow {
 }
 
 impl Interruption {
+    /// The latest time at which a stamp may truly have been made, if this is a suspension.
+    fn postpone(self, stamp: Timestamp) -> Timestamp {
+        stamp.max((stamp + self.length).min(self.stamps_before))
+    }
+
     /// A suspension that makes no stamp older than either of these does.
     pub fn covering(self, other: Self) -> Self {
         let stamps_before = self.stamps_before.max(other.stamps_before);

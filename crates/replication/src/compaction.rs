@@ -13,7 +13,7 @@
 
 use std::time::Duration;
 
-use hawser_model::{ClusterNow, CompactionMarks, Instant, Offset};
+use hawser_model::{ClusterNow, CompactionMarks, Instant, Offset, Timestamp};
 use hawser_protocol::peer::pull::CompactionTargets;
 use hawser_storage::{Compacted, CompactionOrder};
 
@@ -21,12 +21,17 @@ use hawser_storage::{Compacted, CompactionOrder};
 const RETRY_AFTER: Duration = Duration::from_secs(5);
 /// Ages stand still without a controller, and shorter waits would then only spin.
 const SHORTEST_WAIT: Duration = Duration::from_millis(250);
+/// About how long the controllers take to confirm a time.
+const CONFIRMED_AFTER: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Default)]
 pub struct Compaction {
     pub marks: CompactionMarks,
     pub targets: CompactionTargets,
     pass: Pass,
+    /// What becomes `marks.agreed` once a controller has confirmed the time. Until then it may be too
+    /// early, and a restart would leave nobody who knows.
+    unconfirmed: Option<(Offset, Timestamp)>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -119,9 +124,18 @@ impl Compaction {
         if !marks.has_tombstones || self.targets.horizon.min(marks.clean) < marks.goal {
             return CompactionStep::Nothing;
         }
-        let (purge_before, since) = *marks.agreed.get_or_insert((marks.clean, now.latest));
-        if now.age_of(since) < retention.age {
-            return CompactionStep::WaitFor((retention.age - now.age_of(since)).max(SHORTEST_WAIT));
+        let (purge_before, since) =
+            marks.agreed.or(self.unconfirmed.take()).unwrap_or((marks.clean, now.latest));
+        if marks.agreed.is_none() {
+            match now.confirm(since) {
+                Some(since) => marks.agreed = Some((purge_before, since)),
+                None => self.unconfirmed = Some((purge_before, since)),
+            }
+        }
+        let left = retention.age.saturating_sub(now.age_of(since));
+        if !left.is_zero() {
+            let wait = if marks.agreed.is_some() { left } else { left.min(CONFIRMED_AFTER) };
+            return CompactionStep::WaitFor(wait.max(SHORTEST_WAIT));
         }
         if !retention.is_confirmed {
             return CompactionStep::ConfirmSettings;
@@ -138,7 +152,9 @@ impl Compaction {
                 marks.clean = marks.clean.max(done.before);
                 marks.goal = marks.goal.max(marks.clean);
                 marks.has_tombstones = done.has_tombstones;
-                marks.agreed.take_if(|_| purges || !done.has_tombstones);
+                if purges || !done.has_tombstones {
+                    (marks.agreed, self.unconfirmed) = (None, None);
+                }
             }
             _ => self.pass = Pass::GivenUp { at: now },
         }
@@ -167,7 +183,9 @@ impl Compaction {
             marks.goal = marks.goal.max(source.goal);
         }
         marks.has_tombstones |= from < marks.clean;
-        marks.agreed.take_if(|(offset, _)| *offset > marks.clean);
+        for agreed in [&mut marks.agreed, &mut self.unconfirmed] {
+            agreed.take_if(|(offset, _)| *offset > marks.clean);
+        }
         if self.is_underway() {
             self.pass = Pass::Invalidated;
         }
@@ -176,6 +194,8 @@ impl Compaction {
 
 #[cfg(test)]
 mod tests {
+    use hawser_model::Interruption;
+
     use super::*;
 
     fn marks(purged: u64, clean: u64) -> CompactionMarks {
@@ -202,6 +222,51 @@ mod tests {
 
         let dirty = Offset::new(30)..Offset::new(80);
         assert!(matches!(step, CompactionStep::Order(order) if order.dirty == dirty));
+    }
+
+    fn at(seconds: i64) -> ClusterNow {
+        ClusterNow::exactly(Instant::default(), Timestamp::new(1000 * seconds))
+    }
+
+    fn with_tombstones() -> Compaction {
+        let mut own = Compaction::new(CompactionMarks { has_tombstones: true, ..marks(0, 80) });
+        own.targets.horizon = own.marks.clean;
+        own
+    }
+
+    /// Restarts the replica, and returns the second at which it first wants to purge.
+    fn purges_after_restart(own: &Compaction, from: i64) -> Option<i64> {
+        let mut own = Compaction { targets: own.targets, ..Compaction::new(own.marks) };
+        (from..1000).find(|&it| matches!(step(&mut own, at(it)), CompactionStep::Order(_)))
+    }
+
+    fn step(own: &mut Compaction, now: ClusterNow) -> CompactionStep {
+        let retention = TombstoneRetention { age: Duration::from_secs(20), is_confirmed: true };
+        own.step(Offset::new(80), retention, now)
+    }
+
+    #[test]
+    fn a_replica_that_wakes_from_a_suspension_and_dies_keeps_tombstones_for_their_whole_time() {
+        let (mut own, length) = (with_tombstones(), Duration::from_secs(15));
+        // It is truly second 115.
+        step(&mut own, at(100));
+        assert_eq!(purges_after_restart(&own, 116), Some(136));
+
+        // It hears what it has missed, and dies before it can tell a controller.
+        let mut now = at(116);
+        now.adjustments.suspension = Interruption { stamps_before: now.latest, length };
+        step(&mut own, now);
+        assert_eq!(purges_after_restart(&own, 117), Some(135));
+    }
+
+    #[test]
+    fn a_restart_does_not_begin_the_tombstones_time_again() {
+        let mut own = with_tombstones();
+        let first = step(&mut own, at(100));
+        assert!(matches!(first, CompactionStep::WaitFor(it) if it <= Duration::from_secs(1)));
+        step(&mut own, at(101));
+
+        assert_eq!(purges_after_restart(&own, 110), Some(120));
     }
 
     #[test]
