@@ -13,3 +13,5 @@ ignores earlier controllers. Until then it goes by the earliest confirmed time o
 **Cost.** As for leader gaps.
 
 **Tests.** `it_is_kept_even_if_its_leader_dies_before_the_active_controller_answers` was an expected failure, and passes unchanged.
+
+**Review.** Read only.

@@ -15,3 +15,6 @@ small clusters, and fails when three of 150 are emptied. To dissolve an unused s
 **Cost.** None.
 
 **Tests.** `emptied_controllers_found_no_cluster_with_an_emptied_broker_that_starts_a_little_early` is expected to fail.
+
+**Review.** Read only. It is sound that no rule of the nodes' own can prevent the founding. The three cures are not impossible: each has a price that was judged too high, and none was built.
+What clients write to the second cluster is acknowledged, and is not part of the first.

@@ -15,3 +15,6 @@ No message has changed, so this holds at feature level 2 too. The wait stays, fo
 
 **Tests.** `of_five_a_paused_leader_does_not_count_an_acknowledgement_that_was_forgotten` was an expected failure, and passes unchanged.
 `of_five_a_vote_counts_only_if_its_voter_repeats_it_once_there_is_a_majority` fails without the fix.
+
+**Review.** Both second rounds were read for a voter that restarts or dies between them, and for a change of voters. Five real controllers were restarted one by one from the previous release
+to this one, back and forth again, with a write and a new topic after each restart.

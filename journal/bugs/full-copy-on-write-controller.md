@@ -13,3 +13,5 @@ Each snapshot takes back what it can. A file system that stays full can still us
 
 **Tests.** `a_full_disk_takes_metadata_that_grows` was an expected failure, and passes unchanged. It has not been tried on a copy-on-write file system.
 `a_log_that_outgrows_its_file_on_a_full_disk_waits_for_space` now writes twice as much, to outgrow the ballast too.
+
+**Review.** At level 2 the previous release opened five stores that had ballast, and this one opened them again afterwards. The rest was read only. The changed test is as strict as before.

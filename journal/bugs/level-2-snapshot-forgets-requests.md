@@ -9,3 +9,5 @@ Fixed. A wrong answer. Found by reading [the fix for repeated requests](repeated
 **Cost.** One reply fewer of 256 survives such a snapshot.
 
 **Tests.** `a_snapshot_of_level_2_remembers_every_request_that_was_served` fails without the fix.
+
+**Review.** Read only. The previous release takes the packed entry for the oldest reply, which nobody asks for.
