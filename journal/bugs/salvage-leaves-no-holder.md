@@ -10,6 +10,6 @@ Fixed. A stop. Found by the simulator, once it restored a whole site often enoug
 
 **Cost.** None.
 
-**Tests.** `a_branch_that_refused_its_holders_disks_has_left_no_replica_behind` is new, and has not been run without the fix.
+**Tests.** `a_branch_that_refused_its_holders_disks_has_left_no_replica_behind` was seen to fail without the fix.
 
-**Review.** Read only. A broker still counts as having served if any disk that the restored controllers list for it is in use there.
+**Review.** Read, and its test run without the fix. A broker still counts as having served if any disk that the restored controllers list for it is in use there.
