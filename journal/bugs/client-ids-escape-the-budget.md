@@ -11,3 +11,5 @@ Fixed. A crash. The review's coordinators 9.
 **Cost.** None.
 
 **Tests.** `a_later_heartbeat_is_charged_for_its_client_id`. Seen to fail with the fix switched off. The review's scripts for this bug, which failed before, pass.
+
+**Review.** Read only. Nothing was found.

@@ -14,3 +14,5 @@ enough: librdkafka repeats the request at the same broker.
 
 **Tests.** `a_broker_that_is_not_the_coordinator_tells_librdkafka_to_ask_for_the_offsets_again` was seen to fail with the fix switched off. The review's script, which failed before, passes.
 Torture's worker no longer subscribes again, and reports these errors as complaints.
+
+**Review.** Read. All the stock clients' tests pass with it.

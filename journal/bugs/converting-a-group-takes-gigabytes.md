@@ -11,3 +11,5 @@ Fixed. A stall. The review's coordinators 8.
 **Cost.** A classic group's members can list about a million topics in all. A group of over about 25 MiB cannot be converted while it has members.
 
 **Tests.** `a_converted_group_keeps_no_partition_that_does_not_exist` and `a_classic_subscription_is_charged_for_what_it_takes_once_decoded`. Seen to fail with the fix switched off. The review's scripts for this bug, which failed before, pass.
+
+**Review.** Read only. Nothing was found.

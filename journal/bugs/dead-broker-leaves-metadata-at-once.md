@@ -10,7 +10,7 @@ Fixed. A stall. The review's K17, R1 and clients 3.
 The client is recognised by the software name in its ApiVersions, also when that comes before a login. A request for all topics or for none, and any other client's, gets only the brokers that are up:
 an admin client sends some requests to every broker that it knows, and would wait for the dead one.
 
-**Cost.** During those minutes, a librdkafka admin client that has just described a topic by name counts the broker as present, so its listing of groups can time out.
+**Cost.** During those minutes, a librdkafka admin client that has just described a topic by name counts the broker as present, so its listings of groups report a timeout, until it asks for all topics or describes the cluster.
 A request that librdkafka has already queued for the dead broker is no longer cancelled by the next Metadata answer.
 A client is not protected at a moment when it asks for all topics, as a classic consumer with a pattern does, or for none.
 Nor is one whose `client.software.name` neither contains `rdkafka` nor begins with `confluent-kafka`.
@@ -19,4 +19,4 @@ Nor is one whose `client.software.name` neither contains `rdkafka` nor begins wi
 Torture's worker no longer replaces a consumer or abandons a call.
 
 **Review.** The first fix gave the dead broker a live one's address, which [hung kcat](dead-broker-under-a-live-address.md). With the present one, the rolling restart held in three runs and the two deaths in ten rounds.
-With a leader and its successor left dead, 24 consumers caught up within 4 s in both of two rounds, and an admin client saw only the live brokers. The two costs that name a timeout or a queue come from reading, and were not provoked.
+With a leader and its successor left dead, 24 consumers caught up within 4 s in both of two rounds, and an admin client saw only the live brokers. The timeout of an admin client that had named a topic was seen. No wait for a queued request was.

@@ -12,3 +12,5 @@ Its successor waits only for the rest, but at least that first interval. The mem
 **Cost.** A new type of record, from feature level 3. Nothing changes before that level, or if no coordinator lasts for the first interval.
 
 **Tests.** `a_dead_classic_member_is_removed_although_no_coordinator_lasts_for_its_session` and `a_dead_members_partitions_are_handed_on_although_no_coordinator_lasts_for_its_session`. Seen to fail with the fix switched off. The review's scripts for this bug, which failed before, pass.
+
+**Review.** Read, looking for a live member that loses its session: none was found. The random tests of consumer groups passed at feature level 3, with failovers.

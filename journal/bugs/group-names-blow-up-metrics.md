@@ -11,3 +11,5 @@ Fixed. A crash. The review's shell 10.
 **Cost.** A broker with more than about 60,000 groups does not show the lag of all.
 
 **Tests.** `long_ids_are_shortened_and_stay_distinct` and `a_flood_of_groups_neither_swells_a_scrape_nor_hides_an_ordinary_group`. Seen to fail with the fix switched off. The review's script, which failed before, passes.
+
+**Review.** Read only. Nothing was found.

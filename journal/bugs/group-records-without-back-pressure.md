@@ -12,3 +12,6 @@ Other requests are answered `COORDINATOR_LOAD_IN_PROGRESS`, and a heartbeat rene
 **Cost.** Under such load, large members, commits and transactions have to retry.
 
 **Tests.** `a_large_static_group_that_restarts_is_written_a_few_times_and_not_once_for_each_member` and `small_heartbeats_of_a_large_member_wait_for_commits_and_hold_up_no_other_group`. Seen to fail with the fix switched off. The review's scripts for this bug, which failed before, pass.
+
+**Review.** The random test of changes of protocol passed 3,000 runs with a quarter of all jobs postponed at random, so with JoinGroups queued across conversions and failovers. No partition had two readers.
+The test had to wait out a session, as one run was left with a member whose client had gone. A flood that starves an honest large request was not tried.

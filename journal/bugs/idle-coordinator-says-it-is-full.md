@@ -12,3 +12,5 @@ the growth of its metadata.
 **Cost.** While transactions are open, offsets can take twice what the budget admits.
 
 **Tests.** `requests_that_leave_nothing_behind_take_no_memory` and `a_transaction_can_move_an_offset_however_full_its_coordinator_is`. Seen to fail with the fix switched off. The review's scripts for this bug, which failed before, pass.
+
+**Review.** Read only. Nothing was found.

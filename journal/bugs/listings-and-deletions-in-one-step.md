@@ -13,3 +13,5 @@ A large description or OffsetFetch is answered `COORDINATOR_LOAD_IN_PROGRESS` on
 
 **Tests.** `many_groups_are_listed_in_slices_and_each_once` and `a_huge_group_is_gone_at_once_and_erased_in_slices`, both seen to fail with the fix switched off, and
 `one_step_tells_all_the_offsets_of_a_large_group_only_so_often_and_a_few_of_them_always`. The review has no script for this.
+
+**Review.** Read only. Nothing was found.

@@ -14,3 +14,6 @@ With 50,000, the brokers survived, but other writes waited behind the markers fo
 
 **Tests.** `transactions_that_time_out_together_send_a_window_of_markers_and_let_a_narrow_one_pass`. Seen to fail with the fix switched off. The review's scripts for this bug, which failed before, pass.
 The leader's limit has `a_leader_lets_only_so_many_markers_wait_and_keeps_room_for_narrow_transactions`, which was seen to fail without it.
+
+**Review.** 1,500 random runs mixed narrow and wide transactions with failovers, and with lost, partial, late and repeated acknowledgements. Every partition got its marker, and the window ended empty.
+The leader's limit was only read. While over 2,048 markers wait for an offline partition, a transaction waits about 10 ms more for each of its partitions, by reading.

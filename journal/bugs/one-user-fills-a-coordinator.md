@@ -13,3 +13,5 @@ twice the limit, and members may join any existing group until then.
 Clients to which no ACLs apply have no shares.
 
 **Tests.** `a_user_that_has_filled_a_coordinator_keeps_no_other_out_and_gains_nothing_from_a_failover` and `a_user_that_has_filled_a_coordinator_with_transactional_ids_keeps_no_other_out`. Seen to fail with the fix switched off. The review's scripts for this bug, which failed before, pass.
+
+**Review.** Read only. Nothing was found.

@@ -13,3 +13,6 @@ Compiling, matching, assigning and timers all count toward the [coordinators' wo
 `COORDINATOR_LOAD_IN_PROGRESS` while the step is full.
 
 **Tests.** `compiling_takes_a_bounded_number_of_steps_or_is_refused` and `stored_patterns_are_compiled_a_few_in_each_step_and_then_kept`. Seen to fail with the fix switched off. The review's scripts for this bug, which failed before, pass.
+
+**Review.** 100,000 random patterns, with assertions, flags and non-ASCII bytes, gave the same answers as the `regex` crate on 150 names each. None of them, and none of 34 long lists and counted repetitions,
+was accepted by the old builder and refused by this one. The slowest of the long ones took 16 ms. The two random tests of consumer groups also passed with a quarter of all jobs postponed at random.
