@@ -7,6 +7,7 @@
 //! them, in order. When a message is lost, a new session begins and every replica sends a new
 //! follow request.
 
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
 use hawser_model::metadata::Cluster;
@@ -92,10 +93,14 @@ impl Pulls {
         mut before_cut: impl FnMut(&Hosted, Offset),
         mut in_conflict: impl FnMut(ReplicaId),
     ) {
-        let stream = self.streams.get_mut(&leader);
-        let Some(stream) = stream.filter(|it| it.exchange.session() == feed.session()) else {
-            return;
-        };
+        let Some(stream) = self.streams.get_mut(&leader) else { return };
+        match feed.session().cmp(&stream.exchange.session()) {
+            Ordering::Less => return,
+            Ordering::Equal => {}
+            // A late pull of an earlier process has ended this session at the leader. That process
+            // had a higher epoch only because the controllers have been set back since.
+            Ordering::Greater => return self.start_over(env, replicas, leader),
+        }
         let Feed::Items { envelope, items } = feed else {
             return self.start_over(env, replicas, leader);
         };

@@ -153,11 +153,12 @@ fn follow_again_after_lost_restarts(restarts: u32) -> Ordering {
         sim.run_until_settled();
     }
     // Each lost pull ends a session, so the leader's has a higher number than a new process's.
+    let mut late_pulls = Vec::new();
     for round in 0..3 {
-        let loss = sim.lose(|packet| packet.from == C && is_pull(packet));
+        let loss = sim.hold(|packet| packet.from == C && is_pull(packet));
         let sent = sim.send(A, &truck.pack(&format!("before-{round}")));
         sim.run_for(millis(100));
-        sim.clear(loss);
+        late_pulls.extend(sim.take_held(loss));
         sim.receipt(&sent).unwrap();
     }
     let epoch_of_c = |sim: &Sim| sim.cluster().broker(C).unwrap().broker_epoch;
@@ -178,6 +179,12 @@ fn follow_again_after_lost_restarts(restarts: u32) -> Ordering {
     sim.run_until_settled();
     sim.write(&truck.pack("after"));
     assert_eq!(sim.state(scans, C), Some(InSync));
+
+    sim.run_for(seconds(1));
+    late_pulls.into_iter().for_each(|pull| sim.deliver(pull));
+    sim.run_for(seconds(1));
+    sim.write(&truck.pack("after the late pulls"));
+    assert_eq!(sim.state(scans, C), Some(InSync), "a late pull has ended its session for good");
     epoch_of_c(&sim).cmp(&lost_epoch)
 }
 
