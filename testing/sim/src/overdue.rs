@@ -17,7 +17,7 @@ use hawser_protocol::peer::admin::{ConfigChange, Edit, Request};
 use crate::agenda::seconds;
 use crate::clients::requests;
 use crate::faults::Storm;
-use crate::world::Sim;
+use crate::world::{PATIENCE, Sim};
 
 /// A setting that is longer has its default value, which is days.
 const LONGEST_AWAITED: Duration = seconds(15);
@@ -138,8 +138,15 @@ fn hurry_compaction(sim: &mut Sim, id: PartitionId) {
     let mut sender = sim.sender(id);
     sim.write(&sender.pack_keyed("doomed", None));
     sim.write(&sender.pack_keyed("last", Some("after the tombstones")));
-    sim.ask(sim.leader(id).expect("it has just been written"), request);
-    sim.run_until(is_eager);
+    // A death that the storm arranged may strike just after its end, and take the request with it.
+    let deadline = sim.now() + PATIENCE;
+    while !is_eager(sim) {
+        assert!(sim.now() < deadline, "the settings of {id} cannot be changed");
+        if let Some(leader) = sim.leader(id) {
+            sim.ask(leader, request.clone());
+        }
+        sim.run_at_most(seconds(5), is_eager);
+    }
     // Retention may have moved the start just before, which would upset a reader.
     sim.run_for(seconds(1));
 }

@@ -57,7 +57,7 @@ use crate::setup::Setup;
 const MOST_STEPS: u64 = 20_000_000;
 
 /// How long a story waits for anything before it fails.
-const PATIENCE: Duration = seconds(90);
+pub(crate) const PATIENCE: Duration = seconds(90);
 
 type Action = Box<dyn FnOnce(&mut Sim)>;
 
