@@ -141,6 +141,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [KafkaJS was refused for good after one failed send](kafkajs-refused-for-good.md)
 - [A large batch was never delivered in a busy fetch session](large-batch-starves-in-session.md)
 - [A record that its topic allowed got no answer if it was over `clients.max_request_bytes`](large-record-is-never-answered.md)
+- [After a salvage, a late pull of a broker's last process kept its replicas out of sync for good](late-pull-ends-a-session-for-good.md)
 - [Listing a coordinator's groups, or deleting a large one, was one step of its broker](listings-and-deletions-in-one-step.md)
 - [Millions of segments stalled a healthy disk at every checkpoint](many-segments-stall-a-disk.md)
 - [A marker that had outlived an unclean election could be lost from the leader alone](marker-lost-from-one-replica.md)
@@ -153,6 +154,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [No alert fired when the whole cluster was down](no-alert-for-a-dead-cluster.md)
 - [Retention freed nothing of a partition that had no leader](offline-partition-keeps-expired-records.md)
 - [One user could fill a coordinator, and lock others out of their groups](one-user-fills-a-coordinator.md)
+- [After the controllers were restored, records were kept longer by the age of the backup](only-the-oldest-segment-is-dated.md)
 - [A regular expression stopped a broker for seconds, and stored ones stalled each coordinator in turn](patterns-stall-a-broker.md)
 - [After a pause, a broker answered no Metadata for twice as long](pause-silences-metadata.md)
 - [A plain power loss during a move made offsets leap](plain-crash-during-a-move-skips-offsets.md)
@@ -167,6 +169,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A salvage left a partition offline, with intact replicas and no holder](salvage-leaves-no-holder.md)
 - [No salvage began if the highest id in the list was not a member](salvage-waits-for-a-non-member.md)
 - [The scrub missed a journal file that was lost together with its index](scrub-missed-a-lost-journal-file.md)
+- [The simulator waited for a change of settings that a late blackout had lost](simulator-loses-its-last-request.md)
 - [Each skip of offsets made later backfills of its partition slower](skips-slow-later-backfills.md)
 - [A second process took the id of a broker that was only paused](second-process-displaces-a-paused-broker.md)
 - [Small answers that were never read escaped the memory budget](small-unread-answers.md)

@@ -65,9 +65,10 @@ impl LeaderGaps {
         self.gaps.push(gap);
     }
 
-    /// The partition has a new leader, which will have taken over by `until`.
+    /// The partition has a new leader, which will have taken over by `until`. No stamp so far was
+    /// made later, even if the cluster time has been set back since an earlier gap.
     pub fn close(&mut self, until: Timestamp) {
-        self.gaps.iter_mut().filter(|gap| gap.until == OPEN).for_each(|gap| gap.until = until);
+        self.gaps.iter_mut().for_each(|gap| gap.until = gap.until.min(until));
     }
 
     pub(crate) fn to_array(&self) -> [LeaderGap; MOST_LEADER_GAPS] {
@@ -109,6 +110,12 @@ mod tests {
     fn only_the_stamps_within_a_gap_count_from_its_end() {
         let gaps = gaps([(100, 150), (140, 200)]);
         assert_eq!([99, 100, 199, 201].map(|it| postponed(&gaps, it)), [99, 200, 200, 201]);
+    }
+
+    #[test]
+    fn no_gap_reaches_beyond_the_next_leader_once_the_cluster_time_is_set_back() {
+        let gaps = gaps([(100, 150), (200, 250), (300, 900), (1000, 1600), (10, 20)]);
+        assert_eq!([120, 220, 400].map(|it| postponed(&gaps, it)), [120, 220, 400]);
     }
 
     #[test]

@@ -43,6 +43,8 @@ pub struct Catalog {
     pub policies: BTreeMap<ReplicaId, Policy>,
     /// The replicas that have changed since the last tick of maintenance.
     pub changed: BTreeSet<ReplicaId>,
+    /// Those of them whose log has been deleted, or replaced by an empty one.
+    pub emptied: BTreeSet<ReplicaId>,
     /// The replicas that may have batches beyond their last saved producer state, each with the
     /// journal file that holds the first such batch.
     pub unsaved: BTreeMap<ReplicaId, JournalId>,
@@ -172,6 +174,7 @@ impl Catalog {
             options,
             policies: BTreeMap::new(),
             changed,
+            emptied: BTreeSet::new(),
             unsaved,
             early_starts: BTreeMap::new(),
             unreported: Vec::new(),
@@ -287,6 +290,7 @@ impl Catalog {
                     self.contents.logs.insert(replica_id, Log::new(partition));
                 }
                 self.changed.insert(replica_id);
+                self.emptied.insert(replica_id);
                 return Ok(());
             }
             LogEntry::Stored(_, segment) => {

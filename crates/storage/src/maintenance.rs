@@ -308,6 +308,7 @@ impl Maintenance {
         }
         cx.commits.tick(cx.is_full && self.sorter.is_wasteful);
         self.sorter.ask_for_saves(cx);
+        take(&mut cx.catalog.emptied).into_iter().for_each(|id| self.retainer.forget_dates(id));
         self.retainer.review(cx.catalog, changed.iter().copied(), cx.out);
         let size = |id: ReplicaId| Some((id, cx.catalog.logs().get(&id)?.history.bytes()));
         let sizes = changed.into_iter().filter_map(size).collect();

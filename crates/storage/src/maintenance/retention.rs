@@ -16,7 +16,6 @@ use hawser_model::{ClusterNow, Compaction, LeaderGaps, Offset, ReplicaId, Retent
 
 use crate::catalog::{Catalog, Log};
 use crate::command::Completion;
-use crate::name::FileId;
 use crate::segment::{Origin, Segment};
 
 /// A replica with a verdict is checked again, because the broker drops a verdict that it cannot act
@@ -35,12 +34,16 @@ const MOST_STAMP_LEAD: Duration = Duration::from_secs(5);
 #[derive(Default)]
 pub struct Retainer {
     now: Option<ClusterNow>,
-    /// For each replica with stamps from the future: a part of it, and a cluster time by which that
-    /// had been written. Such stamps are left by an outage of the controllers, by a salvage, and by
-    /// a build of feature level 2 while the wall clocks were ahead.
-    written_by: BTreeMap<ReplicaId, (Part, Timestamp)>,
+    /// For each replica with stamps from the future: an offset, and a cluster time by which all
+    /// before it had been written. Such stamps are left by an outage of the controllers, by a
+    /// salvage, and by a build of feature level 2 while the wall clocks were ahead.
+    written_by: BTreeMap<ReplicaId, (Offset, Timestamp)>,
     /// Entries for `written_by` that await their time. The last one given may be older than they are.
-    undated: BTreeMap<ReplicaId, Part>,
+    undated: BTreeMap<ReplicaId, Offset>,
+    /// The replicas all of whose stamps have been looked at since the time was last set back or
+    /// adjusted, and since their leader changed. A verdict looks at only the oldest, and the others
+    /// would no longer be in the future when their turn came.
+    surveyed: BTreeSet<ReplicaId>,
     leader_gaps: BTreeMap<ReplicaId, LeaderGaps>,
     due_at: BTreeMap<ReplicaId, Timestamp>,
     due: BTreeSet<(Timestamp, ReplicaId)>,
@@ -57,22 +60,29 @@ impl Retainer {
 
     pub fn set_leader_gaps(&mut self, replica_id: ReplicaId, gaps: LeaderGaps) {
         self.leader_gaps.insert(replica_id, gaps);
+        self.surveyed.remove(&replica_id);
         self.schedule(replica_id, AT_ONCE);
     }
 
     pub fn forget(&mut self, replica_id: ReplicaId) {
         self.leader_gaps.remove(&replica_id);
+    }
+
+    /// The replica's log is gone, and a new one may use its offsets again.
+    pub fn forget_dates(&mut self, replica_id: ReplicaId) {
         self.written_by.remove(&replica_id);
         self.undated.remove(&replica_id);
+        self.surveyed.remove(&replica_id);
     }
 
     pub fn set_time(&mut self, now: ClusterNow) {
-        for (replica_id, part) in std::mem::take(&mut self.undated) {
-            self.written_by.insert(replica_id, (part, now.latest));
+        for (replica_id, end) in std::mem::take(&mut self.undated) {
+            self.written_by.insert(replica_id, (end, now.latest));
             self.schedule(replica_id, AT_ONCE);
         }
         let before = self.now.replace(now);
         if before.is_none_or(|it| it.adjustments != now.adjustments || it.earliest > now.earliest) {
+            self.surveyed.clear();
             let waiting = Vec::from_iter(self.due_at.keys().copied());
             waiting.into_iter().for_each(|replica_id| self.schedule(replica_id, AT_ONCE));
         }
@@ -120,13 +130,15 @@ impl Retainer {
     }
 
     fn judge(&mut self, catalog: &Catalog, replica_id: ReplicaId, now: ClusterNow) -> Vec<Verdict> {
-        let Some(log) = catalog.logs().get(&replica_id) else {
-            self.written_by.remove(&replica_id);
-            return Vec::new();
-        };
+        let Some(log) = catalog.logs().get(&replica_id) else { return Vec::new() };
         let written_by = self.written_by.get(&replica_id).copied();
         let gaps = self.leader_gaps.get(&replica_id).cloned().unwrap_or_default();
         let mut ages = Ages { now: now.across(&gaps), written_by, has_met_the_future: false };
+        if self.surveyed.insert(replica_id) {
+            for (_, segment) in log.history.extents(log.start..log.committed) {
+                ages.date(segment.last_appended_at, segment);
+            }
+        }
         let policy = catalog.policy(replica_id);
         let compaction = policy
             .compaction
@@ -135,25 +147,9 @@ impl Retainer {
             catalog.early_starts.get(&replica_id).map_or(log.start, |it| log.start.max(*it));
         let expiry = judge_expiry(replica_id, log, start, &policy.retention, gaps, &mut ages);
         if ages.has_met_the_future && self.now.is_some() {
-            let newest = log.history.extents(log.start..log.committed).map(|(_, it)| it.id).max();
-            self.undated.insert(replica_id, Part { end: log.committed, newest });
+            self.undated.insert(replica_id, log.committed);
         }
         [expiry].into_iter().chain(compaction).collect()
-    }
-}
-
-/// What a log held at one moment. Offsets alone would not do, since an unclean election reuses them.
-#[derive(Clone, Copy)]
-struct Part {
-    end: Offset,
-    newest: Option<FileId>,
-}
-
-impl Part {
-    /// Compaction makes new segments of old records.
-    fn has(&self, segment: &Segment) -> bool {
-        let is_old = Some(segment.id) <= self.newest || segment.origin == Origin::Compaction;
-        is_old && segment.end <= self.end
     }
 }
 
@@ -165,16 +161,22 @@ enum Verdict {
 /// Measures the ages of one replica's segments.
 struct Ages {
     now: ClusterNow,
-    written_by: Option<(Part, Timestamp)>,
+    written_by: Option<(Offset, Timestamp)>,
     has_met_the_future: bool,
 }
 
 impl Ages {
-    /// How long it is until a stamp in the segment has the given age.
-    fn until(&mut self, age: Duration, stamp: Timestamp, segment: &Segment) -> Duration {
-        let known = self.written_by.filter(|(part, _)| part.has(segment));
+    /// The stamp, or an earlier time by which its segment is known to have been written.
+    fn date(&mut self, stamp: Timestamp, segment: &Segment) -> Timestamp {
+        let known = self.written_by.filter(|&(end, _)| segment.end <= end);
         let stamp = known.map_or(stamp, |(_, time)| stamp.min(time));
         self.has_met_the_future |= known.is_none() && stamp > self.now.latest + MOST_STAMP_LEAD;
+        stamp
+    }
+
+    /// How long it is until a stamp in the segment has the given age.
+    fn until(&mut self, age: Duration, stamp: Timestamp, segment: &Segment) -> Duration {
+        let stamp = self.date(stamp, segment);
         age.saturating_sub(self.now.age_of(stamp))
     }
 

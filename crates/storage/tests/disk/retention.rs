@@ -9,7 +9,7 @@ use hawser_storage::{
     WorkQueue,
 };
 
-use crate::rig::{PLACES, REPLICA, Rig, batch, batches, offsets, quiet};
+use crate::rig::{PLACES, REPLICA, Rig, batch, batches, offsets, partition, quiet};
 
 const SECOND: Duration = Duration::from_secs(1);
 const TEN_DAYS_MS: i64 = 864_000_000;
@@ -95,6 +95,31 @@ fn nor_does_compaction_make_such_a_segment_young_again() {
     rig.submit(Command::Compact { replica_id: REPLICA, order });
 
     assert_eq!(expired_within(&mut rig, 4 * SECOND), Some(1));
+}
+
+#[test]
+fn after_the_cluster_time_is_set_back_every_segment_expires_within_one_retention() {
+    let mut rig = retaining(Retention { age: Some(60 * SECOND), segment_age: SECOND, ..FOR_EVER });
+    for offset in 0..10 {
+        append_at(&mut rig, offset, 0, 4000 * offset as i64);
+        rig.pass(4 * SECOND);
+    }
+    rig.now.wall = Timestamp::new(0);
+
+    assert_eq!(expired_within(&mut rig, 59 * SECOND), None);
+    assert_eq!(expired_within(&mut rig, 4 * SECOND), Some(10));
+}
+
+#[test]
+fn a_new_log_does_not_inherit_the_dates_of_the_one_whose_offsets_it_uses_again() {
+    let mut rig = retaining(Retention { age: Some(60 * SECOND), ..FOR_EVER });
+    append_at(&mut rig, 0, 0, TEN_DAYS_MS);
+    assert_eq!(expired_within(&mut rig, 50 * SECOND), None);
+    rig.write(Change::Create { replica_id: REPLICA, partition: partition(REPLICA) });
+    append_at(&mut rig, 0, 0, 50_000);
+
+    assert_eq!(expired_within(&mut rig, 59 * SECOND), None);
+    assert_eq!(expired_within(&mut rig, 3 * SECOND), Some(1));
 }
 
 #[test]
