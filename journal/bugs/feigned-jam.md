@@ -10,10 +10,14 @@ Fixed. A stall. The review's K24.
 Each write that does arrive takes that back. And only 4 MiB of one client's announced writes stand in the queue at once, so another client does not wait behind the rest.
 
 **Cost.** On a link that loses so much that most writes stand still for half a second, more of them are let in at once.
-A few late writes of 1 MB on an idle broker still narrow the window, and a client that trickles is not told apart from a slow link. It then delays only its own user's or address's new connections for long.
+Eight late writes of 1 MB on an idle broker still narrow the window, even if they are one client's and far apart, and a client that trickles is not told apart from a slow link. It then delays only its own user's or address's new connections for long.
 
 **Tests.** `writes_that_take_their_turns_and_send_nothing_cannot_keep_others_out` fails with the rule taken out. It has the name of a test that a601041 deleted, and so have
-`one_slow_client_or_a_few_on_a_busy_link_or_empty_claims_are_not_congestion` and `a_connection_that_has_got_through_once_waits_no_more`. The first of those two is weaker than it was: its late writes have 50 and 100 kB, not 1 MB.
+`one_slow_client_or_a_few_on_a_busy_link_or_empty_claims_are_not_congestion` and `a_connection_that_has_got_through_once_waits_no_more`.
 Also `only_a_few_of_one_clients_announced_writes_stand_in_front_of_anothers`. The review's script holds, and so does its control.
 
 **Review.** Read only. A fleet that shares one user or address takes its turns first come, first served. No retry storm was run.
+
+**Second review.** The restored `one_slow_client…` had a late write of 100 kB where the original had 1 MB, and failed with 1 MB: a single slow client made all new connections take turns.
+It now takes eight late arrivals to make a full window narrow, as it took eight lost writes before a601041, and the test has its size again. Its busy link already had the original's 1 MB in 20 writes.
+The other tests' saturated link is therefore set up with nine late writes, and not one. The cost is that a retry storm is noticed up to seven late writes later, which was not measured.

@@ -304,7 +304,7 @@ impl<W> Admission<W> {
         self.end_claim(number);
         self.idle.0 = self.idle.0.saturating_sub(claim.demand.claimed_bytes());
         if now - claim.since.time > within {
-            self.window.narrow(claim.demand.cost(), claim.since, now);
+            self.window.arrived_late(claim.demand.cost(), claim.since, now);
         }
         let demand = Demand { arrive_within: None, ..claim.demand };
         if !self.window.is_narrow() {

@@ -151,13 +151,15 @@ impl Storm {
         Self { queue: Admission::new(MEMORY_BYTES, QUEUE_TIME), now: Instant::default() }
     }
 
-    /// A write has taken all of its timeout to arrive, which leaves room for two writes of 800 kB.
+    /// Nine writes have taken all of their timeout to arrive, which leaves room for two of 800 kB.
     fn on_a_saturated_link() -> Self {
         let mut storm = Self::calm();
-        let claim = storm.claim(0, MIB).unwrap();
+        let claims = [(); 9].map(|()| storm.claim(0, MIB).unwrap());
         storm.now = storm.now + TIMEOUT;
-        let place = storm.queue.arrived(claim, &mut Account::default(), 0, storm.now);
-        storm.queue.give_up(place);
+        for claim in claims {
+            let place = storm.queue.arrived(claim, &mut Account::default(), 0, storm.now);
+            storm.queue.give_up(place);
+        }
         storm
     }
 
@@ -321,7 +323,7 @@ fn one_slow_client_or_a_few_on_a_busy_link_or_empty_claims_are_not_congestion() 
     assert!(!is_congested(busy));
 
     let mut quiet = Storm::calm();
-    let slow = quiet.claim(0, 100_000).unwrap();
+    let slow = quiet.claim(0, MIB).unwrap();
     quiet.now = quiet.now + TIMEOUT;
     arrive_late(&mut quiet, slow);
     assert!(!is_congested(quiet));

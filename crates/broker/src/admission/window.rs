@@ -22,6 +22,8 @@ const EXTRA_BYTES_PER_S: f64 = (16 << 20) as f64;
 const MOST_STRETCH: u32 = 2;
 /// The fastest write is forgotten gradually: its time grows by this fraction of the time that passes.
 const FORGETTING: f64 = 0.01;
+/// Fewer late arrivals than this point to slow clients, and not to a saturated link.
+const MANY_LATE_ARRIVALS: f64 = 8.0;
 
 pub struct Window {
     bytes: f64,
@@ -70,9 +72,17 @@ impl Window {
         }
     }
 
+    /// Records that a write took too long to arrive. It takes several to make a full window narrow.
+    pub fn arrived_late(&mut self, bytes: u64, since: Mark, now: Instant) {
+        let longest_step = self.most_bytes / (2.0 * MANY_LATE_ARRIVALS - 1.0);
+        let least_bytes = if self.is_narrow() { 0.0 } else { self.bytes - longest_step };
+        self.narrow(bytes, since, now);
+        self.bytes = self.bytes.max(least_bytes);
+    }
+
     /// Records that `bytes` were late, having been on their way since `since`. A stray late write
     /// hardly moves the window, and a window's worth of them moves it most of the way.
-    pub fn narrow(&mut self, bytes: u64, since: Mark, now: Instant) {
+    fn narrow(&mut self, bytes: u64, since: Mark, now: Instant) {
         let answered_meanwhile = (self.answered_bytes - since.answered_bytes) as f64;
         let enough = EXTRA_BYTES_PER_S * self.queue_time.as_secs_f64()
             + answered_meanwhile * self.target().div_duration_f64(now - since.time);
