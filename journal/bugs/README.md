@@ -38,6 +38,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Retiring a node's first disk took the controller's store with it](retired-disk-took-the-metadata.md)
 - [The retry of a batch that an unclean election had given up was refused](retry-of-given-up-batch-refused.md)
 - [A returning replica was cut if it had not noted that its further records were committed](returning-replica-cut-unseen.md)
+- [A user who had been shut out deleted records through a broker that was cut off](revoked-user-deletes-records.md)
 - [What a broker wrote on waking from a suspension expired early, if it died before a controller answered it](suspended-broker-dies-unheard.md)
 - [What a broker wrote on waking from a suspension expired early](suspended-broker-stamps-early.md)
 - [A follower that woke from a suspension and died purged tombstones early](suspended-follower-purges-tombstones-early.md)

@@ -13,3 +13,5 @@ own address when its id leaves the list.
 
 **Tests.** `a_change_that_is_unsafe_is_refused` has a new case, which fails without the refusal.
 `a_broker_whose_id_was_listed_as_a_controllers_is_reached_once_that_is_called_off` fails on ab53891.
+
+**Review.** Read only. Nothing was found.

@@ -13,3 +13,5 @@ without asking the device: on ext4, the device's count of reads did not move.
 **Cost.** A few more reads for each bad sector.
 
 **Tests.** `space_that_is_only_reserved_does_not_show_that_the_device_can_read` and `the_first_block_of_the_only_file_may_be_bad`, which both fail without the fix.
+
+**Review.** Read only. If the probe finds only zeros, the disk fails with nothing given up, which is the safe side.

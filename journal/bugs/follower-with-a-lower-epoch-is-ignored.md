@@ -12,3 +12,5 @@ replicas never caught up, until it or their leader was restarted.
 **Cost.** None.
 
 **Tests.** `a_broker_that_restored_controllers_gave_a_lower_epoch_follows_its_leader_again`, which never settled before the fix.
+
+**Review.** Read only. A late pull of an earlier boot cannot end the current session once the leader's metadata has the new epoch.

@@ -11,3 +11,5 @@ Fixed. A wrong answer. The review's R16.
 **Cost.** Idle producers of that partition must be restarted after such a loss. The forgotten transaction stays open until it is aborted.
 
 **Tests.** `the_next_transaction_does_not_decide_one_whose_coordinator_record_was_given_up`, which sees one producer id without the fix.
+
+**Review.** Read only. The load stops at the end of every gap, and a load that is repeated there marks the same ids.

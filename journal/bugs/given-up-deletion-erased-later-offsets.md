@@ -11,3 +11,5 @@ Fixed. Lost data. Found by the review by reading (the end of its report on coord
 **Cost.** The offsets whose tombstones were in the lost batch come back.
 
 **Tests.** `a_deletion_whose_last_batch_was_given_up_does_not_erase_later_commits`, which fails without the fix.
+
+**Review.** Read only. A group that is being deleted refuses commits, and writes no record of its owner that would end the deletion early.

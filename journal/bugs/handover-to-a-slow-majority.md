@@ -12,3 +12,5 @@ The test was given a pause between its rounds, which hid this. It has its first 
 **Cost.** None.
 
 **Tests.** That test and `nor_to_one_that_would_need_a_slow_disk_for_its_majority` fail without the fix.
+
+**Review.** Read only. Nothing was found, and the story's pause is gone.

@@ -12,3 +12,5 @@ Fixed. A stop. The review's faults 4.
 
 **Tests.** `an_entry_that_is_only_in_the_memory_of_a_controller_with_a_hung_disk_blocks_no_election`.
 It fails with the fix taken out.
+
+**Review.** Read only. Nothing was found.

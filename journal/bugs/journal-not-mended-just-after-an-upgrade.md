@@ -11,3 +11,5 @@ Fixed. Lost data. Found by a reviewer of the fix for [bad sectors in the journal
 **Cost.** In that one recovery, the journal is read once more.
 
 **Tests.** `a_journal_is_mended_although_no_checkpoint_has_its_key_yet`, which finds the disk lossy without the fix.
+
+**Review.** Read only. Nothing was found.

@@ -12,3 +12,5 @@ Fixed. A stop. The review's R24, which was only read.
 
 **Tests.** `limits_that_would_let_the_metadata_outgrow_a_message_are_refused`.
 It fails with the fix taken out.
+
+**Review.** Read only. Users and ACLs are not in the sum, and must fit in the margin. The sizes for a topic and a replica were not checked.

@@ -12,3 +12,5 @@ Fixed. A stop. The review's R5.
 
 **Tests.** `a_new_cluster_admits_no_broker_until_every_controller_has_some_of_the_log`.
 It fails with the fix taken out.
+
+**Review.** Read only. The wait applies whenever no broker is registered, so also after the last one has been removed.

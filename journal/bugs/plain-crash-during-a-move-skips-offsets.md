@@ -15,3 +15,5 @@ An original replica that has gaps, and is ahead of every holder when the power f
 **Cost.** If every holder's disk goes back unnoticed during a move, an offset can be used again, as it can at any other time.
 
 **Tests.** `a_plain_power_loss_skips_no_offset_though_the_new_replica_of_a_move_is_ahead`, which wrote at offset 11000000000 without the fix.
+
+**Review.** Read only. Nothing was found beyond the cost above.

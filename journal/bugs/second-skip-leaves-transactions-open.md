@@ -12,3 +12,5 @@ aborted, and the last stable offset stayed at its first record.
 **Cost.** None.
 
 **Tests.** `an_unclean_election_aborts_what_is_open_though_its_leader_crashes_and_skips_again`, whose last stable offset stayed at 0 without the fix.
+
+**Review.** Read only. Nothing was found.

@@ -23,3 +23,5 @@ A fleet that shares one user could then send only one large request at a time. N
 `one_users_requests_leave_memory_for_many_of_another_users_at_once` was seen to fail before that. `a_slow_request_is_not_dropped_for_memory_that_complete_ones_hold` now needs two clients to fill the budget.
 Partly read frames did not deadlock in `one_users_frames_all_arrive_although_together_they_are_many_times_the_budget`.
 By reading, several users, or several addresses without authentication, can still take the budget and the overdrafts together, as `docs/limits.md` says.
+
+**Second review.** The change to `a_slow_request_is_not_dropped_for_memory_that_complete_ones_hold` was read. Complete requests hold the same bytes and the same overdraft as before, and it demands the same.

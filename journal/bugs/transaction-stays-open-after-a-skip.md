@@ -11,3 +11,5 @@ Fixed. A stall. Found by a reviewer of the fix for the review's K21.
 **Cost.** After such a skip, each broker walks its replicas every 10 s. A transaction that is aborted in this way may have committed in other partitions.
 
 **Tests.** `a_transaction_is_aborted_whose_coordinator_skipped_its_record`. Without the fix, the last stable offset stays at 0.
+
+**Review.** Read only. The search missed [one more kind of loss](unreadable-record-stopped-a-coordinator.md).

@@ -11,3 +11,6 @@ Fixed. A stop. The review's R28.
 **Cost.** One setting, which needs a restart of the brokers.
 
 **Tests.** `an_unreadable_batch_stops_the_load_until_an_operator_names_it`. Without the fix there is no such setting, so it was not seen to fail.
+
+**Review.** Leaders did not search for the transactions that a skipped batch of `__transaction_state` had orphaned, so those would have stayed open for good. Now they do.
+`a_transactions_record_may_be_lost_with_a_batch_that_an_operator_has_skipped` failed before that, and tests only the decision to search.

@@ -88,3 +88,21 @@ pub fn decode(pieces: &[Bytes]) -> Option<Cluster> {
     }
     Some(cluster)
 }
+
+#[cfg(test)]
+mod tests {
+    use hawser_model::metadata::{EVIDENCE_LEVEL, Record};
+
+    use super::*;
+
+    #[test]
+    fn deltas_whose_whole_a_full_disk_has_given_up_are_no_copy() {
+        for (term, index) in (0..5).flat_map(|term| (0..300).map(move |index| (term, index))) {
+            let (position, records) =
+                (Position { term, index: index + 1 }, vec![Record::FeatureLevel(EVIDENCE_LEVEL)]);
+            let delta: Delta =
+                (Position { term, index }, vec![Change { position, records }.into()]);
+            assert!(decode(&[hawser_format::encode(&delta, EVIDENCE_LEVEL)]).is_none());
+        }
+    }
+}

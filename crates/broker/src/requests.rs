@@ -261,7 +261,9 @@ fn handle(
 
         DescribeCluster(it) => respond(describe_cluster::handle(cx.view, &rights, it)),
         DescribeLogDirs(it) => respond(describe_log_dirs::handle(cx, &rights, it)),
-        DeleteRecords(it) => delete_records::handle(cx, &rights, it).map(Waiting::DeleteRecords),
+        DeleteRecords(it) => {
+            delete_records::handle(cx, sender, &rights, it).map(Waiting::DeleteRecords)
+        }
         body @ (CreateTopics(_)
         | DeleteTopics(_)
         | CreatePartitions(_)
@@ -295,11 +297,22 @@ fn should_send_elsewhere(cx: &Context, connection: &Connection) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use hawser_protocol::kafka::messages::ApiKey;
+    use hawser_access::Proof;
+    use hawser_model::metadata::{
+        AccessChange, Acl, Matching, Operation, Pattern, Permission, Record, ResourceKind, Rule,
+    };
+    use hawser_protocol::kafka::messages::delete_records_request::{
+        DeleteRecordsPartition, DeleteRecordsTopic,
+    };
+    use hawser_protocol::kafka::messages::{ApiKey, DeleteRecordsRequest, TopicName};
     use hawser_protocol::kafka::{Header, TopicRef, produce};
+    use hawser_protocol::peer::Message;
+    use hawser_protocol::peer::admin::{Reply, Request as Asked};
+    use hawser_protocol::peer::control::FromBroker;
 
     use super::*;
     use crate::coordinators::Coordinators;
+    use crate::env::Shared;
     use crate::event::Effect;
     use crate::fixtures::{SECOND, batch, fsync, manager, shared, submit};
     use crate::waiter::Waiter;
@@ -353,5 +366,80 @@ mod tests {
         };
         let bases = response.partitions.iter().map(|it| Some(it.result.as_ref().ok()?.base.get()));
         assert!(bases.eq([Some(0), None, Some(1)]));
+    }
+
+    /// Whether a user's DeleteRecords gets to the controller, which answers late.
+    fn is_deletion_proposed(is_revoked_meanwhile: bool) -> bool {
+        let mut shared = shared();
+        shared.view.config.security.authenticates = true;
+        let (mut manager, mut requests) = (manager(&mut shared), Requests::new(Nonce::default()));
+        let mut coordinators = Coordinators::new(shared.view.config.producer_id_key);
+        let pattern = Pattern {
+            kind: ResourceKind::Topic,
+            matching: Matching::Literal,
+            name: "scans".into(),
+        };
+        let rule = Rule { permission: Permission::Allow, operation: Operation::All, host: None };
+        let acl = Acl { pattern, user: "leaver".into(), rule };
+        shared.view.cluster.apply(&Record::Access(AccessChange::AddAcl(acl.clone()).into()));
+        let user = User { name: "leaver".into(), proof: Proof::Certificate, is_super: false };
+        requests.connect(ConnectionId(1), [127, 0, 0, 1].into(), user, shared.view.now());
+
+        let topic = TopicRef::Name("scans".into());
+        let partitions = vec![produce::PartitionData { topic, index: 0, batch: Ok(batch()) }];
+        let write =
+            produce::Request { transactional_id: None, acks: -1, timeout: SECOND, partitions };
+        let topic = DeleteRecordsTopic::default()
+            .with_name(TopicName("scans".into()))
+            .with_partitions(vec![DeleteRecordsPartition::default().with_offset(1)]);
+        let deletion = DeleteRecordsRequest::default().with_topics(vec![topic]);
+        let bodies = [
+            (ApiKey::Produce, RequestBody::Produce(write)),
+            (ApiKey::DeleteRecords, RequestBody::DeleteRecords(deletion)),
+        ];
+        let mut is_proposed = false;
+        for (serial, (key, body)) in (0..).zip(bodies) {
+            let header = Header { key, version: 2, correlation_id: 0, client_id: None };
+            let id = RequestId { connection: ConnectionId(1), serial };
+            let cx = &mut Context::new(shared.env(), &mut manager, &mut coordinators);
+            requests.serve(cx, id, Request { header, body });
+            for _step in 0..5 {
+                for _pass in 0..3 {
+                    manager.settle_replicas(&mut shared.env());
+                    if manager.settle_confirmations(&mut shared.env()) {
+                        manager.fall_back_on_controller(&mut shared.env());
+                    }
+                    while let Some((waiter, outcome)) = shared.out.pop_woken() {
+                        let Waiter::Request(item) = waiter else { continue };
+                        let cx = &mut Context::new(shared.env(), &mut manager, &mut coordinators);
+                        requests.resume(cx, item, outcome);
+                    }
+                }
+                manager.send(&mut shared.env());
+                let effects = submit(&mut shared, &mut manager);
+                fsync(&mut shared, &mut manager, &effects);
+                for effect in effects {
+                    let Effect::Send { message: Message::ToController(message), .. } = effect
+                    else {
+                        continue;
+                    };
+                    let FromBroker::Ask { id, request, .. } = message else { continue };
+                    is_proposed |= matches!(request, Asked::AdvanceLogStarts(_));
+                    let Shared { view, out, controller } = &mut shared;
+                    if is_revoked_meanwhile {
+                        view.cluster
+                            .apply(&Record::Access(AccessChange::RemoveAcl(acl.clone()).into()));
+                    }
+                    controller.take_answer(view, out, id, (view.cluster.position, Reply::Done));
+                }
+            }
+        }
+        is_proposed
+    }
+
+    #[test]
+    fn a_broker_that_has_yet_to_hear_of_a_revocation_deletes_no_records_for_that_user() {
+        assert!(is_deletion_proposed(false));
+        assert!(!is_deletion_proposed(true));
     }
 }

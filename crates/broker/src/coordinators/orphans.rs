@@ -1,6 +1,7 @@
 //! Ends the transactions that no coordinator will ever end. Either `__transaction_state` has lost
-//! their records, in an unclean election or under a leader that had to skip offsets, and they are
-//! aborted. Or their own partition has skipped their marker, and the coordinator sends it again.
+//! their records, in an unclean election, under a leader that had to skip offsets or in a batch that
+//! an operator has skipped, and they are aborted. Or their own partition has skipped their marker, and
+//! the coordinator sends it again.
 //!
 //! A partition does not know a producer's transactional id, so its leader asks every coordinator. It
 //! does so only in a cluster that may have had such a loss, and only about transactions that should
@@ -63,8 +64,7 @@ impl Orphans {
         }
         self.next_search = view.now() + SEARCH_INTERVAL;
         let Some(topic) = view.cluster.topic_named(Topic::TRANSACTIONS) else { return };
-        let may_have_lost_records =
-            topic.partitions.iter().any(|it| it.losses().next().is_some() || !it.skips.is_empty());
+        let may_have_lost_records = may_have_lost_records(view, topic);
         let (mut producers, mut suspects) = (BTreeSet::new(), Vec::new());
         let searched: Vec<_> = match may_have_lost_records {
             true => replicas.all().collect(),
@@ -123,6 +123,13 @@ impl Orphans {
     }
 }
 
+/// `topic` is `__transaction_state`.
+fn may_have_lost_records(view: &View, topic: &Topic) -> bool {
+    let skipped = &view.config.settings.coordinator.skipped_batches;
+    topic.partitions.iter().any(|it| it.losses().next().is_some() || !it.skips.is_empty())
+        || skipped.iter().any(|batch| batch.starts_with(Topic::TRANSACTIONS))
+}
+
 /// The producer's open transaction in a partition that this broker leads, if its last write there is
 /// older than any transaction may be.
 fn overdue(
@@ -150,5 +157,23 @@ pub fn answer(out: &mut Outbox, to: NodeId, (id, index): (AskId, u32), outcome: 
         && let Reply::Unfinished(producers, markers) = *reply
     {
         out.send(to, Message::Unfinished(id, index, producers, markers).into());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::{SCANS, shared};
+
+    #[test]
+    fn a_transactions_record_may_be_lost_with_a_batch_that_an_operator_has_skipped() {
+        for (batch, is_lost) in
+            [("__transaction_state-0@7", true), ("__consumer_offsets-0@7", false)]
+        {
+            let view = &mut shared().view;
+            view.config.settings.coordinator.skipped_batches = vec![batch.to_owned()];
+            let intact = view.cluster.topic(SCANS.topic).unwrap();
+            assert_eq!(may_have_lost_records(view, intact), is_lost);
+        }
     }
 }

@@ -1,21 +1,26 @@
 //! DeleteRecords: advances a partition's log start offset.
 //!
 //! The request is answered only when the controller has committed the new offset, so that no crash
-//! or failover can bring the records back.
+//! or failover can bring the records back. Where clients log in, it is checked again once this broker
+//! has caught up with the controller, since a broker that is cut off may not know of a revocation.
 
+use std::fmt;
+use std::net::IpAddr;
 use std::time::Duration;
 
 use hawser_access::Operation::Delete;
-use hawser_access::Rights;
+use hawser_access::{Rights, User};
 use hawser_model::{Instant, Offset, ReplicaId};
 use hawser_protocol::kafka::messages::delete_records_response::{
     DeleteRecordsPartitionResult, DeleteRecordsTopicResult,
 };
 use hawser_protocol::kafka::messages::{DeleteRecordsRequest, DeleteRecordsResponse, TopicName};
-use hawser_protocol::kafka::{self, ErrorCode, StrBytes, TopicRef};
+use hawser_protocol::kafka::{self, ErrorCode, Response, StrBytes, TopicRef};
+use hawser_protocol::peer::admin::Request;
 
 use crate::clock::TICK;
 use crate::replicas::Leading;
+use crate::requests::connections::Connection;
 use crate::requests::context::{Context, Progress};
 use crate::requests::wire::{by_topic, code_of};
 use crate::waiter::Outcome;
@@ -27,7 +32,18 @@ const MIN_TIMEOUT: Duration = Duration::from_secs(1);
 #[derive(Debug)]
 pub struct DeleteRecords {
     deadline: Instant,
+    /// Who asked, while the request waits for this broker's users and ACLs to be up to date.
+    unchecked: Option<Author>,
     deletions: Vec<(StrBytes, i32, Result<Stage, ErrorCode>)>,
+}
+
+struct Author(User, IpAddr);
+
+/// Leaves out the user's credential.
+impl fmt::Debug for Author {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.name.fmt(f)
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -43,21 +59,28 @@ enum Stage {
 
 pub fn handle(
     cx: &mut Context,
+    sender: &Connection,
     rights: &Rights,
     request: DeleteRecordsRequest,
 ) -> Progress<DeleteRecords> {
-    let deadline = cx.view.now() + kafka::timeout(request.timeout_ms).max(MIN_TIMEOUT);
+    let timeout = kafka::timeout(request.timeout_ms).max(MIN_TIMEOUT);
     let asked = request
         .topics
         .iter()
         .flat_map(|topic| topic.partitions.iter().map(|it| (&topic.name.0, it)));
-    let deletions = asked.enumerate().map(|(place, (topic, asked))| {
+    let deletions = Vec::from_iter(asked.map(|(topic, asked)| {
         let leader = leader(cx, rights, topic, asked.partition_index);
-        let leader = leader.inspect(|&replica_id| cx.confirm_leader(place, replica_id));
         (topic.clone(), asked.partition_index, leader.map(|it| Stage::Confirming(it, asked.offset)))
-    });
-    let deletions = deletions.collect();
-    cx.complete(DeleteRecords { deadline, deletions }, DeleteRecords::into_response)
+    }));
+    let must_check =
+        cx.view.config.security.authenticates && deletions.iter().any(|it| it.2.is_ok());
+    let unchecked = must_check.then(|| Author(sender.user.clone(), sender.client));
+    let request = DeleteRecords { deadline: cx.view.now() + timeout, unchecked, deletions };
+    if must_check {
+        cx.ask(Some(0), Request::Barrier, timeout);
+        return Progress::Wait(request);
+    }
+    request.confirm_leaders(cx)
 }
 
 fn leader(
@@ -78,8 +101,42 @@ fn leader(
 
 impl DeleteRecords {
     pub fn resume(mut self, cx: &mut Context, place: usize, outcome: Outcome) -> Progress<Self> {
+        if let Some(author) = self.unchecked.take() {
+            return self.check_again(cx, author, outcome.answer().is_some());
+        }
         let (_, _, stage) = &mut self.deletions[place];
         *stage = stage.and_then(|stage| advance(cx, place, stage, outcome, self.deadline));
+        cx.complete(self, Self::into_response)
+    }
+
+    fn check_again(
+        mut self,
+        cx: &mut Context,
+        author: Author,
+        is_up_to_date: bool,
+    ) -> Progress<Self> {
+        let Some(rights) = Rights::of(&author.0, author.1, cx.view.cluster.access()) else {
+            return Progress::Respond(Response::HangUp);
+        };
+        for (topic, index, stage) in &mut self.deletions {
+            let Ok(Stage::Confirming(before, _)) = *stage else { continue };
+            match leader(cx, &rights, topic, *index) {
+                Err(code) => *stage = Err(code),
+                Ok(_) if !is_up_to_date => *stage = Err(ErrorCode::RequestTimedOut),
+                // The topic may have been deleted and created again.
+                Ok(now) if now != before => *stage = Err(ErrorCode::NotLeaderOrFollower),
+                Ok(_) => {}
+            }
+        }
+        self.confirm_leaders(cx)
+    }
+
+    fn confirm_leaders(self, cx: &mut Context) -> Progress<Self> {
+        for (place, (_, _, stage)) in self.deletions.iter().enumerate() {
+            if let Ok(Stage::Confirming(replica_id, _)) = *stage {
+                cx.confirm_leader(place, replica_id);
+            }
+        }
         cx.complete(self, Self::into_response)
     }
 
