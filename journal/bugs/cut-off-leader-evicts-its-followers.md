@@ -20,3 +20,5 @@ were all seen to fail without the pings. `every_client_goes_on_under_a_fault_tha
 A later epoch was taken to show that it had every committed batch, although that epoch's leader may have been elected without some (`a_later_epoch_does_not_show_that_a_holder_has_every_committed_batch`).
 And a former leader went on saying where the commits ended after it had been released (`a_released_leader_no_longer_says_where_the_commits_end`). The model check now has broken links, and finds no loss.
 `a_paused_broker_moves_no_leader_of_another_when_it_resumes` looked for false reports of broken links, and found none that mattered. Brokers of feature level 2 answer pings (read only). Narrow links were not tried.
+
+A second review asked whether the stricter proof strands a partition that was never written, or whose records have all expired. `a_cut_off_leader_gives_way_although_the_log_is_empty` shows that it does not.

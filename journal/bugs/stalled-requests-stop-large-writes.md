@@ -25,3 +25,5 @@ Partly read frames did not deadlock in `one_users_frames_all_arrive_although_tog
 By reading, several users, or several addresses without authentication, can still take the budget and the overdrafts together, as `docs/limits.md` says.
 
 **Second review.** The change to `a_slow_request_is_not_dropped_for_memory_that_complete_ones_hold` was read. Complete requests hold the same bytes and the same overdraft as before, and it demands the same.
+
+A second review, by reading, found no cycle among the waits. A single request of over three quarters of the budget, 24 MiB by default, now always needs an overdraft.

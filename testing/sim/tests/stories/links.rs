@@ -9,6 +9,7 @@ use hawser_protocol::peer::control::FromController;
 use hawser_protocol::peer::transaction::Protocol;
 
 use crate::groups::{commit_offset, coordinate, setup};
+use crate::late_requests::lead_elsewhere;
 use crate::stage::*;
 use crate::transactions::truck;
 
@@ -189,4 +190,28 @@ fn a_paused_broker_moves_no_leader_of_another_when_it_resumes() {
     }
     assert_eq!(sim.partition(scans).epoch, epoch);
     sim.audit();
+}
+
+#[test]
+fn a_cut_off_leader_gives_way_although_the_log_is_empty() {
+    for (records, lead_again) in [(0, false), (0, true), (30, false), (30, true)] {
+        let mut sim = Sim::with_brokers(3);
+        let scans = sim.create_partition_with([A, B, C], &[("retention.ms", "5000")]);
+        let mut truck = sim.sender(scans);
+        (0..records).for_each(|_| _ = sim.write(&truck.pack("expired")));
+        if lead_again {
+            lead_elsewhere(&mut sim, scans, |_| {});
+        }
+        sim.run_for(seconds(60));
+        assert_eq!(sim.partition(scans).start.offset.get(), records);
+        assert_eq!(sim.leader(scans), Some(A));
+        for node in [B, C] {
+            cut(&mut sim, A, node);
+            sim.kill(node, Crash);
+        }
+        start_all(&mut sim);
+
+        assert_eq!(sim.write(&truck.pack("next")), records);
+        mend_and_audit(sim);
+    }
 }

@@ -193,6 +193,34 @@ fn a_connection_that_keeps_adding_producers_is_slowed_down_and_no_other_is() {
 }
 
 #[test]
+fn the_batches_behind_a_slowed_one_are_retried_and_stored_once_and_in_order() {
+    let mut setup = short_memory(3);
+    setup.broker.connection_producers = 3;
+    let (mut sim, scans, _) = three_replicas_in(setup);
+    let mut trucks = [(); 30].map(|()| sim.sender(scans));
+    let rounds = [0, 1, 2].map(|round| trucks.each_mut().map(|it| it.pack(&format!("{round}"))));
+    let (proxy, target) = (sim.open(A), sim.target(scans));
+    let requests = rounds.each_ref().map(|round| {
+        requests::produce(&Vec::from_iter(round.iter().map(|it| (&target, &it.batch))), seconds(10))
+    });
+
+    let mut answers = Vec::new();
+    for _ in 0..10 {
+        let mut send = |request| sim.request_on(&proxy, request, 9).unwrap();
+        let responses = requests.iter().map(|it| send(it).responses.remove(0));
+        answers = responses.flat_map(|it| it.partition_responses).collect();
+        let retriable = ErrorCode::NotEnoughReplicas.code();
+        assert!(answers.iter().all(|it| [0, retriable].contains(&it.error_code)), "{answers:?}");
+    }
+
+    assert!(answers.iter().all(|it| it.error_code == 0));
+    assert!(
+        answers.iter().zip(&answers[30..]).all(|(one, next)| one.base_offset < next.base_offset)
+    );
+    assert_eq!(sim.consume(scans).len(), 90);
+}
+
+#[test]
 fn a_budget_for_producers_that_is_far_too_small_shuts_none_out() {
     let mut setup = short_memory(3);
     setup.broker.producer_memory_bytes = 1;
