@@ -5,17 +5,22 @@ Date: 2027-01-05. Status: current.
 Each [bug's entry](bugs/README.md) says what its fix costs in availability and in formats. This is what they cost together, as far as it has been measured.
 
     cargo run --release -p hawser-bench -- speed fleet --systems hawser --rate 60000
+    cargo run --release -p hawser-bench -- stalls --systems hawser --faults kill,disk-error --short-timeouts-only
 
-It ran on one 32-core machine that did nothing else, on `ab53891` and `26c88fc` in turns. Both took all 60,000 events a second in each run of 15 s.
+They ran on one 32-core machine that did nothing else, on `ab53891` and `6b8602c` in turns. Both took the 60,000 events a second in each run of 15 s.
 
-| | `ab53891` | `26c88fc` |
+| | `ab53891` | `6b8602c` |
 |---|---|---|
-| p50, in ms | 23.9, 15.3, 14.8 | 14.1, 15.0, 15.5 |
-| p99, in ms | 60.4, 45.6, 53.5 | 48.6, 47.1, 57.6 |
-| cores that the nodes used | 8.2, 6.5, 6.9 | 7.3, 6.3, 7.3 |
-| the whole command, in seconds | 29.9, 30.0, 29.8 | 31.4, 31.0, 31.7 |
+| events acknowledged a second | 59,988, 59,999, 60,020 | 59,961, 59,942, 59,880 |
+| p50, in ms | 14.4, 14.4, 14.5 | 13.0, 14.6, 14.3 |
+| p99, in ms | 50.4, 49.4, 52.2 | 57.6, 55.0, 53.5 |
+| p99.9, in ms | 67, 67, 70 | 88, 109, 94 |
+| cores that the nodes used | 8.1, 6.4, 6.7 | 7.3, 7.3, 6.9 |
+| the load's longest stall after a broker is killed, in ms | 168, 158, 193 | 172, 180, 179 |
+| the same after a disk fails | 120, 115, 129 | 114, 119, 130 |
 
-No cost under load shows through this noise. The command takes a second or two longer, of which 0.8 s is a new cluster's wait for its brokers.
+The slowest writes are slower: p99 by about 5 ms, and p99.9 by about 25 ms. Which fix costs this has not been traced. No cost in CPU or in the stalls shows through the noise.
+An earlier comparison, of `26c88fc`, showed none in p99 either (48.6, 47.1 and 57.6 ms, against 60.4, 45.6 and 53.5). A new cluster also waits 0.8 s longer for its brokers.
 
 Not measured: the highest rate, large batches (which are now hashed with SHA-256), capped devices (which now get one more fsync a second, and the outline's bytes),
-and the stall after a dead broker or a dead disk.
+and a partition with one replica.
