@@ -171,6 +171,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [No salvage began if the highest id in the list was not a member](salvage-waits-for-a-non-member.md)
 - [The scrub missed a journal file that was lost together with its index](scrub-missed-a-lost-journal-file.md)
 - [The simulator waited for a change of settings that a late blackout had lost](simulator-loses-its-last-request.md)
+- [The simulator overlooked a salvage if no broker had heard the last decision](simulator-overlooks-a-salvage.md)
 - [Each skip of offsets made later backfills of its partition slower](skips-slow-later-backfills.md)
 - [A second process took the id of a broker that was only paused](second-process-displaces-a-paused-broker.md)
 - [Small answers that were never read escaped the memory budget](small-unread-answers.md)

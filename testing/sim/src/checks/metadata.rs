@@ -150,8 +150,9 @@ impl Checks {
     pub(super) fn snapshot_published(&mut self, snapshot: &Cluster) {
         self.coverage.count("metadata: snapshot sent");
         let index = snapshot.position.index;
-        let (ours, is_salvage) =
-            (self.cluster(), index >= self.cluster().position.index + (1 << 20));
+        // A salvage leaps 2^20 entries beyond those that it has heard of, which may not be all.
+        let ours = self.cluster();
+        let is_salvage = index >= ours.position.index + (1 << 19);
         let is_apart =
             !ours.descends_from(snapshot.position) && !snapshot.descends_from(ours.position);
         if self.metadata.has_lost_decisions && is_apart && !is_salvage {

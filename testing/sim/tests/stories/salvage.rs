@@ -56,6 +56,26 @@ fn what_two_emptied_controllers_decided_alone_is_taken_back_from_the_brokers() {
 }
 
 #[test]
+fn a_salvage_is_checked_although_no_broker_heard_the_last_decision() {
+    let (mut sim, scans, mut truck) = three_replicas();
+    sim.write(&truck.pack("before"));
+    let pair = leave_one_behind(&mut sim);
+    // The checks see the failover, which the controllers send in vain.
+    let unheard = sim.lose(|packet| matches!(packet.message, Some(Message::ToBroker(_))));
+    lose_follower(&mut sim, scans, C);
+
+    lose(&mut sim, &pair);
+    sim.clear(unheard);
+    start_all(&mut sim);
+    assert!(carries_on(&mut sim));
+
+    sim.run_until_settled();
+    sim.write(&truck.pack("after"));
+    assert_eq!(sim.consume(scans), ["before", "after"]);
+    sim.audit();
+}
+
+#[test]
 fn records_expire_late_and_not_early_when_the_cluster_time_is_lost() {
     let mut sim = Sim::with_brokers(3);
     let scans = sim.create_partition_with([A, B, C], &[("retention.ms", "30000")]);
