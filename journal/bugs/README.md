@@ -142,6 +142,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [KafkaJS was refused for good after one failed send](kafkajs-refused-for-good.md)
 - [A large batch was never delivered in a busy fetch session](large-batch-starves-in-session.md)
 - [A record that its topic allowed got no answer if it was over `clients.max_request_bytes`](large-record-is-never-answered.md)
+- [A broker exited when late metadata from before a restore of the controllers reached it](late-metadata-of-a-lost-history.md)
 - [After a salvage, a late pull of a broker's last process kept its replicas out of sync for good](late-pull-ends-a-session-for-good.md)
 - [Listing a coordinator's groups, or deleting a large one, was one step of its broker](listings-and-deletions-in-one-step.md)
 - [Millions of segments stalled a healthy disk at every checkpoint](many-segments-stall-a-disk.md)

@@ -10,6 +10,7 @@ Listed. None has a test yet. Each gets a file of its own once it has been reprod
 
 Those who wrote or attacked the fixes since have named these, which have no test either:
 
+- [Late metadata of a lost history](late-metadata-of-a-lost-history.md) is still applied if that history's term is the higher one.
 - A cut-off broker keeps a revoked user's rights for about 10 s.
 - Several users or addresses together can take the whole budget for requests, and the connections of one can delay each other's large requests.
 - A Produce of several batches that is over `clients.max_request_bytes` closes its connection, and so does one request with 60,000 ACLs or users.

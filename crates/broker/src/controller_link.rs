@@ -60,6 +60,8 @@ pub struct ControllerLink {
     periodic: Every,
     wants_heartbeat: bool,
     asks: Asks,
+    /// What had been committed, by the last answer to a report of this process.
+    pub last_answered: Position,
     /// See [`Heartbeat::controller_disk`].
     pub controller_disk: Option<String>,
 }
