@@ -190,6 +190,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Not fixed: beyond any cure, or only read
 
+- [librdkafka hangs in a transaction after a short blackout](librdkafka-hangs-after-a-short-blackout.md), by a fault of its own
 - [Guesses at a password from a user's own address delay that user, and Prometheus sends its password in the clear](guesses-delay-a-login.md)
 - [Bugs that were found by reading, and have not been reproduced](read-and-not-reproduced.md)
 - [Writes that belong to no one producer can change places](writes-of-no-one-producer-change-places.md)

@@ -183,7 +183,9 @@ class Clerk:
 
     def try_to_take_over(self):
         settings = {"transactional.id": self.id, "transaction.timeout.ms": self.PATIENCE_S * 1000}
-        self.producer = make_producer(settings)
+        # By default, librdkafka drops its handles of the brokers when it can reach none, and then
+        # waits on a dropped one in `send_offsets_to_transaction`. It does so with Kafka too.
+        self.producer = make_producer(settings | {"metadata.recovery.strategy": "none"})
         try:
             for topic in self.partitions:
                 self.producer.list_topics(topic, timeout=self.PATIENCE_S)

@@ -360,8 +360,8 @@ impl Trial {
     fn status(&self) -> Result<String> {
         let cluster = self.nemesis.cluster();
         let mut status = Command::new(hawser_harness::binary()?);
-        status.args(self.locks.iter().flat_map(Locks::arguments));
-        let said = status.args(["status", "--bootstrap", cluster.bootstrap()]).output()?;
+        status.args(["status", "--bootstrap", cluster.bootstrap()]);
+        let said = status.args(self.locks.iter().flat_map(Locks::arguments)).output()?;
         Ok(String::from_utf8_lossy(&[said.stdout, said.stderr].concat()).into_owned())
     }
 }
