@@ -185,6 +185,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A transaction stayed open for good after its coordinator's log had skipped offsets](transaction-stays-open-after-a-skip.md)
 - [A transaction stayed open for good after its coordinator's log was lost](transaction-stays-open-after-coordinator-loss.md)
 - [An unclean election lost records that it did not name](unclean-election-understates-its-loss.md)
+- [An uncommitted change in a controller's backup passed for a second history](uncommitted-change-in-a-backup.md)
 - [Batches were stored that stock consumers cannot read](unreadable-batches-are-stored.md)
 - [A coordinator that met a record which it could not read stopped for good](unreadable-record-stopped-a-coordinator.md)
 

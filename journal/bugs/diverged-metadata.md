@@ -14,7 +14,10 @@ Nor can a rule join them in general. Both may have created one name, or one have
 the other's records. It takes a restored majority of the controllers, and either half of the brokers as old as they are or five minutes without the others.
 To graft one branch's topics onto the other, ids would have to be drawn at random after each restart of the quorum. That has not been built.
 
+The restored controllers' change may also be [one that was never committed in their backup](uncommitted-change-in-a-backup.md), if they run for 5 s before any broker does.
+Every disk then contradicts them, so emptying the controllers loses nothing.
+
 **Cost.** None.
 
-**Tests.** `a_topic_is_served_again_although_restored_controllers_have_created_another_meanwhile` is expected to fail.
+**Tests.** `a_topic_is_served_again_although_restored_controllers_have_created_another_meanwhile` is expected to fail, and so is `nor_while_no_broker_runs`.
 `a_branch_that_gave_our_id_to_another_topic_is_never_accounted_for_and_halts_nothing` shows that the refusal holds.

@@ -9,6 +9,7 @@
 use hawser_model::metadata::{Cluster, Position, Witness};
 
 use super::MetadataImage;
+use crate::item::Item;
 
 /// Where the log was broken off, and what brokers may have seen of the part that was lost.
 #[derive(Clone, Copy)]
@@ -43,6 +44,13 @@ impl MetadataImage {
                 let has_given_up = !self.cluster.descends_from(last_structural);
                 change <= last_structural && (has_given_up || self.cluster.descends_from(change))
             })
+    }
+
+    /// Whether these entries, applied next, would make a structural change.
+    pub fn would_change_structure(&self, entries: &[Item]) -> bool {
+        let mut trial = Self { cluster: self.cluster.clone(), ..Self::default() };
+        entries.iter().for_each(|entry| trial.apply(entry.position, &entry.data));
+        last_structural(&trial.cluster) != last_structural(&self.cluster)
     }
 
     /// The last structural change other than a salvage, which decides nothing itself.

@@ -130,6 +130,16 @@ impl Guard {
         }
     }
 
+    /// Whether no broker has testified yet, and one is opening its disks or may be about to start.
+    pub fn expects_first_testimony(&self, now: Instant, waited: Duration) -> bool {
+        self.first_testimony.is_none()
+            && (self.is_one_awaited(now) || waited < WAIT_FOR_ALL_WITNESSES)
+    }
+
+    fn is_one_awaited(&self, now: Instant) -> bool {
+        self.last_awaited.is_some_and(|at| now - at < EVIDENCE_LIFE)
+    }
+
     pub fn await_testimony(&mut self, now: Instant) {
         self.last_awaited = Some(now);
     }
@@ -145,8 +155,8 @@ impl Guard {
     /// A new cluster looks just like one whose controllers were all emptied, until its brokers have
     /// opened their disks. One that is new itself may be the first of many that are not.
     fn have_brokers_spoken(&self, now: Instant) -> bool {
-        let is_one_awaited = self.last_awaited.is_some_and(|at| now - at < EVIDENCE_LIFE);
-        let wait = if is_one_awaited { WAIT_FOR_ALL_WITNESSES } else { WAIT_FOR_ANY_TO_SPEAK };
+        let wait =
+            if self.is_one_awaited(now) { WAIT_FOR_ALL_WITNESSES } else { WAIT_FOR_ANY_TO_SPEAK };
         self.first_testimony.is_some_and(|at| now - at >= wait)
     }
 

@@ -7,6 +7,7 @@
 //! risk, and an operator must agree to that very loss.
 
 use std::collections::BTreeSet;
+use std::slice;
 use std::sync::Arc;
 
 use hawser_model::metadata::{BrokerState, Cluster, ControllerState, Position, Witness};
@@ -79,10 +80,11 @@ impl Quorum {
 
     fn recover(&mut self, now: Instant, loss: &Loss, seen: Witness, out: &mut Vec<Effect>) {
         let Some(inquest) = &self.inquest else { return };
-        let (own, log) = (self.replay_for(seen), seen.metadata_log_id);
+        let log = seen.metadata_log_id;
         let testimonies = inquest.testimonies(now, log);
         let mut recalled = inquest.recalled.clone();
         recalled.retain(|it| it.metadata_log_id() == Some(log));
+        let own = self.replay_for(seen, &recalled);
         let is_known = |offered: Witness| {
             own.accounts_for(offered)
                 || recalled.iter().any(|it| it.descends_from(offered.position))
@@ -125,8 +127,10 @@ impl Quorum {
     }
 
     /// Our own log, less any tail that a later leader may have replaced. If even the whole of it
-    /// falls short, an operator will have to decide, and is best served by all that there is.
-    fn replay_for(&self, seen: Witness) -> MetadataImage {
+    /// falls short, an operator may have to decide, and is best served by all that there is. But a
+    /// structural change that a `recalled` version shows to have been replaced was never committed,
+    /// and would pass for a second history.
+    fn replay_for(&self, seen: Witness, recalled: &[Arc<Cluster>]) -> MetadataImage {
         let through =
             if self.last().term >= seen.position.term || self.last() < seen.last_structural {
                 self.last().index
@@ -138,6 +142,13 @@ impl Quorum {
         let mut image = MetadataImage::restore(&self.image.snapshot());
         let unapplied = self.raft.entries_after(image.applied.index).iter();
         for entry in unapplied.take_while(|entry| entry.position.index <= through) {
+            let replaces = |it: &Arc<Cluster>| {
+                it.position.term > entry.position.term && !it.descends_from(entry.position)
+            };
+            if recalled.iter().any(replaces) && image.would_change_structure(slice::from_ref(entry))
+            {
+                break;
+            }
             image.apply(entry.position, &entry.data);
         }
         if image.cluster.metadata_log_id() == Some(seen.metadata_log_id) {

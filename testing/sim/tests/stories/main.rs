@@ -2,6 +2,7 @@
 //! `docs/hazards.md` is their index.
 
 mod blackouts;
+mod branches;
 mod clocks;
 mod compaction;
 mod consumers;

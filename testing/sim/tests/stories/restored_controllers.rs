@@ -11,12 +11,12 @@ use hawser_sim::world::Backup;
 use crate::salvage::*;
 use crate::stage::*;
 
-fn back_up_controllers(sim: &mut Sim) -> [Backup; 3] {
+pub fn back_up_controllers(sim: &mut Sim) -> [Backup; 3] {
     sim.run_for(seconds(3));
     CONTROLLERS.map(|node| sim.back_up(Bay::Store(node)))
 }
 
-fn restore_controllers(sim: &mut Sim, backups: &[Backup; 3]) {
+pub fn restore_controllers(sim: &mut Sim, backups: &[Backup; 3]) {
     for (node, backup) in CONTROLLERS.into_iter().zip(backups) {
         sim.kill(node, PowerLoss);
         sim.restore_image(Bay::Store(node), backup);
@@ -24,17 +24,17 @@ fn restore_controllers(sim: &mut Sim, backups: &[Backup; 3]) {
     sim.checks.expect_lost_decisions();
 }
 
-fn start(sim: &mut Sim, nodes: &[NodeId]) {
+pub fn start(sim: &mut Sim, nodes: &[NodeId]) {
     nodes.iter().for_each(|&node| sim.start(node));
 }
 
-fn create_billing(sim: &mut Sim) -> PartitionId {
+pub fn create_billing(sim: &mut Sim) -> PartitionId {
     let billing = sim.create_partition_with([A, B, C], &[("retention.ms", "-1")]);
     sim.write(&Parcel::plain(billing, "scan"));
     billing
 }
 
-fn assert_served_again(sim: &mut Sim, billing: PartitionId) {
+pub fn assert_served_again(sim: &mut Sim, billing: PartitionId) {
     assert!(carries_on(sim));
     sim.run_until_settled();
     sim.write(&Parcel::plain(billing, "next"));
@@ -44,7 +44,7 @@ fn assert_served_again(sim: &mut Sim, billing: PartitionId) {
 }
 
 /// Starts the brokers with disks that cannot be opened. Returns those.
-fn start_without_disks(sim: &mut Sim) -> Vec<Bay> {
+pub fn start_without_disks(sim: &mut Sim) -> Vec<Bay> {
     let bays: Vec<_> = [A, B, C].into_iter().flat_map(|node| sim.bays(node)).collect();
     bays.iter().for_each(|&bay| sim.break_disk(bay, Fault::Eio));
     start_all(sim);
@@ -52,7 +52,7 @@ fn start_without_disks(sim: &mut Sim) -> Vec<Bay> {
     bays
 }
 
-fn mount(sim: &mut Sim, bays: Vec<Bay>) {
+pub fn mount(sim: &mut Sim, bays: Vec<Bay>) {
     for bay in bays {
         sim.heal_disk(bay);
         sim.reopen(bay);

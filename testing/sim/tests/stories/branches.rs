@@ -1,0 +1,60 @@
+//! What restored controllers, and the brokers that followed them, have that the lost history lacks.
+
+use hawser_protocol::peer::admin::Request;
+
+use crate::restored_controllers::*;
+use crate::salvage::*;
+use crate::stage::*;
+
+/// Restores backups of which one ends with a topic's deletion that was never committed there.
+fn restore_an_uncommitted_change() -> (Sim, PartitionId) {
+    let (mut sim, scans, _) = three_replicas();
+    let active = status(&mut sim, A).active_controller;
+    let apart = sim.lose(move |packet| packet.from == active);
+    sim.ask(A, Request::DeleteTopics(vec![scans.topic]));
+    sim.run_for(millis(100));
+    let backups = CONTROLLERS.map(|node| sim.back_up(Bay::Store(node)));
+    sim.kill(active, Crash);
+    sim.clear(apart);
+    assert!(carries_on(&mut sim));
+    let billing = create_billing(&mut sim);
+    black_out_brokers(&mut sim);
+    restore_controllers(&mut sim, &backups);
+    (sim, billing)
+}
+
+#[test]
+fn a_salvage_drops_a_change_in_a_backup_that_a_later_leader_had_replaced() {
+    let (mut sim, billing) = restore_an_uncommitted_change();
+
+    let apart = sim.lose(|packet| packet.from.get() > 1000 && packet.to.get() > 1000);
+    start_all(&mut sim);
+    sim.run_for(seconds(1));
+    sim.clear(apart);
+
+    assert_served_again(&mut sim, billing);
+}
+
+#[test]
+fn nor_is_that_change_committed_before_the_brokers_disks_have_opened() {
+    let (mut sim, billing) = restore_an_uncommitted_change();
+
+    let bays = start_without_disks(&mut sim);
+    mount(&mut sim, bays);
+
+    assert_served_again(&mut sim, billing);
+}
+
+// A known bug: journal/bugs/diverged-metadata.md
+#[test]
+#[should_panic(expected = "carries_on")]
+fn nor_while_no_broker_runs() {
+    let (mut sim, billing) = restore_an_uncommitted_change();
+
+    start(&mut sim, &CONTROLLERS);
+    sim.run_for(seconds(20));
+    let bays = start_without_disks(&mut sim);
+    mount(&mut sim, bays);
+
+    assert_served_again(&mut sim, billing);
+}
