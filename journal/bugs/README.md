@@ -168,6 +168,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Refused writes kept their whole frames in memory](refused-writes-pin-their-frames.md)
 - [A slow disk was called stalled while it reserved space for its journal](reservation-passed-for-a-hang.md)
 - [Restored controllers ignored the running brokers for good](restored-controllers-ignore-brokers.md)
+- [A salvage forgot the registration of a running broker, which then exited](salvage-forgets-a-registration.md)
 - [A salvage left a partition offline, with intact replicas and no holder](salvage-leaves-no-holder.md)
 - [No salvage began if the highest id in the list was not a member](salvage-waits-for-a-non-member.md)
 - [The scrub missed a journal file that was lost together with its index](scrub-missed-a-lost-journal-file.md)

@@ -319,9 +319,11 @@ impl Broker {
             }
             FromController::RequestMetadata => {
                 let copy = self.replicas.disks().metadata_beyond(&view.cluster).cloned();
-                let recalled =
-                    FromBroker::Metadata(copy.unwrap_or_else(|| view.cluster.clone().into()));
-                out.send(from, Message::ToController(recalled));
+                // They may be of different branches, and only the one in memory lists this process.
+                let in_memory = view.cluster.witness().map(|_| view.cluster.clone().into());
+                for version in copy.into_iter().chain(in_memory) {
+                    out.send(from, Message::ToController(FromBroker::Metadata(version)));
+                }
             }
         }
     }

@@ -52,11 +52,13 @@ pub fn testimony(said: &FromBroker) -> Option<Testimony> {
     let own = of_sender(said);
     match said {
         FromBroker::Register(it) if it.witness_report != WitnessReport::NotYet => {
-            Some(Testimony { boot: it.boot, seen: Vec::from_iter(own), offered: it.metadata_copy })
+            let offered = Vec::from_iter(it.metadata_copy);
+            Some(Testimony { boot: it.boot, seen: Vec::from_iter(own), offered })
         }
         FromBroker::Heartbeat(it) => {
             let of_disks = it.opened_disks.iter().filter_map(|disk| disk.witness);
-            let offered = it.metadata_copy.or(own.filter(|own| own.position == it.applied));
+            let in_memory = own.filter(|own| own.position == it.applied);
+            let offered = it.metadata_copy.into_iter().chain(in_memory).collect();
             Some(Testimony { boot: it.clock.boot, seen: of_disks.chain(own).collect(), offered })
         }
         _ => None,

@@ -30,8 +30,8 @@ pub struct Testimony {
     pub boot: Nonce,
     /// Of its memory, and of each disk that is not attached yet.
     pub seen: Vec<Witness>,
-    /// The metadata that it would send if it were asked.
-    pub offered: Option<Witness>,
+    /// The versions of the metadata that it would send if it were asked.
+    pub offered: Vec<Witness>,
 }
 
 pub struct Branches {
@@ -234,7 +234,7 @@ mod tests {
     /// Brokers 1 and 2 have followed `own`, and broker 3 `theirs`.
     fn salvage(own: MetadataImage, theirs: &MetadataImage) -> (MetadataImage, [Witness; 2]) {
         let seen = [&own, theirs].map(|it| it.cluster.witness().unwrap());
-        let said = |seen| Testimony { boot: Nonce::default(), seen: vec![seen], offered: None };
+        let said = |seen| Testimony { boot: Nonce::default(), seen: vec![seen], offered: vec![] };
         let testimonies = (1..).map(NodeId::new).zip([seen[0], seen[0], seen[1]].map(said));
         let branches = Branches::choose(own, vec![theirs.cluster.clone()], testimonies.collect());
         (branches.salvaged(&seen, 1000), seen)
@@ -260,7 +260,7 @@ mod tests {
         let own = branch(50, scans(9, [Eligible, Eligible, Behind]));
         let theirs = branch(1, topic(2, "billing"));
         let [memory, disk] = [&own, &theirs].map(|it| it.cluster.witness().unwrap());
-        let said = Testimony { boot: Nonce::default(), seen: vec![disk, memory], offered: None };
+        let said = Testimony { boot: Nonce::default(), seen: vec![disk, memory], offered: vec![] };
         let testimonies = (1..=3).map(|id| (NodeId::new(id), said.clone())).collect();
 
         let image = Branches::choose(own, vec![theirs.cluster], testimonies)

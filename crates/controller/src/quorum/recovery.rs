@@ -89,7 +89,9 @@ impl Quorum {
             own.accounts_for(offered)
                 || recalled.iter().any(|it| it.descends_from(offered.position))
         };
-        let offers = testimonies.iter().filter_map(|(&broker, said)| Some((broker, said.offered?)));
+        let offers = testimonies
+            .iter()
+            .flat_map(|(&broker, said)| said.offered.iter().map(move |&it| (broker, it)));
         let unknown = offers.filter(|&(_, offered)| !is_known(offered));
         if let Some((broker, _)) = unknown.max_by_key(|(_, offered)| offered.position) {
             return out.push(Effect::tell(broker, FromController::RequestMetadata));

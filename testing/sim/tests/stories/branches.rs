@@ -58,3 +58,20 @@ fn nor_while_no_broker_runs() {
 
     assert_served_again(&mut sim, billing);
 }
+
+#[test]
+fn a_salvage_keeps_a_registration_that_only_the_brokers_memory_has() {
+    let mut sim = Sim::with_brokers(3);
+    let backups = back_up_controllers(&mut sim);
+    let billing = create_billing(&mut sim);
+    black_out_brokers(&mut sim);
+    restore_controllers(&mut sim, &backups);
+    let bays = start_without_disks(&mut sim);
+
+    restore_controllers(&mut sim, &backups);
+    mount(&mut sim, bays);
+    sim.run_for(seconds(1));
+    start_all(&mut sim);
+
+    assert_served_again(&mut sim, billing);
+}
