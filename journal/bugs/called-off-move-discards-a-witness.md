@@ -14,3 +14,6 @@ In a second story the new replica had joined the ISR and been released again. It
 **Cost.** A move that is cancelled while its partition is offline ends only once it has a leader. After a plain power loss, offsets leap if such a former holder has gaps and is ahead of every holder.
 
 **Tests.** `calling_off_a_move_does_not_discard_the_only_replica_that_knows_of_a_commit` failed before the fix. `a_new_replica_that_has_been_a_holder_casts_doubt_on_those_that_it_is_ahead_of` is the second story.
+
+**Review.** It held in stories in which the move got another target, and in which the new replica's broker crashed or restarted. It did not if that broker was removed, or
+was down while the controllers restarted: [the commit was forgotten](commit-forgotten-with-its-witness.md), which is fixed. The note of former holders was only read.

@@ -23,7 +23,7 @@ pub enum Comparison {
     Short {
         best: Replica,
         end: Offset,
-        committed: Offset,
+        committed: LogPosition,
     },
 }
 
@@ -90,7 +90,7 @@ pub fn compare(partition: &Partition, environment: &impl Environment) -> Compari
             && partition.skips.last().is_none_or(|skip| skip.to <= furthest.end);
         Comparison::Winner(Winner { id, position: furthest, is_proven })
     } else if awaited.is_empty() && position < known_committed {
-        Comparison::Short { best, end: position.end, committed: known_committed.end }
+        Comparison::Short { best, end: position.end, committed: known_committed }
     } else {
         Comparison::Awaiting(awaited)
     }

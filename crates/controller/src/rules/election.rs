@@ -37,6 +37,8 @@ pub fn review(partition: &mut Partition, environment: &impl Environment) {
                 skip_offsets(partition, winner.position, false);
             }
         }
+        // There is no leader. The replica that told of this commit may not be waited for again.
+        Err(Comparison::Short { committed, .. }) => partition.known_committed = committed,
         _ => set_leader(partition, None),
     }
     let leader = partition.leading_replica().map(|leader| leader.node);

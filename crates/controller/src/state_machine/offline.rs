@@ -54,9 +54,9 @@ pub fn awaited_for_election(
             return lines;
         }
         Comparison::Short { best, end, committed } => format!(
-            "all before offset {committed} was acknowledged, but the best replica left, on broker \
-             {}, ends at {end}",
-            best.node
+            "all before offset {} was acknowledged, but the best replica left, on broker {}, ends \
+             at {end}",
+            committed.end, best.node
         ),
         Comparison::Awaiting(_) => {
             "no other replica is known to hold every acknowledged record".to_owned()

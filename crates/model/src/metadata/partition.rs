@@ -31,8 +31,8 @@ pub struct Partition {
     /// `min.insync.replicas`: no new record is accepted or committed while the ISR spans fewer
     /// brokers than this.
     pub min_isr: u8,
-    /// The furthest position that any broker reported as committed when its disk failed. A holder
-    /// whose log ends before this position has lost records.
+    /// The furthest position that any broker reported as committed, when its disk failed or in a
+    /// comparison that no holder passed. A holder whose log ends before this has lost records.
     pub known_committed: LogPosition,
     /// The log start offset. No replica deletes a record before it has been committed here.
     pub start: LogStart,

@@ -205,7 +205,8 @@ fn a_replica_that_may_not_lead_still_shows_up_an_old_one() {
     sim.start(B);
     sim.run_for(seconds(60));
 
-    assert_eq!([A, C].map(|node| sim.state(scans, node)), [Some(Doubtful), Some(Behind)]);
+    assert_eq!([A, C].map(|node| sim.state(scans, node)), [Some(Behind); 2]);
+    assert_eq!((sim.leader(scans), sim.partition(scans).known_committed.end.get()), (None, 2));
 }
 
 #[test]
