@@ -13,3 +13,5 @@ an idle follower sends nothing. So [the rule that lets a lower epoch back in](fo
 **Cost.** None.
 
 **Tests.** `a_broker_that_restored_controllers_gave_a_lower_epoch_follows_its_leader_again` now ends with such pulls, and fails without the fix.
+
+**Review.** It did not hold if [the leader's answer to the late pull was lost](lost-reset-ends-a-session-for-good.md). That is fixed.

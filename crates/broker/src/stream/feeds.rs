@@ -128,6 +128,8 @@ impl Feeds {
         }
         if known != envelope.session {
             let ended = std::mem::replace(stream, Stream::new(envelope.session));
+            // If the pull is a late one, an idle follower hears only from us that its session is over.
+            stream.exchange.probe();
             for (replica_id, subscriber) in ended.subscribers {
                 if let Some((leader, _)) = replicas.edit_leader(subscriber.leader) {
                     leader.unsubscribe(replica_id);

@@ -173,11 +173,18 @@ fn follow_again_after_lost_restarts(restarts: u32) -> Ordering {
     sim.write(&truck.pack("after"));
     assert_eq!(sim.state(scans, C), Some(InSync));
 
-    sim.run_for(seconds(1));
-    late_pulls.into_iter().for_each(|pull| sim.deliver(pull));
-    sim.run_for(seconds(1));
-    sim.write(&truck.pack("after the late pulls"));
-    assert_eq!(sim.state(scans, C), Some(InSync), "a late pull has ended its session for good");
+    for is_answer_lost in [false, true] {
+        sim.run_for(seconds(1));
+        let loss = sim.lose(move |packet| is_answer_lost && is_feed(packet));
+        for Packet { from, to, message } in &late_pulls {
+            sim.deliver(Packet { from: *from, to: *to, message: message.clone() });
+        }
+        sim.run_for(millis(50));
+        sim.clear(loss);
+        sim.run_for(millis(950));
+        sim.write(&truck.pack(&format!("after the late pulls: {is_answer_lost}")));
+        assert_eq!(sim.state(scans, C), Some(InSync), "a late pull has ended its session for good");
+    }
     epoch_of_c(&sim).cmp(&lost_epoch)
 }
 
