@@ -13,3 +13,5 @@ So the live broker's id changed back and forth, and its partitions were left wit
 
 **Tests.** `librdkafkas_readers_and_writers_are_told_of_a_dead_broker_at_its_own_address_for_a_while` checks each address, and was seen to fail with the false one. The test that it replaces demanded the false one.
 `kafka_python::transactions_outlive_another_broker` and `streams::totals` were seen to fail before the fix.
+
+**Review.** Reading found [one more way](dead-broker-listed-beside-its-successor.md) for two brokers to share an address, which is fixed. No stock client was run.

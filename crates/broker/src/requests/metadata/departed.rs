@@ -3,7 +3,8 @@
 //! When a broker leaves a Metadata response, librdkafka 2.10 and later destroy their handle of it.
 //! That can deadlock the client if a request is queued there, and hangs a transaction whose group
 //! coordinator it was (librdkafka's issues 5476 and 5511). So the broker stays listed, under its own
-//! address, in the responses to requests that name topics.
+//! address, in the responses to requests that name topics. That ends if a live broker takes the
+//! address over, since earlier versions take two brokers with one address for the same.
 //!
 //! An admin client asks for no topics or for all, and then sends some requests to every broker. It
 //! is told only of the brokers that are up, as by Kafka, and so are other clients.
@@ -25,8 +26,10 @@ pub struct Departed(BTreeMap<NodeId, Instant>);
 
 impl Departed {
     pub fn review(&mut self, view: &View) {
-        let down = view.cluster.brokers().filter(|it| !it.is_up());
-        self.0 = down.map(|it| (it.id, *self.0.get(&it.id).unwrap_or(&view.now()))).collect();
+        let (up, mut down): (Vec<_>, Vec<_>) = view.cluster.brokers().partition(|it| it.is_up());
+        down.retain(|dead| up.iter().all(|live| live.kafka != dead.kafka));
+        let since = |id| *self.0.get(&id).unwrap_or(&view.now());
+        self.0 = down.iter().map(|it| (it.id, since(it.id))).collect();
     }
 
     pub fn listed(&self, is_librdkafka: bool, question: &Question, now: Instant) -> Vec<NodeId> {
@@ -39,4 +42,30 @@ impl Departed {
 /// Whether the software that a client names in ApiVersions is librdkafka, or one of its bindings.
 pub fn is_librdkafka(software: &str) -> bool {
     software.contains("rdkafka") || software.starts_with("confluent-kafka")
+}
+
+#[cfg(test)]
+mod tests {
+    use hawser_model::metadata::{Address, Broker, BrokerState, Record};
+    use hawser_protocol::kafka::TopicRef;
+
+    use super::*;
+    use crate::fixtures::{OWN, shared};
+
+    #[test]
+    fn a_dead_broker_is_not_listed_once_a_live_one_has_its_address() {
+        let mut view = shared().view;
+        let live = view.cluster.broker(OWN).unwrap().clone();
+        let elsewhere = Address { port: live.kafka.port + 1, ..live.kafka.clone() };
+        for (id, kafka) in [(7, live.kafka.clone()), (8, elsewhere)] {
+            let (id, state) = (NodeId::new(id), BrokerState::Fenced);
+            view.cluster.apply(&Record::Broker(Broker { id, kafka, state, ..live.clone() }.into()));
+        }
+        let mut departed = Departed::default();
+
+        departed.review(&view);
+
+        let question = Some([TopicRef::Name("scans".into())].into());
+        assert_eq!(departed.listed(true, &question, view.now()), [NodeId::new(8)]);
+    }
 }
