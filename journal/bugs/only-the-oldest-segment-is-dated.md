@@ -15,3 +15,6 @@ go by offsets alone, and are dropped when the deletion or replacement of the log
 
 **Tests.** `after_the_cluster_time_is_set_back_every_segment_expires_within_one_retention` fails without the fix.
 `no_gap_reaches_beyond_the_next_leader_once_the_cluster_time_is_set_back` and `a_new_log_does_not_inherit_the_dates_of_the_one_whose_offsets_it_uses_again` are new.
+
+**Review.** It did not hold if [the cluster time went back twice](date-outlives-a-second-restore.md), which is fixed. Reading found no way for a date to make a record
+expire early.

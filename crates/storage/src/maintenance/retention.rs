@@ -170,7 +170,7 @@ impl Ages {
     fn date(&mut self, stamp: Timestamp, segment: &Segment) -> Timestamp {
         let known = self.written_by.filter(|&(end, _)| segment.end <= end);
         let stamp = known.map_or(stamp, |(_, time)| stamp.min(time));
-        self.has_met_the_future |= known.is_none() && stamp > self.now.latest + MOST_STAMP_LEAD;
+        self.has_met_the_future |= stamp > self.now.latest + MOST_STAMP_LEAD;
         stamp
     }
 

@@ -111,6 +111,18 @@ fn after_the_cluster_time_is_set_back_every_segment_expires_within_one_retention
 }
 
 #[test]
+fn so_does_one_that_was_dated_before_the_cluster_time_was_set_back_again() {
+    let mut rig = retaining(Retention { age: Some(60 * SECOND), ..FOR_EVER });
+    rig.now.wall = Timestamp::new(TEN_DAYS_MS);
+    append_at(&mut rig, 0, 0, 2 * TEN_DAYS_MS);
+    assert_eq!(expired_within(&mut rig, 10 * SECOND), None);
+    rig.now.wall = Timestamp::new(0);
+
+    assert_eq!(expired_within(&mut rig, 59 * SECOND), None);
+    assert_eq!(expired_within(&mut rig, 4 * SECOND), Some(1));
+}
+
+#[test]
 fn a_new_log_does_not_inherit_the_dates_of_the_one_whose_offsets_it_uses_again() {
     let mut rig = retaining(Retention { age: Some(60 * SECOND), ..FOR_EVER });
     append_at(&mut rig, 0, 0, TEN_DAYS_MS);
