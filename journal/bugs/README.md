@@ -61,10 +61,12 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 ## Fixed: wrong answers
 
 - [`hawser cluster down` in a copy of a folder stopped the original](cluster-down-in-a-copy.md)
+- [The controllers forgot a commit that every holder lacked, and its offsets were used again](commit-forgotten-with-its-witness.md)
 - [A topic config read back changed](config-reads-back-changed.md)
 - [`flush.ms=banana` was accepted](config-without-effect-takes-any-text.md)
 - [Damage to the last writes before a power loss let an only replica use their offsets again](damage-after-a-power-loss-reuses-an-offset.md)
 - [A damaged or blanked end of the journal passed for a torn write](damaged-end-passes-for-a-torn-write.md)
+- [A dead broker stayed listed under an address that a live one had taken over](dead-broker-listed-beside-its-successor.md)
 - [A deleted offset came back after a change of coordinator](deleted-offset-returns-after-failover.md)
 - [After a producer's expiry its retry was stored twice, and its fenced epoch wrote](expired-producer-forgotten.md)
 - [A member committed an offset for a partition that it had handed over](former-owner-commits-after-handover.md)
@@ -117,6 +119,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A copy of a disk displaced the original, and a mistyped path became a disk](copy-of-a-disk-displaced-it.md)
 - [A leader that lost its links evicted both followers, and refused writes](cut-off-leader-evicts-its-followers.md)
 - [A controller that the brokers could not reach took over, and stayed](cut-off-standby-stays.md)
+- [Records were kept longer if the cluster time went back twice](date-outlives-a-second-restore.md)
 - [A broker's restart or death could hang librdkafka's transactions and consumers](dead-broker-leaves-metadata-at-once.md)
 - [A dead broker that was listed under a live one's address hung kcat](dead-broker-under-a-live-address.md)
 - [A dead group member stayed while coordinators kept changing](dead-member-outlives-coordinator-changes.md)
@@ -145,6 +148,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A broker exited when late metadata from before a restore of the controllers reached it](late-metadata-of-a-lost-history.md)
 - [After a salvage, a late pull of a broker's last process kept its replicas out of sync for good](late-pull-ends-a-session-for-good.md)
 - [Listing a coordinator's groups, or deleting a large one, was one step of its broker](listings-and-deletions-in-one-step.md)
+- [A late pull still ended a session for good if the answer to it was lost](lost-reset-ends-a-session-for-good.md)
 - [Millions of segments stalled a healthy disk at every checkpoint](many-segments-stall-a-disk.md)
 - [A marker that had outlived an unclean election could be lost from the leader alone](marker-lost-from-one-replica.md)
 - [Many wide transactions that timed out together exhausted the brokers](markers-without-a-window.md)

@@ -12,3 +12,6 @@ holders' unchanged reports caused no further review.
 **Cost.** None.
 
 **Tests.** `a_comparison_ends_when_the_move_whose_new_replica_it_awaits_is_called_off`, which never settled before the fix.
+
+**Review.** It held in 96 stories. The move was cancelled from 0 to 4 s after the last holder had started, with an empty log or not. The new replica was sound or down, or
+its disk was wiped, unreadable or hung. Each ended with a leader, no move and no skip. In 15 the controller had given the move up already.

@@ -11,3 +11,5 @@ Fixed. A stall. The review's devices 3.
 **Cost.** On a saturated disk, several needed tasks together now take more than 16 MB/s from the writes.
 
 **Tests.** `late_checkpoints_without_end_leave_every_other_needed_task_its_share`, seen to fail when a late checkpoint always goes first. The review's script was rerun, and holds.
+
+**Review.** Only read; nothing was found. The test covers the choice of turns, and not which checkpoints count as urgent.

@@ -12,3 +12,6 @@ A source that the receiver cannot reach is tried last.
 **Cost.** Consumers of cold history get half of a disk's reads during a repair. One new message, from feature level 3 on.
 
 **Tests.** `backfill_gets_half_of_the_time_for_reads_while_clients_want_it_all` and `a_backfill_does_not_ask_again_for_a_chunk_that_is_still_being_read`, both seen to fail without their half of the fix. The review's script was rerun, and holds.
+
+**Review.** The sharing of the read thread's time was only read; nothing was found. Reads of producer state still go ahead of both sides, one for each replica at a time.
+The source's new message was not looked at.

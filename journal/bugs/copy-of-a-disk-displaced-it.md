@@ -11,3 +11,6 @@ Fixed. A stop, and a broken promise. The review's devices 8.
 **Cost.** The checkpoint is read once more when a disk is opened.
 
 **Tests.** `a_copy_of_an_open_disk_and_a_mistyped_path_are_refused`, which fails on the old binary.
+
+**Review.** Only read. The ids are compared under one lock, so two disks that open together cannot both pass. Whichever opens first is kept: if the original has failed,
+or takes over a second to show its label at a start, the copy can be that one, and is judged like any disk that was restored from an image.

@@ -13,3 +13,7 @@ shorter and reported nothing, and the next record got the same offset.
 A disk that holds no only holder pays nothing, so the same damage on every one of several holders still passes for torn writes. So does damage on a disk that was too full to extend its outline.
 
 **Tests.** `damage_to_the_last_write_before_a_power_loss_gives_its_offset_to_no_other_record`, which failed before the fix.
+
+**Review.** No offset was used twice in 320 stories. The last write's block was blank or unreadable, or its file was cut short, emptied or deleted. The power failed again
+up to 100 ms into the restart. The holder was the only replica, or was left alone by a release during that very write. Each partition skipped offsets or stayed offline.
+The cost was not measured.

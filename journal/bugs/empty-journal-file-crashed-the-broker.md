@@ -14,3 +14,6 @@ A failed allocation cannot be caught, so a checkpoint is no longer read beyond i
 
 **Tests.** `a_journal_file_that_is_cut_to_nothing_is_sorted_as_a_gap` panics without the fix. `a_panic_in_a_disks_work_takes_only_that_disk_offline` covers the class.
 `a_checkpoint_file_that_has_become_larger_than_any_memory_is_still_read` covers the allocation.
+
+**Review.** Nothing panicked in 1,568 runs of storage's test rig. Each file of a disk, and each pair but the two checkpoints, was cut to nothing, to a byte or to half, or
+was deleted, with and without a restart. The catching of panics was only read.

@@ -11,3 +11,5 @@ Fixed. A stall. Suspected by a reviewer of [the fix for a lower epoch](follower-
 **Cost.** One round trip for each session that the last process had, in that case alone.
 
 **Tests.** `so_does_one_that_they_gave_the_very_epoch_that_it_had`, which never settles without the fix.
+
+**Review.** It held when late pulls came again and the leader's answers to them were lost. That a follower probes again if a reset is lost was only read.

@@ -11,3 +11,6 @@ Fixed. A crash. The review's replication 7.
 **Cost.** Those followers may have to jump afterwards. A hung disk still holds what arrived for it in its first 1.2 s.
 
 **Tests.** `followers_on_a_hung_disk_stop_asking_for_records`, seen to fail without it. The review's script was rerun, and holds.
+
+**Review.** No batch reached the hung disk's broker in four further stories: it had been the leader, its leader restarted, its session broke, or it got a new partition.
+Each healed with the disk. That a small batch keeps no large frame in memory was only read.

@@ -11,3 +11,5 @@ Fixed. A wrong answer. Found by the check of the promises on `f60cc9d`, and caus
 **Cost.** None.
 
 **Tests.** None: only the message changed.
+
+**Review.** Only read. The new message is given for twins alone, and damage to the first copy is still called corruption.

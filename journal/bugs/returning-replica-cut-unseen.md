@@ -13,3 +13,6 @@ since after any crash one replica has batches that were never acknowledged.
 **Cost.** An operator has to remove those files. The records are not served again, `hawser status` does not show them, and a disk with no free space drops them.
 
 **Tests.** `skipped_records_that_a_returning_replica_did_not_know_to_be_committed_are_set_aside`, which failed before the fix.
+
+**Review.** The record was in the file in each of 240 stories. The replica was cut or replaced, or its broker had been removed. In the first 120 ms after its return it
+lost its power again, or ran out of file descriptors. A full disk was not tried.

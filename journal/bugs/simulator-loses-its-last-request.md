@@ -12,3 +12,6 @@ Fixed. A false alarm of the simulator, about once in 20,000 seeds. No broker was
 **Cost.** None.
 
 **Tests.** The seed that showed it passed with this change.
+
+**Review.** Only read. It is as strict about expiry: the same condition must hold within the same time. It would no longer notice a request that was lost without a fault,
+which the stories that change a setting do, since they ask once.

@@ -15,3 +15,6 @@ We first thought that backfill walked the ten billion offsets window by window, 
 
 **Tests.** `a_backfill_passes_over_a_skip_in_a_few_requests` allows 7 requests. Before the fix the same story made 17.
 The scenario of the check passed afterwards on a seed that had failed. But three of its waits for health still took about 30 s on a busy machine, and two stalled writes for as long. That is not explained, so this may not have been the only cause.
+
+**Review.** A backfill of 40 records took 20 requests with no skip, 21 with one, 23 with five and 25 with ten, in the simulator, with compaction or without. The waits of
+30 s were not looked into.
