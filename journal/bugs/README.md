@@ -193,6 +193,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [An uncommitted change in a controller's backup passed for a second history](uncommitted-change-in-a-backup.md)
 - [Batches were stored that stock consumers cannot read](unreadable-batches-are-stored.md)
 - [A coordinator that met a record which it could not read stopped for good](unreadable-record-stopped-a-coordinator.md)
+- [A second process that was kept waiting still made the paused broker exit](waiting-process-ends-a-paused-broker.md)
 
 ## Not fixed: beyond any cure, or only read
 

@@ -11,3 +11,6 @@ Fixed. A stall. The review's R25.
 **Cost.** A replacement with a new address and new disks, for a machine that vanished without closing its connections, waits that long unless an operator runs `hawser remove-broker`. A process with a copy of the broker's disks is still let in at once.
 
 **Tests.** `a_process_with_other_disks_takes_a_silent_brokers_id_only_after_the_grace_period`, seen to fail without it.
+
+**Review.** With real processes [the rightful broker still exited](waiting-process-ends-a-paused-broker.md) when it woke, which is fixed. The test above has no links, and
+could not see that.

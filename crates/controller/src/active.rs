@@ -232,7 +232,12 @@ impl Active {
             Admission::Challenged(latest) => {
                 out.push(Effect::tell(from, FromController::Challenge { boot, latest }));
             }
-            Admission::Postponed => {}
+            // The newcomer's link has drawn the id's address to itself, which would shut out the
+            // registered process if that is heard again.
+            Admission::Postponed => {
+                let known = image.cluster.broker(from).map(|it| it.peer.clone());
+                out.extend(known.map(|address| Effect::Locate { node: from, address }));
+            }
             Admission::Refused(reason) => {
                 out.push(Effect::tell(from, FromController::Refused { boot, reason }));
             }

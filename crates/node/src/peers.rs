@@ -82,6 +82,8 @@ impl<T: AsyncRead + AsyncWrite + Unpin + Send> Stream for T {}
 
 struct Peer {
     address: watch::Sender<Address>,
+    /// Whether only a link's own word gives this address.
+    is_address_claimed: bool,
     /// The boot nonce of the one process whose messages are delivered, once it has been admitted at
     /// this address.
     boot: Option<Nonce>,
@@ -138,7 +140,7 @@ impl Peers {
     pub fn set_controllers(&self, controllers: &[Controller]) {
         *self.controllers.lock() = controllers.iter().map(|controller| controller.id).collect();
         for controller in controllers.iter().filter(|it| !self.configured.contains(&it.id)) {
-            self.set_address(controller.id, &controller.peer);
+            self.set_address(controller.id, &controller.peer, false);
         }
     }
 
@@ -148,17 +150,18 @@ impl Peers {
 
     pub fn locate(&self, node: NodeId, address: &Address) {
         if !self.is_controller(node) {
-            self.set_address(node, address);
+            self.set_address(node, address, false);
         }
     }
 
-    fn set_address(&self, node: NodeId, address: &Address) {
+    fn set_address(&self, node: NodeId, address: &Address, is_claimed: bool) {
         let mut known = self.known.lock();
         let peer = known.entry(node).or_insert_with(|| Peer::at(address));
+        peer.is_address_claimed &= is_claimed;
         if *peer.address.borrow() != *address {
             tracing::info!(%node, %address, "a peer has a new address");
             peer.address.send_replace(address.clone());
-            peer.boot = None;
+            (peer.boot, peer.is_address_claimed) = (None, is_claimed);
         }
     }
 
@@ -216,6 +219,7 @@ impl Peer {
     fn at(address: &Address) -> Self {
         Self {
             address: watch::Sender::new(address.clone()),
+            is_address_claimed: false,
             boot: None,
             links: Map::default(),
             is_in_reach: true,

@@ -73,7 +73,7 @@ impl Sessions {
                 if is_stranger_to(known, registration)
                     && self.contacts[&id].may_be_running(now, pending.settings().repair_grace) =>
             {
-                if self.contact(id).note_rival(now, registration.boot) == now {
+                if self.contact(id).must_report_rival(registration.boot) {
                     tracing::warn!(
                         broker = %id, address = %registration.peer,
                         "a process with other disks wants the id of a broker that is only silent. \

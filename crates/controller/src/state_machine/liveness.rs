@@ -32,6 +32,8 @@ pub struct Contact {
     probation: Duration,
     /// Another process that claims the same id, and since when.
     rival: Option<(Nonce, Instant)>,
+    /// The last such process that the log has told of.
+    reported_rival: Option<Nonce>,
     /// Whether its address has refused a connection since its last heartbeat.
     has_ended: bool,
 }
@@ -50,6 +52,7 @@ impl Contact {
             fenced_at: None,
             probation: FIRST_PROBATION,
             rival: None,
+            reported_rival: None,
             has_ended: false,
         }
     }
@@ -109,14 +112,14 @@ impl Contact {
     /// Whether the registered process has gone on sending heartbeats for a whole timeout since
     /// another process, `boot`, first claimed its id.
     pub fn outlasts_rival(&mut self, now: Instant, boot: Nonce) -> bool {
-        let since = self.note_rival(now, boot);
+        let known = self.rival.filter(|&(rival, _)| rival == boot);
+        let &mut (_, since) = self.rival.insert(known.unwrap_or((boot, now)));
         self.heard_at - since > self.longest_timeout()
     }
 
-    /// Returns when the process `boot` first claimed this broker's id.
-    pub fn note_rival(&mut self, now: Instant, boot: Nonce) -> Instant {
-        let known = self.rival.filter(|&(rival, _)| rival == boot);
-        self.rival.insert(known.unwrap_or((boot, now))).1
+    /// True the first time that it is asked of the process `boot`.
+    pub fn must_report_rival(&mut self, boot: Nonce) -> bool {
+        self.reported_rival.replace(boot) != Some(boot)
     }
 
     pub fn note_end(&mut self) {

@@ -102,6 +102,32 @@ fn a_broker_that_was_killed_rejoins_from_another_address() -> Result<()> {
 }
 
 #[test]
+fn a_silent_broker_that_wakes_in_time_keeps_its_id_from_a_process_with_other_disks() -> Result<()> {
+    let (cluster, ports) = (Cluster::builder().start()?, Ports::reserve(3)?);
+    client::write(cluster.bootstrap(), "parcel-17")?;
+    let (node, home) = (cluster.node(1).clone(), tempfile::tempdir()?);
+    let others = Vec::from_iter(cluster.bootstrap().split(',').skip(1)).join(",");
+    cluster.pause(1)?;
+    wait_until("it to be missed", || client::in_sync(&others) == Some(2))?;
+
+    let mut command = Command::new(&node.command[0]);
+    command.args(&node.command[1..]).args(listening_on(&ports)).stderr(Stdio::null());
+    let mut second = command.arg(format!("--set=disks=[{:?}]", home.path())).spawn()?;
+    let is_waiting = || cluster.controllers().any(|it| it.log_text().contains("only silent"));
+    let has_one_ended = || !cluster.is_running(1) || second.try_wait().unwrap().is_some();
+    let outcome = wait_until("the second process to be told to wait", is_waiting)
+        .and_then(|()| cluster.resume(1))
+        .and_then(|()| wait_until("one of the two to exit", has_one_ended));
+    second.kill()?;
+    second.wait()?;
+
+    outcome?;
+    assert!(cluster.is_running(1), "the rightful broker has exited");
+    wait_until("three in sync", || client::in_sync(&others) == Some(3))?;
+    cluster.finish()
+}
+
+#[test]
 fn a_silent_broker_is_replaced_and_exits_if_it_wakes() -> Result<()> {
     // Its successor's disk is at another path, so the old ones are awaited for this long.
     let shape = Cluster::builder().set("controller.repair_grace", "1s");

@@ -54,8 +54,9 @@ impl Peers {
         if let Some(holder) = found.filter(|holder| holder.boot != boot) {
             // The newcomer is told to exit only if our address for the node is authoritative: from
             // the configuration for a controller, or from the active controller's own metadata. Any
-            // other address may be out of date.
-            let is_certain = self.is_controller(node) || self.is_active_controller();
+            // other address may be out of date, or be that of the second process.
+            let is_claimed = self.known.lock().get(&node).is_some_and(|it| it.is_address_claimed);
+            let is_certain = self.is_controller(node) || self.is_active_controller() && !is_claimed;
             if is_certain && self.address_of(node) == probed {
                 drop(timeout(PROBE_TIMEOUT, say_last(stream, &holder, level)).await);
             }
@@ -63,7 +64,9 @@ impl Peers {
         }
         let current = self.address_of(node);
         ensure!(current == probed || current.as_ref() == Some(address), "node {node} has moved");
-        self.locate(node, address);
+        if !self.is_controller(node) {
+            self.set_address(node, address, true);
+        }
         self.known.lock().entry(node).and_modify(|peer| peer.boot = Some(boot));
         Ok(())
     }

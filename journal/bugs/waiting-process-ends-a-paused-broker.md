@@ -1,0 +1,16 @@
+# A second process that was kept waiting still made the paused broker exit
+
+Fixed. A stall. The rest of the review's R25. Found by a reviewer of [the first fix](second-process-displaces-a-paused-broker.md), and reproduced with real processes.
+
+**How it showed.** The second process was not registered, but the rightful broker still exited when it woke. The controller also repeated its warning dozens of times.
+
+**Cause.** The second process's link had been admitted, and had drawn the id's address to itself. So the controller's probe found that process, and took the rightful one
+for the duplicate.
+
+**Fix.** A controller that puts a registration off goes back to the registered address. It tells no process to exit on the strength of an address that only a link has
+claimed. The warning is given once.
+
+**Cost.** While the registered process is silent, each further attempt of the other waits 2 s for a probe. A standby controller keeps the claimed address. If the second
+process ends just before that controller takes over, the first counts as ended, and a third is let in at once.
+
+**Tests.** `a_silent_broker_that_wakes_in_time_keeps_its_id_from_a_process_with_other_disks` failed before the fix.
