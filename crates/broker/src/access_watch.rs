@@ -8,7 +8,8 @@
 //! # Invariant
 //!
 //! Users and ACLs are relied on only if no other broker is known to have later ones, and if within
-//! [`LONGEST_SILENCE`] either the metadata was up to date or most brokers were without a controller.
+//! [`ACCESS_LEASE`] either the metadata was up to date or most brokers were without a controller.
+//! The controller counts on that, so here the time for which the process was paused counts too.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -16,13 +17,12 @@ use std::time::Duration;
 use hawser_model::metadata::{AccessVersion, Position};
 use hawser_model::{FeatureLevel, Instant, NodeId};
 use hawser_protocol::peer::Message;
+use hawser_protocol::peer::control::ACCESS_LEASE;
 
 use crate::clock::Every;
 use crate::outbox::Outbox;
 use crate::view::View;
 
-/// Several times what it takes to open links to all other brokers and hear from them.
-const LONGEST_SILENCE: Duration = Duration::from_secs(10);
 /// Longer than a failover of the controller takes, so that one of those causes no reports.
 const REPORT_AFTER: Duration = Duration::from_secs(3);
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
@@ -30,8 +30,9 @@ const REPORTS_SINCE: FeatureLevel = FeatureLevel::new(3);
 
 #[derive(Default)]
 pub struct AccessWatch {
-    /// An index that the controller has committed, and that this broker has yet to apply.
-    awaited: Option<u64>,
+    /// An index that the controller has committed, and that this broker has yet to apply. It was
+    /// the latest at some moment after the given one.
+    awaited: Option<(u64, Instant)>,
     up_to_date_at: Instant,
     /// When each other broker last reported, since this one was up to date.
     reports: BTreeMap<NodeId, Instant>,
@@ -41,12 +42,19 @@ pub struct AccessWatch {
 }
 
 impl AccessWatch {
+    pub fn up_to_date_at(up_to_date_at: Instant) -> Self {
+        Self { up_to_date_at, ..Self::default() }
+    }
+
     pub fn is_in_doubt(&self) -> bool {
         self.is_in_doubt
     }
 
-    pub fn hear_from_controller(&mut self, committed: Position) {
-        self.awaited = Some(self.awaited.map_or(committed.index, |it| it.min(committed.index)));
+    /// `asked_at` is when the heartbeat that the controller answers was sent.
+    pub fn hear_from_controller(&mut self, committed: Position, asked_at: Instant) {
+        if self.awaited.is_none_or(|(index, _)| committed.index <= index) {
+            self.awaited = Some((committed.index, asked_at));
+        }
     }
 
     pub fn take_report(
@@ -57,7 +65,7 @@ impl AccessWatch {
         theirs: AccessVersion,
     ) {
         let ours = view.cluster.access().version();
-        self.reports.insert(from, view.now());
+        self.reports.insert(from, view.clock.with_pauses());
         self.latest_reported = self.latest_reported.max(theirs);
         if theirs < ours {
             out.send(from, Message::AccessVersion(ours));
@@ -66,9 +74,10 @@ impl AccessWatch {
 
     /// Call it in every step. It takes constant time but once in each [`REPORT_INTERVAL`].
     pub fn review(&mut self, view: &View, out: &mut Outbox) {
-        let (now, cluster) = (view.now(), &view.cluster);
-        if self.awaited.is_some_and(|index| index <= cluster.position.index) {
-            *self = Self { up_to_date_at: now, ..Self::default() };
+        let (now, cluster) = (view.clock.with_pauses(), &view.cluster);
+        let applied = self.awaited.take_if(|(index, _)| *index <= cluster.position.index);
+        if let Some((_, asked_at)) = applied.filter(|&(_, at)| now - at < ACCESS_LEASE) {
+            *self = Self::up_to_date_at(asked_at.max(self.up_to_date_at));
         }
         let is_watching =
             view.config.security.authenticates && cluster.feature_level() >= REPORTS_SINCE;
@@ -79,11 +88,11 @@ impl AccessWatch {
         let (ours, mut brokers, mut alike) = (cluster.access().version(), 1, 1);
         for other in cluster.brokers().filter(|it| it.id != view.config.id) {
             out.send(other.id, Message::AccessVersion(ours));
-            let is_recent = |&at: &Instant| now - at < LONGEST_SILENCE;
+            let is_recent = |&at: &Instant| now - at < ACCESS_LEASE;
             brokers += 1;
             alike += usize::from(self.reports.get(&other.id).is_some_and(is_recent));
         }
-        let is_cut_off = silence >= LONGEST_SILENCE && alike * 2 <= brokers;
+        let is_cut_off = silence >= ACCESS_LEASE && alike * 2 <= brokers;
         let is_in_doubt = is_cut_off || self.latest_reported > ours;
         if is_in_doubt && !self.is_in_doubt {
             tracing::warn!(
@@ -141,7 +150,7 @@ mod tests {
     fn rights_hold_for_as_long_as_most_brokers_are_without_a_controller_too() {
         let mut rig = Rig::new();
         assert!(!rig.doubts_within(SECOND * 600, Some(AccessVersion::default())));
-        assert!(rig.doubts_within(LONGEST_SILENCE + SECOND * 2, None));
+        assert!(rig.doubts_within(ACCESS_LEASE + SECOND * 2, None));
     }
 
     #[test]
@@ -150,9 +159,24 @@ mod tests {
         assert!(rig.doubts_within(REPORT_AFTER + SECOND, Some(AccessVersion::default().next())));
 
         let committed = Position { term: 1, index: 2 };
-        rig.1.hear_from_controller(committed);
+        rig.1.hear_from_controller(committed, rig.0.view.now());
         assert!(rig.doubts_within(SECOND, None));
         rig.0.view.cluster.reach(committed);
         assert!(!rig.doubts_within(SECOND, None));
+    }
+
+    #[test]
+    fn a_broker_that_was_paused_is_in_doubt_although_it_finds_an_old_answer_waiting() {
+        let Rig(Shared { mut view, mut out, .. }, mut watch) = Rig::new();
+        let asked_at = view.clock.with_pauses();
+        view.clock.advance(Now { instant: asked_at + ACCESS_LEASE, wall: Timestamp::new(0) });
+
+        watch.hear_from_controller(view.cluster.position, asked_at);
+        watch.review(&view, &mut out);
+        assert!(watch.is_in_doubt());
+
+        watch.hear_from_controller(view.cluster.position, view.clock.with_pauses());
+        watch.review(&view, &mut out);
+        assert!(!watch.is_in_doubt());
     }
 }

@@ -47,7 +47,7 @@ impl Broker {
             replicas: ReplicaManager::default(),
             coordinators: Coordinators::new(config.producer_id_key),
             requests: Requests::new(config.boot),
-            access_watch: AccessWatch::default(),
+            access_watch: AccessWatch::up_to_date_at(now.instant),
             links: Links::default(),
             shared: Shared::new(config, now),
         }
@@ -62,6 +62,7 @@ impl Broker {
         out: &mut Vec<Effect>,
     ) -> Instant {
         self.shared.view.clock.advance(now);
+        self.review_rights();
         for event in events {
             self.handle(event);
             self.resume_waiters();
@@ -73,8 +74,7 @@ impl Broker {
         if self.shared.view.clock.take_tick() {
             self.tick();
         }
-        self.access_watch.review(&self.shared.view, &mut self.shared.out);
-        self.requests.doubt_rights(self.access_watch.is_in_doubt());
+        self.review_rights();
         self.settle();
         self.advance_phase();
         self.settle();
@@ -82,6 +82,11 @@ impl Broker {
         self.report_to_controller();
         self.shared.out.flush(out);
         self.shared.view.clock.next_wake(self.shared.out.next_timer())
+    }
+
+    fn review_rights(&mut self) {
+        self.access_watch.review(&self.shared.view, &mut self.shared.out);
+        self.requests.doubt_rights(self.access_watch.is_in_doubt());
     }
 
     fn handle(&mut self, event: Event) {
@@ -265,10 +270,12 @@ impl Broker {
         let is_of_lower_term = |it: Position| it.term < view.cluster.position.term;
         match message {
             FromController::Alive { committed, time, .. } if committed >= view.cluster.position => {
+                let mut asked_at = view.clock.with_pauses();
                 if let Some(time) = time.filter(|it| it.asked.boot == own_boot) {
+                    asked_at = time.asked.taken_at;
                     view.clock.hear(time);
                 }
-                self.access_watch.hear_from_controller(committed);
+                self.access_watch.hear_from_controller(committed, asked_at);
                 if controller.hear_from_active(view, out, from) {
                     self.replicas.report_everything();
                 }

@@ -42,6 +42,11 @@ impl Clock {
         self.steady
     }
 
+    /// The time on the I/O layer's clock, for what others count on to end in time.
+    pub fn with_pauses(&self) -> Instant {
+        self.outside.instant
+    }
+
     pub fn cluster_now(&self) -> ClusterNow {
         self.cluster_time.now(self.outside, self.steady)
     }

@@ -1,43 +1,82 @@
-//! Holds back the answer to a change of users or ACLs until enough brokers have the change.
+//! Holds back the answer to a change of users or ACLs until no broker goes by the old ones.
 //!
-//! Brokers that hear no controller go on by their old users and ACLs if they are a majority, since
-//! the controllers may all be down.
+//! A broker that hears no controller goes on by its old users and ACLs for [`ACCESS_LEASE`]. It goes
+//! on for longer if most brokers tell it that they hear none either, since the controllers may all be
+//! down.
 //!
 //! # Invariant
 //!
-//! Such a change is acknowledged only once every majority of the brokers includes one that has it,
-//! or whose process has ended. A broker cannot start again without a controller.
+//! Such a change is acknowledged only once every broker has it, has ended, or has run out of its
+//! lease. A broker cannot start again without a controller.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hawser_model::metadata::Cluster;
 use hawser_model::{Instant, NodeId};
-use hawser_protocol::peer::control::AskId;
+use hawser_protocol::peer::control::{ACCESS_LEASE, AskId, FromBroker};
 
 use crate::Effect;
 
+/// A broker looks at its lease once a second. The rest is for a deposed controller's last answers.
+const LAPSES_AFTER: Duration = ACCESS_LEASE.saturating_add(Duration::from_secs(2));
+/// A broker that has been out of touch for less than this has not told the others so.
+const NOTICED_GAP: Duration = Duration::from_secs(2);
 /// A broker that still waits by then has repeated its request.
-const KEPT_FOR: Duration = Duration::from_secs(5);
+const KEPT_FOR: Duration = Duration::from_secs(30);
 
-#[derive(Default)]
 pub struct AccessAnswers {
-    /// Each with the index that the brokers must have applied, and since when it has waited.
-    waiting: BTreeMap<AskId, (u64, Instant, Effect)>,
-    ended: BTreeSet<NodeId>,
+    waiting: BTreeMap<AskId, Waiting>,
+    contacts: BTreeMap<NodeId, Contact>,
+    /// Stands for each broker that this controller has not heard since it took over.
+    unheard: Contact,
+}
+
+struct Waiting {
+    /// What the brokers must have applied.
+    index: u64,
+    since: Instant,
+    /// From then on, no majority of the brokers was without the change.
+    widespread_at: Option<Instant>,
+    answer: Effect,
+}
+
+#[derive(Clone, Copy)]
+struct Contact {
+    heard_at: Instant,
+    /// Until then it may have told other brokers that it hears no controller.
+    steady_since: Instant,
+    has_ended: bool,
 }
 
 impl AccessAnswers {
+    pub fn new(now: Instant) -> Self {
+        let unheard = Contact { heard_at: now, steady_since: now, has_ended: false };
+        Self { waiting: BTreeMap::new(), contacts: BTreeMap::new(), unheard }
+    }
+
     pub fn hold(&mut self, now: Instant, id: AskId, index: u64, answer: Effect) {
-        self.waiting.entry(id).or_insert((index, now, answer));
+        let waiting = Waiting { index, since: now, widespread_at: None, answer };
+        self.waiting.entry(id).or_insert(waiting);
     }
 
-    pub fn hear_from(&mut self, broker: NodeId) {
-        self.ended.remove(&broker);
+    pub fn hear_from(&mut self, now: Instant, broker: NodeId, message: &FromBroker) {
+        let is_deaf =
+            matches!(message, FromBroker::Heartbeat(it) if it.unanswered_for >= NOTICED_GAP);
+        self.note(now, broker, is_deaf).has_ended = false;
     }
 
-    pub fn peer_down(&mut self, broker: NodeId) {
-        self.ended.insert(broker);
+    pub fn peer_down(&mut self, now: Instant, broker: NodeId) {
+        self.note(now, broker, false).has_ended = true;
+    }
+
+    fn note(&mut self, now: Instant, broker: NodeId, is_deaf: bool) -> &mut Contact {
+        let contact = self.contacts.entry(broker).or_insert(self.unheard);
+        if is_deaf || now - contact.heard_at >= NOTICED_GAP {
+            contact.steady_since = now;
+        }
+        contact.heard_at = now;
+        contact
     }
 
     pub fn release(
@@ -47,12 +86,24 @@ impl AccessAnswers {
         has_applied: impl Fn(NodeId, u64) -> bool,
         out: &mut Vec<Effect>,
     ) {
-        let is_known = |index| {
-            let running = cluster.brokers().filter(|it| !self.ended.contains(&it.id));
-            2 * running.filter(|it| !has_applied(it.id, index)).count() <= cluster.brokers().len()
+        let has_lapsed = |at: Instant| now - at >= LAPSES_AFTER;
+        let is_majority = |count: usize| 2 * count > cluster.brokers().len();
+        let is_due = |_: &AskId, waiting: &mut Waiting| {
+            let (mut lacking, mut leased, mut unsteady) = (0, 0, 0);
+            for broker in cluster.brokers() {
+                let contact = self.contacts.get(&broker.id).unwrap_or(&self.unheard);
+                let lacks_it = !contact.has_ended && !has_applied(broker.id, waiting.index);
+                lacking += usize::from(lacks_it);
+                leased += usize::from(lacks_it && !has_lapsed(contact.heard_at));
+                unsteady += usize::from(lacks_it || !has_lapsed(contact.steady_since));
+            }
+            if is_majority(lacking) {
+                return false;
+            }
+            let widespread_at = *waiting.widespread_at.get_or_insert(now);
+            lacking == 0 || has_lapsed(widespread_at) || leased == 0 && !is_majority(unsteady)
         };
-        let due = self.waiting.extract_if(.., |_, (index, ..)| is_known(*index));
-        out.extend(due.map(|(_, (.., answer))| answer));
-        self.waiting.retain(|_, (_, since, _)| now - *since < KEPT_FOR);
+        out.extend(self.waiting.extract_if(.., is_due).map(|(_, waiting)| waiting.answer));
+        self.waiting.retain(|_, waiting| now - waiting.since < KEPT_FOR);
     }
 }

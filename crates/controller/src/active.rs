@@ -93,7 +93,7 @@ impl Active {
             uncommitted_registrations: BTreeMap::new(),
             decided: Vec::new(),
             held: VecDeque::new(),
-            access_answers: AccessAnswers::default(),
+            access_answers: AccessAnswers::new(since),
             first_disks: FirstDisks::new(since, image.has_skipped_terms()),
         }
     }
@@ -123,7 +123,7 @@ impl Active {
         quorum: &Quorum,
         out: &mut Vec<Effect>,
     ) {
-        self.access_answers.hear_from(from);
+        self.access_answers.hear_from(now, from, &message);
         match message {
             // A new cluster serves no client until it can spare a controller.
             FromBroker::Register(_)
@@ -262,7 +262,7 @@ impl Active {
 
     pub fn peer_down(&mut self, now: Instant, node: NodeId) {
         self.publisher.forget(node);
-        self.access_answers.peer_down(node);
+        self.access_answers.peer_down(now, node);
         self.state_machine.peer_down(now, node);
     }
 

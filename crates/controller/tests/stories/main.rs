@@ -1,5 +1,6 @@
 //! Real controllers and their stores, among stand-in brokers, on a seeded network.
 
+mod access;
 mod chaos;
 mod event_log;
 mod failover;

@@ -1,11 +1,10 @@
 //! Controllers die, are cut off, and return with disks that are empty, old or rotted.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::num::NonZeroU32;
 
 use hawser_controller::{Event, Settings};
 use hawser_model::NodeId;
-use hawser_model::metadata::{AccessChange, BrokerState, Credential, ScramHash, Witness};
+use hawser_model::metadata::{BrokerState, Witness};
 use hawser_protocol::peer::Message;
 use hawser_protocol::peer::admin::{Layout, Reply, Request};
 use hawser_protocol::peer::control::{AskId, FromBroker};
@@ -28,7 +27,7 @@ pub fn has_topic(world: &World, controller: NodeId, name: &str) -> bool {
     process.controller.cluster().topic_named(name).is_some()
 }
 
-fn cut_apart(world: &mut World, one: NodeId, other: NodeId) {
+pub fn cut_apart(world: &mut World, one: NodeId, other: NodeId) {
     world.cuts.extend([(one, other), (other, one)]);
 }
 
@@ -565,23 +564,4 @@ fn emptied_controllers_found_no_cluster_with_an_emptied_broker_that_starts_a_lit
 
     let now = world.cluster().metadata_log_id();
     assert!(now.is_none() || now == ours, "a second cluster was founded");
-}
-
-#[test]
-fn a_password_is_not_said_to_be_changed_while_most_brokers_are_cut_off_and_take_the_old_one() {
-    let (salt, stored_key, server_key) = (vec![1], vec![1; 32], vec![1; 32]);
-    let credential = Some(Credential { salt, iterations: NonZeroU32::MIN, stored_key, server_key });
-    let (user, hash) = ("ann".into(), ScramHash::Sha256);
-    let change =
-        Request::ChangeAccess(vec![vec![AccessChange::Credential { user, hash, credential }]]);
-    for (cut_off, is_answered) in [(&[A][..], true), (&[A, B], false)] {
-        let mut world = World::with_brokers(3);
-        let controller = world.active().unwrap();
-        cut_off.iter().for_each(|&broker| cut_apart(&mut world, controller, broker));
-
-        assert_eq!(world.try_ask(change.clone(), seconds(5)).is_some(), is_answered);
-
-        world.cuts.clear();
-        assert!(world.try_ask(change.clone(), seconds(5)).is_some());
-    }
 }

@@ -111,6 +111,10 @@ pub struct Registration {
     pub disks: Vec<DiskId>,
 }
 
+/// How long a broker that hears no controller relies on its users and ACLs, unless most brokers hear
+/// none either. It is several times what it takes to open links to them all and hear from them.
+pub const ACCESS_LEASE: Duration = Duration::from_secs(10);
+
 /// A reading of a broker's clocks, which asks the controller for the time.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct ClockReading {

@@ -107,6 +107,23 @@ fn a_broker_that_hears_no_other_node_stops_serving_users_who_may_have_been_shut_
 }
 
 #[test]
+fn a_paused_broker_serves_nobody_who_was_shut_out_meanwhile() -> Result<()> {
+    let locked = Locked::with_truck(Cluster::builder().controllers(1))?;
+    let list = with!(MetadataRequest { topics: None });
+    let mut truck = locked.log_in_at(3, "truck")?;
+    truck.call(&list, 12)?;
+
+    locked.cluster.pause(3)?;
+    locked.log_in_at(1, "admin")?.delete_user("truck")?;
+    locked.cluster.pause(1001)?;
+    locked.cluster.resume(3)?;
+
+    assert!(truck.call(&list, 12).is_err());
+    locked.cluster.resume(1001)?;
+    locked.finish()
+}
+
+#[test]
 fn a_broker_that_was_away_and_a_cluster_that_was_killed_let_in_nobody_who_was_shut_out()
 -> Result<()> {
     let mut locked =

@@ -1,0 +1,86 @@
+//! A change of users or ACLs is acknowledged once no broker goes by the old ones.
+
+use std::num::NonZeroU32;
+
+use hawser_model::metadata::{AccessChange, Credential, ScramHash};
+use hawser_protocol::peer::admin::Request;
+use hawser_protocol::peer::control::ACCESS_LEASE;
+
+use crate::quorum::cut_apart;
+use crate::world::*;
+
+fn changes_password(world: &mut World, within_s: u64) -> bool {
+    let (salt, stored_key, server_key) = (vec![1], vec![1; 32], vec![1; 32]);
+    let salt = [salt, format!("{:?}", world.now).into()].concat();
+    let credential = Some(Credential { salt, iterations: NonZeroU32::MIN, stored_key, server_key });
+    let (user, hash) = ("ann".into(), ScramHash::Sha256);
+    let change = AccessChange::Credential { user, hash, credential };
+    world.try_ask(Request::ChangeAccess(vec![vec![change]]), seconds(within_s)).is_some()
+}
+
+#[test]
+fn a_password_is_not_said_to_be_changed_while_most_brokers_are_cut_off_and_take_the_old_one() {
+    let mut world = World::with_brokers(3);
+    let controller = world.active().unwrap();
+    [A, B].into_iter().for_each(|broker| cut_apart(&mut world, controller, broker));
+    assert!(!changes_password(&mut world, 60));
+
+    world.cuts.clear();
+    assert!(changes_password(&mut world, 5));
+}
+
+#[test]
+fn nor_while_one_broker_that_is_cut_off_still_takes_it() {
+    for is_heard in [false, true] {
+        let mut world = World::with_brokers(3);
+        world.run_for(seconds(20));
+        let (controller, cut_at) = (world.active().unwrap(), world.now);
+        world.cuts.insert((controller, A));
+        world.cuts.extend((!is_heard).then_some((A, controller)));
+
+        assert!(changes_password(&mut world, 13));
+
+        assert!(world.now - cut_at > ACCESS_LEASE + seconds(1));
+    }
+}
+
+#[test]
+fn nor_just_after_the_other_brokers_have_told_that_one_that_the_controllers_are_down() {
+    let mut world = World::with_brokers(3);
+    let controller = world.active().unwrap();
+    [A, B].into_iter().for_each(|broker| cut_apart(&mut world, controller, broker));
+    world.run_for(seconds(20));
+    world.cuts.retain(|&(from, to)| from == A || to == A);
+    let mended_at = world.now;
+
+    assert!(changes_password(&mut world, 15));
+
+    assert!(world.now - mended_at > ACCESS_LEASE + seconds(1));
+}
+
+#[test]
+fn a_broker_that_has_ended_or_has_long_been_silent_holds_up_no_change_of_a_password() {
+    let mut world = World::with_brokers(5);
+    world.unplug(A);
+    world.run_for(seconds(15));
+    world.kill(B);
+
+    assert!(changes_password(&mut world, 1));
+}
+
+// A known bug: journal/bugs/ended-brokers-hold-up-access-changes.md
+#[test]
+#[should_panic(expected = "the change timed out")]
+fn a_restarted_controller_knows_that_most_brokers_have_ended() {
+    let mut world = World::with_brokers(3);
+    [A, B].into_iter().for_each(|broker| world.kill(broker));
+    assert!(changes_password(&mut world, 1));
+    world.run_for(seconds(10));
+    let controller = world.active().unwrap();
+    world.kill(controller);
+    world.start(controller);
+    world.run_for(seconds(600));
+    assert!(world.try_ask(Request::Barrier, seconds(1)).is_some());
+
+    assert!(changes_password(&mut world, 15), "the change timed out");
+}

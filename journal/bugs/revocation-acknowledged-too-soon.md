@@ -1,0 +1,19 @@
+# A revocation was acknowledged while a broker that was cut off or paused still served the user
+
+Fixed. Security. What the fixes for [one cut-off broker](cut-off-broker-serves-a-revoked-user.md) and for [most of them](most-brokers-miss-a-revocation.md) had left.
+
+**How it showed.** In a story, a password's change was acknowledged at once, although one broker had just been cut off and would take the old one for 10 s. A broker that was paused did not count the pause toward those 10 s.
+
+**Cause.** The 10 s are a lease, but the controller did not wait for its end, and the broker counted it from when it read an answer, on a clock that stands still in a pause.
+
+**Fix.** The controller answers once every broker has the change, has ended, or has been silent for 12 s. If most brokers were recently out of touch, they may have renewed that one's lease, so it waits 12 s from then.
+A broker counts its lease from when it sent the heartbeat, with its pauses, and looks at it before it serves a step's requests.
+
+A monotonic clock that stands still, as in a suspended machine, still lengthens the lease. No broker can notice that before it hears a controller. At feature level 2 there is no lease.
+
+**Cost.** For 12 s after a broker has gone silent, or after a change of controller while one is, the answer to a change of users or ACLs waits. The change takes effect at once on the other brokers.
+Such a request times out after 15 s, where it took 5 s. With logins, a broker that was paused for 10 s closes the connections whose requests it reads before a controller has answered it.
+
+**Tests.** `nor_while_one_broker_that_is_cut_off_still_takes_it`, `nor_just_after_the_other_brokers_have_told_that_one_that_the_controllers_are_down` and
+`a_broker_that_was_paused_is_in_doubt_although_it_finds_an_old_answer_waiting` fail without the fix. `a_broker_that_has_ended_or_has_long_been_silent_holds_up_no_change_of_a_password` bounds the cost.
+On real processes, `a_paused_broker_serves_nobody_who_was_shut_out_meanwhile`.
