@@ -18,8 +18,7 @@ or after 2 s, so that a coordinator which loses it cannot take the next transact
 We first aborted a v1 transaction that added a partition after its coordinator's skip. The simulator showed that this fenced producers although nothing had been lost.
 
 What was lost stays lost. A transaction counts as aborted where a later abort was lost with its marker, or where its coordinator has forgotten it, though it may have committed elsewhere.
-So can one whose partition its id had not used among the last 32, if that id has aborted in a partition that is no longer remembered.
-A lost marker is not made good once its id has used more than 32 other partitions before its next transaction there.
+Partitions beyond those 32 had [a fix of their own](lost-marker-of-a-forgotten-partition.md).
 
 **Tests.** `the_next_transaction_does_not_decide_one_whose_marker_was_skipped` and `the_next_transaction_does_not_decide_one_whose_coordinator_skipped_its_record` failed before the fix, and now also check each outcome.
 The other stories in `skipped_transactions.rs` came with the fix. `a_skip_that_lost_no_marker_ends_no_transaction` is their control.

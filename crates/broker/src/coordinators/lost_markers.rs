@@ -59,6 +59,9 @@ pub fn need(view: &View, replicas: &Replicas, earlier: &EarlierMarker) -> Option
     }
     // With nothing open, no write or marker is let in before the archive has been read.
     let Ok(known) = known else { return is_open.then_some(Need::ArchiveRead) };
+    if !is_open {
+        return Some(Need::Marker(marker));
+    }
     // Several markers may be lost, and the first of those would have ended what is open.
     let was_aborted = last_abort.follows(known.unwrap_or_default());
     let outcome = if was_aborted { Outcome::Abort } else { Outcome::Commit };

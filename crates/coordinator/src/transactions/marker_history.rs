@@ -15,7 +15,8 @@ use hawser_protocol::peer::transaction::{EarlierMarker, Marker};
 
 pub const SINCE: FeatureLevel = FeatureLevel::new(3);
 
-/// How many partitions are remembered besides those of the latest transaction.
+/// How many partitions are remembered besides those of the latest transaction. As many more are if
+/// they have had an abort, since to forget one casts doubt on all that are forgotten.
 const MOST_EARLIER_PARTITIONS: usize = 32;
 
 /// More transactions than one id can end in the few seconds that a disk can lose unnoticed.
@@ -31,6 +32,8 @@ pub struct MarkerHistory {
     pub may_lack_transactions: bool,
     /// Aborts those, once the next transaction has begun.
     sweep: Option<Marker>,
+    /// The latest marker in any partition that is no longer remembered.
+    latest_forgotten: Option<Marker>,
 }
 
 hawser_format::schema! {
@@ -39,6 +42,7 @@ hawser_format::schema! {
         1 forgotten_abort: TransactionSerial,
         2 may_lack_transactions: bool,
         3 sweep: Option<Marker>,
+        4 latest_forgotten: Option<Marker>,
     }
 }
 
@@ -75,8 +79,18 @@ impl MarkerHistory {
         let earlier = self.last.iter().filter(|(_, (marker, _))| marker.serial != latest);
         let mut earlier = Vec::from_iter(earlier.map(|(&id, (marker, _))| (age(marker), id)));
         earlier.sort_unstable();
+        let mut spared = 0;
         for (_, partition) in earlier.into_iter().skip(MOST_EARLIER_PARTITIONS) {
-            let (_, last_abort) = self.last.remove(&partition).expect("it was just listed");
+            if spared < MOST_EARLIER_PARTITIONS
+                && self.last[&partition].1.follows(self.forgotten_abort)
+            {
+                spared += 1;
+                continue;
+            }
+            let (marker, last_abort) = self.last.remove(&partition).expect("it was just listed");
+            if self.latest_forgotten.is_none_or(|it| marker.serial.is_after(it.serial)) {
+                self.latest_forgotten = Some(marker);
+            }
             if last_abort.follows(self.forgotten_abort) {
                 self.forgotten_abort = last_abort;
             }
@@ -93,7 +107,7 @@ impl MarkerHistory {
         partitions: impl IntoIterator<Item = &'a PartitionId>,
     ) -> Vec<EarlierMarker> {
         let in_one = |&partition: &PartitionId| {
-            let last = self.last_in(partition);
+            let last = self.last_in(partition).or_else(|| self.stand_in(partition));
             let sweep = (self.sweep).map(|marker| EarlierMarker {
                 partition,
                 marker,
@@ -106,6 +120,16 @@ impl MarkerHistory {
             }
         };
         partitions.into_iter().flat_map(in_one).flatten().collect()
+    }
+
+    /// Takes the place of a last marker that may have been forgotten. Unless it ends something, it is
+    /// a commit, since an abort makes a producer repeat its next write. It never precedes the sweep,
+    /// or it could commit a transaction whose record was lost.
+    fn stand_in(&self, partition: PartitionId) -> Option<EarlierMarker> {
+        let follows_sweep = |it: &Marker| self.sweep.is_none_or(|by| it.serial.is_after(by.serial));
+        let marker =
+            Marker { outcome: Outcome::Commit, ..self.latest_forgotten.filter(follows_sweep)? };
+        Some(EarlierMarker { partition, marker, last_abort: self.forgotten_abort })
     }
 
     fn last_in(&self, partition: PartitionId) -> Option<EarlierMarker> {

@@ -289,3 +289,58 @@ fn a_transaction_whose_abort_the_coordinator_skipped_is_not_resumed_by_the_next(
 
     assert_eq!(outcomes(&mut sim, &truck), [Some(Abort)]);
 }
+
+/// A partition loses a marker. Its producer uses more other partitions than the coordinator remembers,
+/// aborts in so many of those, and then commits in the first. Returns the outcomes there.
+fn after_many_partitions(protocol: Protocol, lost: Outcome, aborts: usize) -> Vec<Option<Outcome>> {
+    let (mut sim, mut truck) = truck_on(SPARED, HARMED);
+    truck.protocol = protocol;
+    let (scans, partitions) = (truck.scans, [(); 70].map(|()| sim.create_partition(SPARED)));
+    begin_with(&mut sim, &mut truck, "first");
+    lose_tail(&mut sim, scans, |sim| truck.end(sim, lost).unwrap());
+    let sequence = truck.sequence;
+    for (number, other) in partitions.into_iter().enumerate() {
+        (truck.scans, truck.sequence) = (other, Default::default());
+        transact(
+            &mut sim,
+            &mut truck,
+            &format!("in {other}"),
+            if number < aborts { Abort } else { Commit },
+        );
+    }
+
+    (truck.scans, truck.sequence) = (scans, sequence);
+    transact(&mut sim, &mut truck, "next", Commit);
+    outcomes(&mut sim, &truck)
+}
+
+#[test]
+fn a_skipped_marker_keeps_its_outcome_though_its_producer_has_used_many_partitions_since() {
+    for protocol in [Protocol::V1, Protocol::V2] {
+        for (lost, aborts) in [(Abort, 0), (Abort, 70), (Commit, 0), (Commit, 20)] {
+            assert_eq!(after_many_partitions(protocol, lost, aborts), [lost, Commit].map(Some));
+        }
+    }
+}
+
+// A known bug: journal/bugs/forgotten-commit-counts-as-aborted.md
+#[test]
+#[should_panic(expected = "the committed record is hidden")]
+fn so_does_a_skipped_commit_though_its_producer_has_aborted_in_all_those() {
+    let outcomes = after_many_partitions(Protocol::V1, Commit, 70);
+    assert_eq!(outcomes, [Some(Commit); 2], "the committed record is hidden");
+}
+
+#[test]
+fn a_producer_that_uses_many_partitions_need_not_repeat_its_writes() {
+    let (mut sim, mut truck) = truck_on(SPARED, HARMED);
+    for other in [(); 70].map(|()| sim.create_partition(SPARED)) {
+        (truck.scans, truck.sequence) = (other, Default::default());
+        truck.begin(&mut sim);
+
+        truck.write(&mut sim, &format!("in {other}")).unwrap();
+
+        truck.end(&mut sim, Abort).unwrap();
+        sim.run_for(millis(100));
+    }
+}
