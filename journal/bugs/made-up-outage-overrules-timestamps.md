@@ -14,4 +14,4 @@ So the alert and the documents say to confirm only an outage of the length that 
 
 **Tests.** `an_outage_that_only_wrong_clocks_made_up_deletes_no_record_that_is_young_by_its_timestamp` fails without the fix.
 
-**Review.** Read only. One doubt was not reproduced: a segment whose stamp lay in the future is aged from an earlier time. If only that time is before the outage, the outage still counts toward the hour.
+**Review.** Read only. It missed [segments whose stamp lay in the future](outage-overrules-a-future-stamps-dates.md).

@@ -186,7 +186,7 @@ impl Ages {
         let (age, stamp) = (age.saturating_add(Duration::from_millis(1)), segment.last_appended_at);
         let by_append = self.until(age, stamp, segment);
         // An outage was measured by the wall clocks, so it cannot overrule the records' dates.
-        let outage = self.now.adjustments.outage;
+        let (outage, stamp) = (self.now.adjustments.outage, self.date(stamp, segment));
         let added = if stamp < outage.stamps_before { outage.length } else { Duration::ZERO };
         let lead = MOST_TIMESTAMP_LEAD.saturating_add(added);
         let at_most = self.until(age.saturating_add(lead), stamp, segment);

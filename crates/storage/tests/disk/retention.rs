@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use hawser_model::{Compaction, Offset, Retention, Timestamp};
+use hawser_model::{Compaction, Interruption, Offset, Retention, Timestamp};
 use hawser_protocol::peer::backfill::Chunk;
 use hawser_storage::{
     Change, Command, CompactionOrder, Completion, Options, Priority, ReadError, ReadId, SavedState,
@@ -359,4 +359,16 @@ fn a_burst_of_small_batches_does_not_get_a_file_for_each_however_small_the_topic
         rig.checkpoint();
         assert_eq!(rig.files(".segment").len() as u64, files + 3);
     }
+}
+
+#[test]
+fn an_outage_does_not_overrule_the_dates_in_a_segment_whose_stamp_lay_in_the_future() {
+    let mut rig = retaining(Retention { age: Some(60 * SECOND), ..FOR_EVER });
+    append_at(&mut rig, 0, 0, TEN_DAYS_MS);
+    rig.pass(5 * SECOND);
+
+    rig.adjustments.outage = Interruption { stamps_before: rig.now.wall, length: 7200 * SECOND };
+
+    assert_eq!(expired_within(&mut rig, 50 * SECOND), None);
+    assert_eq!(expired_within(&mut rig, 10 * SECOND), Some(1));
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use hawser_format::FeatureLevel;
 use hawser_model::metadata::{Position, Witness};
-use hawser_model::{ClusterNow, DiskId, Now};
+use hawser_model::{AgeAdjustments, ClusterNow, DiskId, Now};
 use hawser_model::{
     LeaderEpoch, MetadataLogId, NodeId, Offset, PartitionId, ReplicaId, Timestamp, TopicId,
 };
@@ -71,6 +71,7 @@ pub struct Rig {
     pub faulty: FaultyFileSystem,
     pub options: Options,
     pub now: Now,
+    pub adjustments: AgeAdjustments,
     pub heard: Vec<Completion>,
     disk: Option<Disk>,
     ticket: Ticket,
@@ -96,8 +97,8 @@ impl Rig {
     pub fn at_level(level: FeatureLevel, options: Options) -> Self {
         let memory = MemoryFileSystem::new();
         let faulty = FaultyFileSystem::new(Arc::new(memory.clone()));
-        let (now, heard, disk, ticket) = Default::default();
-        let mut rig = Self { memory, faulty, options, now, heard, disk, ticket };
+        let (now, adjustments, heard, disk, ticket) = Default::default();
+        let mut rig = Self { memory, faulty, options, now, adjustments, heard, disk, ticket };
         rig.restart();
         rig.submit(Command::SetLevel(level));
         rig.write(Change::Create { replica_id: REPLICA, partition: partition(REPLICA) });
@@ -151,7 +152,8 @@ impl Rig {
     }
 
     pub fn work(&mut self, work_queue: WorkQueue) -> bool {
-        self.submit(Command::SetTime(ClusterNow::exactly(self.now.instant, self.now.wall)));
+        let now = ClusterNow::exactly(self.now.instant, self.now.wall);
+        self.submit(Command::SetTime(ClusterNow { adjustments: self.adjustments, ..now }));
         self.disk.as_ref().unwrap().work(work_queue, self.now, &mut self.heard)
     }
 
