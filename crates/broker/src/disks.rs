@@ -135,8 +135,10 @@ impl Disks {
 
     /// The worst backlog and group commit time among the disks.
     pub fn backlog_report(&self, now: Instant) -> BacklogReport {
-        let slowest = self.all().filter_map(|disk| disk.group_commit_time(now)).max();
-        BacklogReport { group_commit_time: slowest.unwrap_or_default() }
+        let times = self.all().filter_map(|disk| disk.commit_and_step_time(now));
+        let slowest = |[a, b]: [Duration; 2], [c, d]: [Duration; 2]| [a.max(c), b.max(d)];
+        let [group_commit_time, step_time] = times.fold(Default::default(), slowest);
+        BacklogReport { group_commit_time, step_time: Some(step_time) }
     }
 
     pub fn add_to_heartbeat(&mut self, view: &View, heartbeat: &mut Heartbeat) {

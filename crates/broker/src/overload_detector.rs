@@ -1,6 +1,7 @@
 //! The one rule for telling slow from dead: **a disk or a follower has failed once it is the stall
 //! timeout behind with its work, on a clock that runs slow while other brokers' disks are slow too.**
-//! This module keeps that clock.
+//! This module keeps that clock, once for followers and once for disks. A follower is seen to make
+//! only whole group commits, but a disk each step of one, so a disk needs less of an excuse.
 //!
 //! # Invariant
 //!
@@ -18,8 +19,9 @@ use hawser_protocol::peer::pull::BacklogReport;
 
 use crate::clock::Every;
 
-/// The timeout is always at least as long as this many of its peers' group commits.
-const GROUP_COMMITS_PER_TIMEOUT: f64 = 6.0;
+/// The timeout is always at least as long as this many of its peers' group commits, or for a disk,
+/// of the steps in those.
+const WORK_PER_TIMEOUT: f64 = 6.0;
 /// Overload comes in waves, so the peers' slowness decays with this half-life instead of at once.
 const HALF_LIFE: Duration = Duration::from_secs(3);
 
@@ -33,42 +35,58 @@ const REPORT_VALID_FOR: Duration = Duration::from_millis(300);
 pub struct OverloadDetector {
     time: Instant,
     advanced_at: Instant,
-    /// The factor by which the clock runs slow.
-    slowness: f64,
-    /// For each peer with a backlog: how long its group commits take, and when it reported that.
-    commit_times: BTreeMap<NodeId, (Duration, Instant)>,
+    for_followers: Slowness,
+    for_disks: Slowness,
+    /// For each peer with a backlog: its last report, and when that came.
+    reports: BTreeMap<NodeId, (BacklogReport, Instant)>,
     reporting: Every,
 }
 
+/// The factor by which a clock runs slow.
+#[derive(Default)]
+struct Slowness(f64);
+
+impl Slowness {
+    /// How much of `elapsed` counts, given how long each peer takes over a piece of work.
+    fn count(
+        &mut self,
+        mut times: Vec<Duration>,
+        timeout: Duration,
+        elapsed: Duration,
+    ) -> Duration {
+        times.sort_unstable_by_key(|&time| Reverse(time));
+        // One slow peer may be an independent failure. If at least two are slow, and a third of all
+        // the peers, they share a cause.
+        let shared = times.get((times.len() / 3).max(1)).or(times.last());
+        let slowness = shared.map_or(0.0, |it| it.div_duration_f64(timeout) * WORK_PER_TIMEOUT);
+        let remembered = self.0 * 0.5f64.powf(elapsed.div_duration_f64(HALF_LIFE));
+        self.0 = slowness.max(remembered).max(1.0);
+        elapsed.div_f64(self.0)
+    }
+}
+
 impl OverloadDetector {
-    /// The time on the clock.
+    /// The time on the followers' clock.
     pub fn time(&self) -> Instant {
         self.time
     }
 
-    /// Advances the clock, and returns by how much.
+    /// Advances the clocks, and returns by how much the disks' clock has.
     pub fn advance(
         &mut self,
         peers: impl FnOnce() -> BTreeSet<NodeId>,
         timeout: Duration,
         now: Instant,
     ) -> Duration {
-        let peers = if self.commit_times.is_empty() { BTreeSet::new() } else { peers() };
-        self.commit_times.retain(|_, (_, at)| now - *at < REPORT_VALID_FOR);
-        let commit_time_of = |peer| self.commit_times.get(peer).map_or(Duration::ZERO, |it| it.0);
-        let mut commit_times: Vec<_> = peers.iter().map(commit_time_of).collect();
-        commit_times.sort_unstable_by_key(|&commit_time| Reverse(commit_time));
-        // One slow peer may be an independent failure. If at least two are slow, and a third of all
-        // the peers, they share a cause.
-        let shared = commit_times.get((commit_times.len() / 3).max(1)).or(commit_times.last());
-        let slowness =
-            shared.map_or(0.0, |it| it.div_duration_f64(timeout) * GROUP_COMMITS_PER_TIMEOUT);
+        let peers = if self.reports.is_empty() { BTreeSet::new() } else { peers() };
+        self.reports.retain(|_, (_, at)| now - *at < REPORT_VALID_FOR);
+        let (commit_times, step_times) = (peers.iter())
+            .map(|peer| self.reports.get(peer).map(|it| it.0).unwrap_or_default())
+            .map(|it| (it.group_commit_time, it.step_time.unwrap_or(it.group_commit_time)))
+            .unzip();
         let elapsed = now - std::mem::replace(&mut self.advanced_at, now);
-        let remembered = self.slowness * 0.5f64.powf(elapsed.div_duration_f64(HALF_LIFE));
-        self.slowness = slowness.max(remembered).max(1.0);
-        let counted = elapsed.div_f64(self.slowness);
-        self.time = self.time + counted;
-        counted
+        self.time = self.time + self.for_followers.count(commit_times, timeout, elapsed);
+        self.for_disks.count(step_times, timeout, elapsed)
     }
 
     /// Whether this broker's own backlog must be reported to its peers now.
@@ -78,6 +96,25 @@ impl OverloadDetector {
     }
 
     pub fn take_report(&mut self, from: NodeId, report: BacklogReport, now: Instant) {
-        self.commit_times.insert(from, (report.group_commit_time, now));
+        self.reports.insert(from, (report, now));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::clock::TICK;
+
+    #[test]
+    fn reservations_on_its_peers_disks_are_no_excuse_for_a_disk_that_finishes_nothing() {
+        let (mut detector, start) = (OverloadDetector::default(), Instant::default());
+        let peers = [2, 3].map(NodeId::new);
+        let report = BacklogReport { group_commit_time: 12 * TICK, step_time: Some(4 * TICK) };
+        peers.into_iter().for_each(|peer| detector.take_report(peer, report, start));
+
+        let for_disks = detector.advance(|| peers.into(), 24 * TICK, start + 3 * TICK);
+
+        let for_followers = detector.time() - start;
+        assert!(for_disks > TICK * 29 / 10 && for_followers < TICK * 11 / 10);
     }
 }

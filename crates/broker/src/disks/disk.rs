@@ -148,9 +148,9 @@ impl Disk {
     }
 
     /// `None` if the disk is stalled or full, since its backlog then says nothing about the load.
-    pub fn group_commit_time(&self, now: Instant) -> Option<Duration> {
-        let commit_time = self.health.commit_time(self.writes.backlog(now), now);
-        (self.is_serving() && !self.is_full).then_some(commit_time)
+    pub fn commit_and_step_time(&self, now: Instant) -> Option<[Duration; 2]> {
+        let times = self.health.times(self.writes.backlog(now), now);
+        (self.is_serving() && !self.is_full).then_some(times)
     }
 
     pub fn metrics(&self, now: Instant) -> DiskMetrics {
@@ -254,7 +254,10 @@ impl Disk {
             }
             Completion::Searching => self.reads.note_progress(),
             Completion::Durable { position, .. } => self.position = position,
-            Completion::Prepared => self.health.prepared(),
+            Completion::Prepared => {
+                let now = env.view.now();
+                self.health.prepared(self.writes.backlog(now), now);
+            }
             Completion::CatchingUp => {
                 let now = env.view.now();
                 self.health.finished(0, self.writes.backlog(now), now);

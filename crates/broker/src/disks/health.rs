@@ -24,11 +24,36 @@ pub struct Health {
     debt: Duration,
     /// How much of its debt the disk pays off for each piece of work that it completes.
     allowance: Duration,
-    last_finish: Instant,
-    /// How long a group commit has taken recently, not counting the wait for earlier ones.
-    usual_commit_time: Duration,
+    commits: Pace,
+    /// The commits and the steps toward them, each by itself.
+    steps: Pace,
     /// While the disk is stalled, when it last looked unhealthy.
     stalled: Option<Instant>,
+}
+
+/// How long one kind of work takes, not counting the wait for earlier work.
+#[derive(Default)]
+struct Pace {
+    last_finish: Instant,
+    usual_time: Duration,
+}
+
+impl Pace {
+    fn finished(&mut self, backlog: Duration, now: Instant) {
+        // The estimate rises at once and falls slowly, so that peers learn of an overload as it
+        // begins.
+        let time = self.silence(backlog, now);
+        self.usual_time = time.max((self.usual_time * 3 + time) / 4);
+        self.last_finish = now;
+    }
+
+    fn silence(&self, backlog: Duration, now: Instant) -> Duration {
+        backlog.min(now - self.last_finish)
+    }
+
+    fn estimate(&self, backlog: Duration, now: Instant) -> Duration {
+        self.silence(backlog, now).max(self.usual_time.min(backlog))
+    }
 }
 
 impl Health {
@@ -37,35 +62,33 @@ impl Health {
     }
 
     pub fn has_written_within(&self, time: Duration, now: Instant) -> bool {
-        now - self.last_finish < time
+        now - self.commits.last_finish < time
     }
 
     /// Records that the disk has fsynced `bytes`, or has done a piece of the maintenance that its
     /// writes are waiting for.
     pub fn finished(&mut self, bytes: usize, backlog: Duration, now: Instant) {
-        // The estimate rises at once and falls slowly, so that peers learn of an overload as it
-        // begins.
-        let commit_time = self.silence(backlog, now);
-        self.usual_commit_time = commit_time.max((self.usual_commit_time * 3 + commit_time) / 4);
-        self.last_finish = now;
+        self.commits.finished(backlog, now);
+        self.steps.finished(backlog, now);
         let for_bytes = Duration::from_secs_f64(bytes as f64 / SLOW_BYTES_PER_S);
         self.debt = self.debt.saturating_sub(self.allowance + for_bytes);
     }
 
     /// Records a step toward a group commit. It is work done, but its time is still part of that
     /// commit's, since followers' lag includes it.
-    pub fn prepared(&mut self) {
+    pub fn prepared(&mut self, backlog: Duration, now: Instant) {
+        self.steps.finished(backlog, now);
         self.debt = self.debt.saturating_sub(self.allowance);
     }
 
     /// How long the disk has had writes to fsync without completing anything.
     pub fn silence(&self, backlog: Duration, now: Instant) -> Duration {
-        backlog.min(now - self.last_finish)
+        self.commits.silence(backlog, now)
     }
 
-    /// An estimate of how long a group commit takes just now.
-    pub fn commit_time(&self, backlog: Duration, now: Instant) -> Duration {
-        self.silence(backlog, now).max(self.usual_commit_time.min(backlog))
+    /// Estimates of how long a group commit takes just now, and how long a step of one.
+    pub fn times(&self, backlog: Duration, now: Instant) -> [Duration; 2] {
+        [&self.commits, &self.steps].map(|pace| pace.estimate(backlog, now))
     }
 
     /// Adds elapsed time to the debt, or subtracts it if the disk is idle. Returns true if the debt
@@ -102,7 +125,7 @@ mod tests {
         let mut health = Health::default();
         (1..1000).map(|ticks| TICK * ticks).find(|&time| {
             let now = Instant::default() + time;
-            if now - health.last_finish > Duration::from_millis(commit_ms) {
+            if now - health.commits.last_finish > Duration::from_millis(commit_ms) {
                 health.finished(bytes, LONG_QUEUE, now);
             }
             health.spend(TICK, LONG_QUEUE, TIMEOUT)

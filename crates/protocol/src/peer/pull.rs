@@ -171,6 +171,8 @@ pub enum Step {
 pub struct BacklogReport {
     /// How long one group commit takes on the broker's slowest disk.
     pub group_commit_time: Duration,
+    /// How long one step of a commit takes there, such as an fsync or a reservation of space.
+    pub step_time: Option<Duration>,
 }
 
 /// The leader's compaction offsets. Both are zero on a topic that has never been compacted.
@@ -230,5 +232,7 @@ hawser_format::schema! {
     struct CompactionTargets { 0 goal: Offset, 1 horizon: Offset }
     enum ProducerSnapshot { 0 Whole(encoded: Bytes), 1 Since(offset: Offset, encoded: Bytes) }
 
-    struct BacklogReport { 1 group_commit_time: Duration }
+    struct BacklogReport {
+        1 group_commit_time: Duration, 2 step_time: Option<Duration> [since 3, ignorable],
+    }
 }
