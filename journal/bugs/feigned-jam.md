@@ -21,3 +21,6 @@ Also `only_a_few_of_one_clients_announced_writes_stand_in_front_of_anothers`. Th
 **Second review.** The restored `one_slow_client…` had a late write of 100 kB where the original had 1 MB, and failed with 1 MB: a single slow client made all new connections take turns.
 It now takes eight late arrivals to make a full window narrow, as it took eight lost writes before a601041, and the test has its size again. Its busy link already had the original's 1 MB in 20 writes.
 The other tests' saturated link is therefore set up with nine late writes, and not one. The cost is that a retry storm is noticed up to seven late writes later, which was not measured.
+
+**Third review.** The tests that use the saturated link demand what they did before. But their late writes are never answered, and a prompt answer gave back half of the step for a write of 1 MB, and all of it for one of over 2 MB.
+So late writes that large would never have made the window narrow. The step now includes the write's own bytes. `late_writes_show_a_saturated_link_although_each_is_answered_at_once` failed before that.

@@ -338,3 +338,18 @@ fn one_slow_client_or_a_few_on_a_busy_link_or_empty_claims_are_not_congestion() 
     besieged.now = besieged.now + IDLENESS_LASTS;
     assert!(!is_congested(besieged));
 }
+
+#[test]
+fn late_writes_show_a_saturated_link_although_each_is_answered_at_once() {
+    for bytes in [MIB, 4 * MIB] {
+        let mut storm = Storm::calm();
+        for _ in 0..9 {
+            let claim = storm.claim(0, bytes).unwrap();
+            storm.now = storm.now + TIMEOUT;
+            storm.queue.arrived(claim, &mut Account::default(), 0, storm.now);
+            let [(_, ticket)] = <[_; 1]>::try_from(storm.admit_all()).unwrap();
+            storm.queue.finish(ticket, storm.now);
+        }
+        assert!((0..100).any(|it| storm.claim(it, MIB).is_none()), "{bytes} bytes");
+    }
+}

@@ -74,7 +74,8 @@ impl Window {
 
     /// Records that a write took too long to arrive. It takes several to make a full window narrow.
     pub fn arrived_late(&mut self, bytes: u64, since: Mark, now: Instant) {
-        let longest_step = self.most_bytes / (2.0 * MANY_LATE_ARRIVALS - 1.0);
+        // The write's own answer, if that is prompt, gives its bytes back.
+        let longest_step = self.most_bytes / (2.0 * MANY_LATE_ARRIVALS - 1.0) + bytes as f64;
         let least_bytes = if self.is_narrow() { 0.0 } else { self.bytes - longest_step };
         self.narrow(bytes, since, now);
         self.bytes = self.bytes.max(least_bytes);
