@@ -28,6 +28,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Old disks led while the intact ones were away](old-disks-lead-without-the-intact-one.md)
 - [One flipped bit in the last replica ended its log, tore a transaction or doubled a retry](one-flipped-bit-costs-too-much.md)
 - [A user could fence another's producer, or have its record acknowledged and dropped](one-user-harms-anothers-producer.md)
+- [A confirmed outage deleted records that were young by their timestamps, if their stamp had lain in the future](outage-overrules-a-future-stamps-dates.md)
 - [Requests on one connection took effect out of order](pipelined-requests-change-places.md)
 - [Batches stayed missing although their sector could be read again](readable-again-sector-stays-a-gap.md)
 - [A record's value could pass for storage's own frames](record-passes-for-frames.md)
@@ -55,6 +56,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A user of the same topic could hold up another's transaction until it timed out](fellow-writer-holds-up-a-transaction.md)
 - [A revocation was acknowledged although most brokers were cut off, and went on serving the user](most-brokers-miss-a-revocation.md)
 - [A producer from before logins, or before feature level 3, could be fenced by another user](producer-from-before-logins-is-fenced.md)
+- [A revocation was acknowledged while a broker that was cut off or paused still served the user](revocation-acknowledged-too-soon.md)
 - [SCRAM told a stranger which users exist](scram-tells-which-users-exist.md)
 - [A request that waited was answered under the rights that it came with](waiting-request-keeps-old-rights.md)
 
@@ -79,6 +81,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [An aborted transaction's write joined the next one if it arrived late twice on one connection](late-write-sent-twice-is-taken.md)
 - [An error message or a quota that quoted a very long name could not be encoded](long-name-cannot-be-encoded.md)
 - [At feature level 2, a controller that loaded a snapshot could serve a late repeat again](level-2-snapshot-forgets-requests.md)
+- [An aborted transaction was committed with the next, if its marker was lost and its producer used many partitions](lost-marker-of-a-forgotten-partition.md)
 - [A retry was stored twice if its leader had lost both files of a page of expired producers](lost-page-doubles-a-first-batch.md)
 - [A twin that a full disk had given up was logged as corruption](missing-twin-called-corruption.md)
 - [A replica that had lost its last records gave their offsets to others](offsets-refilled-after-a-crash.md)
@@ -171,6 +174,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Small compressed writes stopped other producers, although they were refused](refused-batches-are-decompressed.md)
 - [Refused writes kept their whole frames in memory](refused-writes-pin-their-frames.md)
 - [A slow disk was called stalled while it reserved space for its journal](reservation-passed-for-a-hang.md)
+- [A disk that hung among slow ones was found late](reservations-excuse-a-hung-disk.md)
 - [Restored controllers ignored the running brokers for good](restored-controllers-ignore-brokers.md)
 - [A salvage forgot the registration of a running broker, which then exited](salvage-forgets-a-registration.md)
 - [A salvage left a partition offline, with intact replicas and no holder](salvage-leaves-no-holder.md)
@@ -195,11 +199,12 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A coordinator that met a record which it could not read stopped for good](unreadable-record-stopped-a-coordinator.md)
 - [A second process that was kept waiting still made the paused broker exit](waiting-process-ends-a-paused-broker.md)
 
-## Not fixed: beyond any cure, or only read
+## Not fixed: no bug, or beyond any cure
 
 - [librdkafka hangs in a transaction after a short blackout](librdkafka-hangs-after-a-short-blackout.md), by a fault of its own
 - [Guesses at a password from a user's own address delay that user, and Prometheus sends its password in the clear](guesses-delay-a-login.md)
-- [Bugs that were found by reading, and have not been reproduced](read-and-not-reproduced.md)
+- [A request that is over a limit closes its connection](oversized-request-closes-its-connection.md)
+- [A backfill of unsorted history on a slow disk is slow](unsorted-history-is-slow-to-backfill.md)
 - [Writes that belong to no one producer can change places](writes-of-no-one-producer-change-places.md)
 
 ## Open
@@ -216,6 +221,15 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A late EndTxn of version 0 or 1 can end the next transaction, if it was sent to a broker that later became the coordinator](late-end-of-an-old-version-is-trusted.md)
 - [A compacted topic's list of aborted transactions only grows](aborted-transactions-pile-up.md)
 - [After a billion archived producers, a broker's fullest partitions take no new ones](archived-producers-fill-their-budget.md)
+- [Changes of users and ACLs time out while most brokers are down, once the active controller has changed](ended-brokers-hold-up-access-changes.md)
+- [A committed transaction is hidden in a partition that lost its marker, if the coordinator has forgotten that partition](forgotten-commit-counts-as-aborted.md)
+- [A broker's death can still hang a librdkafka client that asks for all topics](dead-broker-leaves-a-listing-of-all-topics.md)
+- [Deleting a topic does not free a full disk whose journal files hold uncommitted batches](emergency-file-runs-out.md)
+- [A holder that is cut off keeps the lead, if the others crashed with a batch of an epoch that it lacks](cut-off-holder-keeps-the-lead.md)
+- [Four clients together can keep all others' large requests waiting](few-clients-take-the-request-budget.md)
+- [A user with many connections gets most turns, and can take all fetch sessions](turns-go-by-connection.md)
+- [Creating many partitions, changing many configs, and listing all topics or ACLs each hold up writes for one long step](large-changes-and-listings-take-one-step.md)
+- [When every disk is slow, a follower that has a run of bad luck leaves the ISR](unlucky-follower-leaves-the-isr.md)
 - [Two histories of the metadata that both changed topics cannot be joined](diverged-metadata.md)
 - [Emptied controllers found a second cluster if an emptied broker reaches them first](empty-broker-founds-a-second-cluster.md)
 - [A link that drops many packets gets a running broker fenced](lossy-link-fences-a-broker.md)

@@ -12,7 +12,7 @@ an admin client sends some requests to every broker that it knows, and would wai
 
 **Cost.** During those minutes, a librdkafka admin client that has just described a topic by name counts the broker as present, so its listings of groups report a timeout, until it asks for all topics or describes the cluster.
 A request that librdkafka has already queued for the dead broker is no longer cancelled by the next Metadata answer.
-A client is not protected at a moment when it asks for all topics, as a classic consumer with a pattern does, or for none.
+A client is [not protected](dead-broker-leaves-a-listing-of-all-topics.md) at a moment when it asks for all topics, as a classic consumer with a pattern does, or for none.
 Nor is one whose `client.software.name` neither contains `rdkafka` nor begins with `confluent-kafka`.
 
 **Tests.** `librdkafkas_readers_and_writers_are_told_of_a_dead_broker_at_its_own_address_for_a_while`. Its first form was seen to fail with the fix switched off. The review's two scripts, which failed before, pass.

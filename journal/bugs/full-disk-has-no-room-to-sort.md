@@ -12,7 +12,7 @@ A full disk sorts one journal file at a time, and frees it before it begins the 
 The free space is also looked at whenever the journal takes some.
 
 If the writes that wait need more than that share, a trim still frees only what precedes the last durable save, and the rest once that has made room for them. A journal file that holds an uncommitted batch is not freed
-until that is committed or truncated, so several such files can use up the emergency file. A program that takes every freed byte at once can do so too.
+until that is committed or truncated, so several such files can [use up the emergency file](emergency-file-runs-out.md). A program that takes every freed byte at once can do so too.
 
 **Cost.** About 130 MiB of each busy disk, and 400 KiB of an idle one. A disk that is full when this release first opens it gets the file only once it has had space for it.
 
@@ -20,4 +20,4 @@ until that is committed or truncated, so several such files can use up the emerg
 `a_trim_frees_what_follows_the_last_durable_save_although_the_next_is_stuck` and `a_new_leader_can_adopt_its_epoch_although_a_write_is_stuck` fail without the fix. The review's two scripts pass.
 
 **Review.** Read, and both scripts were run again and hold. The previous release passes over files whose names it does not know, so it opens a disk that has the `emergency` file; the upgrade runbook now says to remove it. That was read, not run.
-A folder with nothing but that file is refused as holding data, as one with only `standby` is. The tests that now withhold the file still check a disk that has none. The limits above were not tried.
+A folder with nothing but that file is refused as holding data, as one with only `standby` is. The tests that now withhold the file still check a disk that has none.

@@ -56,10 +56,14 @@ struct Machine {
 impl Cluster {
     /// Has one topic, whose one partition has a replica on each broker but the last of several.
     pub fn start(brokers: u32) -> Self {
+        Self::with_room(brokers, MAX_REPLICAS)
+    }
+
+    pub fn with_room(brokers: u32, max_replicas: usize) -> Self {
         let now = Now { instant: Instant::default(), wall: Timestamp::new(1_800_000_000_000) };
         let settings = hawser_controller::Settings {
             default_replication_factor: (brokers as u16 - 1).max(1),
-            max_replicas: MAX_REPLICAS,
+            max_replicas,
             ..Default::default()
         };
         let store = Store::open(Arc::new(MemoryFileSystem::new()), &owner(CONTROLLER));

@@ -187,3 +187,58 @@ fn writes_are_slowed_for_waste_that_arises_while_a_pass_of_sorting_crawls() {
     rig.pass(rig.options.tick);
     assert!(rig.is_all_durable());
 }
+
+/// Fills a disk, on which `also` writes too, and deletes a quarter of what it holds.
+fn delete_from_a_full_disk(also: impl Fn(&mut Rig, u64)) -> Rig {
+    let mut rig = shared_disk(32 * MIB);
+    rig.write_until_full(Duration::ZERO, |rig, n| {
+        also(rig, n);
+        write_both(rig, n, (750, 250));
+        if n == 20 {
+            rig.take_all_free_space();
+        }
+    });
+    rig.queue(vec![Change::Delete { replica_id: NEIGHBOUR }]);
+    rig
+}
+
+/// Each write also begins a log with one batch, which is committed up to `committed`.
+fn delete_among_tiny_logs(committed: Offset) -> Rig {
+    let mut rig = delete_from_a_full_disk(|rig, n| {
+        let replica_id = ReplicaId::new(100 + n);
+        rig.queue(vec![
+            Change::Create { replica_id, partition: partition(replica_id) },
+            Change::Append { replica_id, batches: batches(0..1), committed },
+        ]);
+    });
+    rig.pass(6 * A_WHILE);
+    rig
+}
+
+#[test]
+fn a_delete_frees_a_full_disk_although_its_journal_files_hold_many_tiny_logs() {
+    assert!(!delete_among_tiny_logs(Offset::new(1)).is_full());
+}
+
+// A known bug: journal/bugs/emergency-file-runs-out.md
+#[test]
+#[should_panic(expected = "the disk is still full")]
+fn a_delete_frees_a_full_disk_although_its_journal_files_hold_uncommitted_batches() {
+    assert!(!delete_among_tiny_logs(Offset::ZERO).is_full(), "the disk is still full");
+}
+
+#[test]
+fn a_delete_frees_a_full_disk_although_another_program_took_each_freed_byte_for_a_while() {
+    let mut rig = delete_from_a_full_disk(|_, _| {});
+
+    for _ in 0..1000 {
+        rig.now.instant = rig.now.instant + rig.options.tick;
+        for work_queue in WorkQueue::ALL {
+            rig.work(work_queue);
+            rig.take_all_free_space();
+        }
+    }
+    rig.pass(6 * A_WHILE);
+
+    assert!(!rig.is_full(), "the disk is still full");
+}

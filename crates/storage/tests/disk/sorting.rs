@@ -250,3 +250,23 @@ fn small_chunks_of_backfill_are_not_held_back_on_a_device_that_stalls() {
         }
     }
 }
+
+#[test]
+fn unsorted_history_takes_about_one_read_for_each_group_commit_that_it_was_part_of() {
+    const COMMITS: u64 = 200;
+    let mut rig = Rig::keeping_in(".journal", Options { journal_file_bytes: 4 << 20, ..quiet() });
+    let replica_id = ReplicaId::new(99);
+    rig.write(Change::Create { replica_id, partition: partition(replica_id) });
+    for n in 0..COMMITS {
+        rig.append(n..n + 1);
+        let (batches, committed) = (batches(300 * n..300 * (n + 1)), Offset::new(300 * (n + 1)));
+        rig.write(Change::Append { replica_id, batches, committed });
+    }
+    rig.checkpoint();
+
+    let before = rig.memory.operations();
+    assert_eq!(rig.read_at_once(0..COMMITS), Ok(batches(0..COMMITS)));
+
+    let operations = rig.memory.operations() - before;
+    assert!(operations < 2 * COMMITS, "{operations} operations");
+}

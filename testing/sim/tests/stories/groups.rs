@@ -474,3 +474,22 @@ fn a_listing_that_takes_several_steps_has_every_group_once() {
 
     assert!(groups.len() == 300 && groups.is_sorted_by(|a, b| a.group_id < b.group_id));
 }
+
+// A known bug: journal/bugs/dead-broker-leaves-a-listing-of-all-topics.md
+#[test]
+#[should_panic(expected = "the dead broker has left the answer")]
+fn librdkafkas_consumer_with_a_pattern_is_told_of_a_dead_broker_too() {
+    let (mut sim, scans, offsets, dead) = billing();
+    cut_off(&mut sim, dead);
+    let live = successor(&mut sim, offsets, dead);
+    let connection = sim.open(live);
+    let hello = ApiVersionsRequest::default().with_client_software_name("librdkafka".into());
+    sim.request_on(&connection, &hello, 3).unwrap();
+    let commit = requests::offset_commit(&GROUP, &sim.target(scans), 1);
+    sim.request_on(&connection, &commit, 9).unwrap();
+
+    let all_topics = MetadataRequest::default().with_topics(None);
+    let brokers = sim.request_on(&connection, &all_topics, 9).unwrap().brokers;
+
+    assert_eq!(brokers.len(), 3, "the dead broker has left the answer");
+}

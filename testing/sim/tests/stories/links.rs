@@ -215,3 +215,50 @@ fn a_cut_off_leader_gives_way_although_the_log_is_empty() {
         mend_and_audit(sim);
     }
 }
+
+#[test]
+fn a_cut_off_leader_gives_way_although_a_write_was_on_its_way() {
+    for has_arrived in [false, true] {
+        let (mut sim, scans, mut truck) = three_replicas();
+        sim.write(&truck.pack("kept"));
+        sim.lose(
+            move |it| {
+                if has_arrived { it.to == A && is_pull(it) } else { it.from == A && is_feed(it) }
+            },
+        );
+        let unanswered = truck.pack("unanswered");
+        sim.send(A, &unanswered);
+        sim.run_for(millis(100));
+        for node in [B, C] {
+            cut(&mut sim, A, node);
+            sim.kill(node, Crash);
+        }
+        start_all(&mut sim);
+
+        assert_eq!(sim.write(&unanswered), 1);
+        assert_eq!(sim.consume(scans), ["kept", "unanswered"]);
+        mend_and_audit(sim);
+    }
+}
+
+// A known bug: journal/bugs/cut-off-holder-keeps-the-lead.md
+#[test]
+#[should_panic(expected = "the holder that is cut off still leads")]
+fn a_cut_off_holder_gives_way_to_crashed_ones_that_have_a_batch_of_a_later_epoch() {
+    let (mut sim, scans, mut truck) = three_replicas();
+    sim.write(&truck.pack("kept"));
+    reassign(&mut sim, scans, [B, C, A]);
+    sim.operate(Operation::ElectPreferred(scans)).ok();
+    sim.run_until(|sim| sim.leader(scans) == Some(B));
+    sim.run_until_settled();
+    [B, C].into_iter().for_each(|node| cut(&mut sim, A, node));
+    sim.send(B, &truck.pack("not on A"));
+    sim.run_for(millis(100));
+    [B, C].into_iter().for_each(|node| sim.kill(node, Crash));
+    start_all(&mut sim);
+
+    sim.run_for(seconds(60));
+
+    let leader = sim.leader(scans).unwrap();
+    assert_ne!(leader, A, "the holder that is cut off still leads");
+}

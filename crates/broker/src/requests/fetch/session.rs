@@ -388,4 +388,24 @@ mod tests {
         }
         assert_eq!(fetches.granted_bytes, 0);
     }
+
+    // A known bug: journal/bugs/turns-go-by-connection.md
+    #[test]
+    #[should_panic(expected = "the newcomer gets no session")]
+    fn one_clients_sessions_leave_room_for_a_newcomers() {
+        let mut fetches = Fetches::new(Nonce::new(1));
+        let mut lasts = |connection, topic: &str, partitions| {
+            let key = fetches.open(ConnectionId(connection), true);
+            let topic = TopicRef::Name(StrBytes::from_string(topic.into()));
+            for index in 0..partitions {
+                let wanted =
+                    Wanted { topic: topic.clone(), index, epoch: None, offset: 0, max_bytes: 1 };
+                fetches.session(key).want(wanted);
+            }
+            fetches.grant_memory(key)
+        };
+        lasts(1, &"x".repeat((16 << 10) - ENTRY_BYTES), 16 << 10);
+
+        assert!(lasts(2, "scans", 10), "the newcomer gets no session");
+    }
 }

@@ -271,3 +271,63 @@ fn one_users_small_answers_on_many_connections_leave_room_for_the_large_answers_
     assert!(hold(MIB, &mallory).is_err());
     assert!(hold(MIB, &billing).is_ok());
 }
+
+// A known bug: journal/bugs/few-clients-take-the-request-budget.md
+#[tokio::test]
+#[should_panic(expected = "there is no memory for the fifth user")]
+async fn four_users_requests_leave_memory_for_a_fifth_user() {
+    let rig = Rig::cramped().await;
+    let (budget, [truck, hostile @ ..]) = (&rig.clients.budget, <[_; 5]>::default());
+    let mut hoard = Vec::new();
+    for share in &hostile {
+        loop {
+            let mut frame = budget.begin(share);
+            if timeout(A_WHILE, frame.extend(MIB / 8)).await.is_err() {
+                break;
+            }
+            hoard.push(frame);
+        }
+    }
+
+    let granted = timeout(A_WHILE, budget.begin(&truck).extend(MIB / 8)).await;
+
+    assert!(granted.is_ok(), "there is no memory for the fifth user");
+}
+
+// A known bug: journal/bugs/turns-go-by-connection.md
+#[tokio::test]
+#[should_panic(expected = "it waited behind the other user's connections")]
+async fn a_user_does_not_get_a_turn_for_each_of_its_connections() {
+    let mut rig = Rig::secure(|_| {}).await;
+    let change = frame(&DeleteRecordsRequest::default(), 1, 0);
+    let mut connections = Vec::new();
+    for user in [["mallory"; 40].as_slice(), &[rig.honest_user()]].concat() {
+        connections.push(rig.logged_in(user));
+        connections.last_mut().unwrap().write_all(&change).await.unwrap();
+        while rig.metrics.client_requests.get() < connections.len() as u64 {
+            tokio::task::yield_now().await;
+        }
+    }
+
+    let mut served = 0;
+    loop {
+        let (id, _) = rig.request().await;
+        if id.connection == ConnectionId(40) {
+            break;
+        }
+        rig.answer(id);
+        served += 1;
+    }
+
+    assert!(served < 20, "it waited behind the other user's connections");
+}
+
+#[tokio::test]
+async fn several_batches_that_are_larger_than_a_request_may_be_close_their_connection_unanswered() {
+    let mut rig = Rig::cramped().await;
+    let large = produce(Compression::None, &[3 * MIB / 2; 2]);
+    let mut client = rig.client_sending(&large[..10_000]).await;
+
+    assert_eq!(next_answer(&mut client).await, None);
+    rig.expect_no_request().await;
+}
