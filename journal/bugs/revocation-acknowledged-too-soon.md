@@ -16,4 +16,4 @@ Such a request times out after 15 s, where it took 5 s. With logins, a broker th
 
 **Tests.** `nor_while_one_broker_that_is_cut_off_still_takes_it`, `nor_just_after_the_other_brokers_have_told_that_one_that_the_controllers_are_down` and
 `a_broker_that_was_paused_is_in_doubt_although_it_finds_an_old_answer_waiting` fail without the fix. `a_broker_that_has_ended_or_has_long_been_silent_holds_up_no_change_of_a_password` bounds the cost.
-On real processes, `a_paused_broker_serves_nobody_who_was_shut_out_meanwhile`.
+`a_paused_broker_serves_nobody_who_was_shut_out_meanwhile` shows on real processes that such a change is answered. It passed without the fix too, probably because the change waited in the broker's socket.
