@@ -1,13 +1,19 @@
-# A compacted topic's list of aborted transactions only grows
+# A compacted topic's list of aborted transactions only grew
 
-Open. Memory that no budget counts. The review's R22.
+Fixed, from feature level 3 on. Memory that no budget counted. The review's R22.
 
-**How it showed.** In a story, 300 transactions are aborted, and compaction removes their records and markers. The saved producer state still has 13 kB. Each takes about 100 bytes of memory on every replica.
+**How it showed.** In a story, 300 transactions are aborted, and compaction removes their records and markers. The saved producer state still had 13 kB. Each took about 100 bytes of memory on every replica.
 
-**Cause.** An entry is dropped only when the log's start passes it, and that of a compacted topic never does.
+**Cause.** An entry was dropped only when the log's start passed it, and that of a compacted topic never does.
 
-**Fix.** None yet. Dropping an entry with its purged marker is not safe: a replica from an older disk image still has the aborted records, takes the leader's list when it jumps, and would show them as committed.
+**Fix.** After a pass of compaction, a replica forgets the aborted transactions before the offset up to which it has purged. That alone is not safe: a replica from an older disk image still has their records,
+takes the leader's list when it jumps, and would show them as committed. So the producer state says from which offset its list is complete.
+A replica that is not compacted that far makes a gap of all that it has before that offset, and backfills only from replicas that are. The records stay on its disk until one of those can replace them all.
 
-**Cost.** None.
+A `read_committed` fetch drops what it has read if the list was shortened meanwhile. And compaction now removes an aborted batch even if it cannot be decoded.
 
-**Tests.** `an_aborted_transaction_is_forgotten_once_compaction_has_removed_it` is expected to fail.
+**Cost.** A field in the producer state at level 3, and a full save of that state after each purge that forgets a transaction. If an unclean election chooses such an old replica before it has backfilled,
+its records from before that offset are given up with its other gaps.
+
+**Tests.** `an_aborted_transaction_is_forgotten_once_compaction_has_removed_it` was an expected failure. New: `a_disk_from_before_a_forgotten_abort_does_not_bring_its_record_back`, and four stories in
+`crates/replication/tests/stories/aborted.rs`. No test holds a fetch's read back across a purge, or aborts a batch that cannot be decoded.

@@ -41,7 +41,7 @@ enum Pass {
     Underway {
         purges: bool,
     },
-    /// A chunk was backfilled during the pass, so its result does not show that the log is clean.
+    /// A chunk was backfilled or withheld during the pass, so its result does not show that the log is clean.
     Invalidated,
     GivenUp {
         at: Instant,
@@ -186,6 +186,10 @@ impl Compaction {
         for agreed in [&mut marks.agreed, &mut self.unconfirmed] {
             agreed.take_if(|(offset, _)| *offset > marks.clean);
         }
+        self.invalidate_pass();
+    }
+
+    pub fn invalidate_pass(&mut self) {
         if self.is_underway() {
             self.pass = Pass::Invalidated;
         }

@@ -160,6 +160,7 @@ impl Log {
             noted: committed,
             changes: Vec::new(),
         };
+        log.withhold_unlisted();
         log.refold_uncommitted();
         Ok(log)
     }

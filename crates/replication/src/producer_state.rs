@@ -40,6 +40,9 @@ use transactions::Aborted;
 pub use transactions::Transactions;
 pub use transfer::{Incoming, Transfer};
 
+/// The first feature level at which a state can say that it has forgotten aborted transactions.
+pub(crate) const FORGETS_SINCE: FeatureLevel = FeatureLevel::new(3);
+
 /// A new full state is saved once the deltas exceed this multiple of the last one's size.
 const DELTAS_PER_FULL: usize = 2;
 
@@ -89,13 +92,15 @@ struct Saved {
     remembers_from: Offset,
     /// It goes with `expired`, and is empty wherever that is absent.
     archive: Archive,
+    /// See [`Transactions::listed_from`].
+    listed_from: Offset,
 }
 
 hawser_format::schema! {
     struct Saved {
         0 epochs: Epochs, 1 open: Vec<(ProducerId, Offset)>, 2 aborted: Vec<Aborted>,
         3 expired: Option<Expired>, 4 overtaken: Vec<OvertakenBatch>, 5 remembers_from: Offset,
-        6 archive: Archive [since 3],
+        6 archive: Archive [since 3], 7 listed_from: Offset [since 3],
     }
 }
 
@@ -209,7 +214,7 @@ impl ProducerState {
         let changed = self.producers.take_changed();
         let (aborted, overtaken) =
             (self.transactions.aborted_from(since), self.overtaken.since(since));
-        let delta = self.encode(changed.iter().collect(), aborted, overtaken, None);
+        let delta = self.encode(changed.iter().collect(), aborted, overtaken, None, Offset::ZERO);
         // Deltas that only add new producers repeat nothing, so a full state would be no shorter.
         let least = self.producers.count() * LEAST_PRODUCER_BYTES;
         if let Some((full, total)) = &mut self.saved_bytes
@@ -231,17 +236,21 @@ impl ProducerState {
     pub fn snapshot(&self) -> Bytes {
         let all = self.producers.all().collect();
         let aborted = self.transactions.aborted_from(Offset::ZERO);
-        self.encode(all, aborted, self.overtaken.since(Offset::ZERO), Some(&self.expired))
+        let overtaken = self.overtaken.since(Offset::ZERO);
+        self.encode(all, aborted, overtaken, Some(&self.expired), Offset::ZERO)
     }
 
+    /// Its reader knows the aborted transactions before `known_until` by itself.
     fn encode(
         &self,
         producers: Vec<&Producer>,
         aborted: &[Aborted],
         overtaken: Vec<OvertakenBatch>,
         expired: Option<&Expired>,
+        known_until: Offset,
     ) -> Bytes {
         let size = producers.len() * USUAL_PRODUCER_BYTES;
+        let listed_from = Some(self.transactions.listed_from()).filter(|it| *it > known_until);
         let saved = Saved {
             epochs: self.epochs.clone(),
             open: self.transactions.open().collect(),
@@ -250,9 +259,14 @@ impl ProducerState {
             overtaken,
             remembers_from: self.remembers_from,
             archive: expired.map(|_| self.archive.clone()).unwrap_or_default(),
+            listed_from: listed_from.unwrap_or_default(),
         };
-        // Only a cluster of that level has an archive.
-        let level = if saved.archive.pages() > 0 { PAGES_SINCE } else { FeatureLevel::OLDEST };
+        // Only a cluster of these levels has an archive, or forgets.
+        let levels = [
+            (saved.archive.pages() > 0).then_some(PAGES_SINCE),
+            listed_from.and(Some(FORGETS_SINCE)),
+        ];
+        let level = levels.into_iter().flatten().max().unwrap_or(FeatureLevel::OLDEST);
         hawser_format::encode_with(level, size, |part| {
             part.begin_array(2);
             saved.write(part);
@@ -282,7 +296,7 @@ impl ProducerState {
         let (saved, producers): SavedPart = hawser_format::decode(part)?;
         self.epochs = saved.epochs;
         producers.into_iter().for_each(|producer| put(&mut self.producers, producer));
-        self.transactions.restore(saved.open, saved.aborted);
+        self.transactions.restore(saved.open, saved.aborted, saved.listed_from);
         let is_whole = saved.expired.is_some();
         if let Some(expired) = saved.expired {
             (self.expired, self.archive) = (expired, saved.archive);

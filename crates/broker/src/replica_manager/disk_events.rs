@@ -101,7 +101,7 @@ impl ReplicaManager {
             Completion::Compacted { replica_id, done } => {
                 if let Some(hosted) = self.replicas.edit(replica_id) {
                     tracing::debug!(%replica_id, ?done, "a pass of compaction has ended");
-                    hosted.replica.log.compacted(done, now);
+                    hosted.replica.log.compacted(done, now, env.view.cluster.feature_level());
                 }
             }
             Completion::Usage { replicas, .. } => {

@@ -1,15 +1,22 @@
 //! The log's part in compaction. The rules themselves are in [`crate::compaction`].
+//!
+//! # Invariant
+//!
+//! No batch is served of an aborted transaction that the producer state has forgotten. A replica
+//! forgets only those that it has removed. But a jump may bring it the list of a leader that has
+//! compacted further, and what it holds from before that list is then a gap.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use hawser_model::{ClusterNow, CompactionMarks, Instant, Offset, ProducerId};
+use hawser_model::{ClusterNow, CompactionMarks, FeatureLevel, Instant, Offset, ProducerId};
 use hawser_protocol::batch::{Batch, Stamp};
 use hawser_protocol::peer::backfill::{Chunk, Provenance};
 use hawser_storage::{Change, Compacted};
 
 use super::Log;
 use crate::compaction::{CompactionStep, Fit, TombstoneRetention};
+use crate::producer_state::FORGETS_SINCE;
 
 impl Log {
     pub fn marks(&self) -> CompactionMarks {
@@ -57,12 +64,37 @@ impl Log {
         step
     }
 
-    pub fn compacted(&mut self, done: Option<Compacted>, now: Instant) {
+    /// `level` is the cluster's.
+    pub fn compacted(&mut self, done: Option<Compacted>, now: Instant, level: FeatureLevel) {
         let earlier = self.marks();
         self.compaction.finish(done, now);
         self.forget_before(self.marks().clean);
         if self.marks() != earlier {
             self.note_marks();
+        }
+        // No record that was aborted before `purged` is left here, and none will be admitted.
+        let purged = self.marks().purged;
+        if level >= FORGETS_SINCE
+            && self.is_complete()
+            && self.producer_state.transactions.forget_before(purged)
+        {
+            self.save_in_full();
+        }
+    }
+
+    /// See [`Transactions::listed_from`](crate::producer_state::Transactions::listed_from).
+    pub fn aborted_listed_from(&self) -> Offset {
+        self.producer_state.transactions.listed_from()
+    }
+
+    /// Makes a gap of the records that may belong to forgotten transactions. They stay on disk until
+    /// [`Self::admit`] finds a source that can replace them all.
+    pub(super) fn withhold_unlisted(&mut self) {
+        let listed_from = self.aborted_listed_from();
+        if self.marks().clean.max(self.start) < listed_from {
+            self.gaps.add(self.start..listed_from);
+            self.forgotten = self.forgotten.max(listed_from);
+            self.compaction.invalidate_pass();
         }
     }
 
@@ -85,6 +117,13 @@ impl Log {
     /// the changes that this call queues.
     pub fn admit(&mut self, chunk: &Chunk, source: &Provenance) -> bool {
         let (from, earlier) = (chunk.range.start, self.marks());
+        let listed_from = self.aborted_listed_from();
+        if source.marks.clean.max(from) < listed_from {
+            return false;
+        }
+        // This makes what is withheld count as stale.
+        let purged = source.marks.purged.max(listed_from.min(source.marks.clean));
+        let source = &Provenance { marks: CompactionMarks { purged, ..source.marks }, ..*source };
         match self.compaction.judge(from, &source.marks) {
             Fit::Fits => {}
             // Stale records are discarded only if the source can replace all of them.
@@ -118,7 +157,15 @@ impl Log {
         })?;
         self.save_beyond(range.end);
         let chunk = Chunk { range, batches: Vec::new() };
-        self.admit(&chunk, &self.provenance(self.marks())).then_some(chunk)
+        let mut source = self.provenance(self.marks());
+        let listed_from = self.aborted_listed_from();
+        // What is withheld is given up with the rest, and must leave the disk.
+        if source.marks.clean.max(chunk.range.start) < listed_from {
+            let goal = source.marks.goal.max(listed_from);
+            let marks = CompactionMarks { clean: listed_from, goal, ..source.marks };
+            source = Provenance { marks, is_complete: true };
+        }
+        self.admit(&chunk, &source).then_some(chunk)
     }
 
     /// The aborted transactions for a `read_committed` fetch response with these batches: the

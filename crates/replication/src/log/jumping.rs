@@ -69,6 +69,7 @@ impl Log {
         self.start = self.start.max(start);
         self.gaps.add(self.end()..at);
         self.gaps.remove(Offset::ZERO..self.start);
+        self.withhold_unlisted();
         self.tail = Tail::empty_at(at);
         (self.committed, self.noted) = (at, at);
         self.last_save = LastSave { at, committed_weight: self.committed_weight };

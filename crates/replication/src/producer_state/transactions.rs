@@ -3,7 +3,8 @@
 //! # Invariant
 //!
 //! Every transactional batch before the first open transaction has been committed or aborted, and
-//! is covered by an entry of `aborted` exactly if it was aborted.
+//! is covered by an entry of `aborted` exactly if it was aborted, unless its marker is before
+//! [`Transactions::listed_from`].
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -19,6 +20,7 @@ pub struct Transactions {
     aborted: Vec<Aborted>,
     /// The same transactions: the first offset of each, by its producer and its marker's offset.
     aborted_by_producer: BTreeMap<(ProducerId, Offset), Offset>,
+    listed_from: Offset,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -136,7 +138,29 @@ impl Transactions {
         }
     }
 
-    pub fn restore(&mut self, open: Vec<(ProducerId, Offset)>, aborted: Vec<Aborted>) {
+    /// Aborted transactions whose marker is before this offset may have been forgotten, because
+    /// compaction had removed them from the replica that this list comes from.
+    pub fn listed_from(&self) -> Offset {
+        self.listed_from
+    }
+
+    /// Forgets the aborted transactions whose marker is before `offset`. False if there were none.
+    pub fn forget_before(&mut self, offset: Offset) -> bool {
+        let count = self.aborted.partition_point(|it| it.marker < offset);
+        let Some(last) = self.aborted[..count].last() else { return false };
+        self.listed_from = self.listed_from.max(last.marker + 1);
+        self.trim(offset);
+        self.aborted.shrink_to_fit();
+        true
+    }
+
+    pub fn restore(
+        &mut self,
+        open: Vec<(ProducerId, Offset)>,
+        aborted: Vec<Aborted>,
+        listed_from: Offset,
+    ) {
+        self.listed_from = self.listed_from.max(listed_from);
         self.first_offsets = open.iter().map(|&(_, first)| first).collect();
         self.open = open.into_iter().collect();
         let known = self.aborted.last().map(|last| last.marker);

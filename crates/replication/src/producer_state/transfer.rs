@@ -131,10 +131,10 @@ impl Transfer {
 
         let is_last = self.cursor == table.count() && self.changed.is_empty() && later.is_empty();
         let expired = (is_last && self.since.is_none()).then_some(&producer_state.expired);
-        let overtaken =
-            is_last.then(|| producer_state.overtaken.since(self.since.unwrap_or_default()));
-        let bytes =
-            producer_state.encode(producers, aborted, overtaken.unwrap_or_default(), expired);
+        let known_until = self.since.unwrap_or_default();
+        let overtaken = is_last.then(|| producer_state.overtaken.since(known_until));
+        let overtaken = overtaken.unwrap_or_default();
+        let bytes = producer_state.encode(producers, aborted, overtaken, expired, known_until);
         match self.since {
             Some(since) => (ProducerSnapshot::Since(since, bytes), is_last),
             None => (ProducerSnapshot::Whole(bytes), is_last),

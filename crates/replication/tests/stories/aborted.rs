@@ -1,5 +1,8 @@
 //! What a `read_committed` reader is told about aborted transactions.
 
+use hawser_model::CompactionMarks;
+use hawser_protocol::peer::backfill::{Chunk, Provenance};
+
 use super::*;
 
 #[test]
@@ -59,4 +62,81 @@ fn the_aborted_transactions_looked_up_for_a_fetch_are_no_more_than_its_batches()
     // All 500 were open at this offset, and only one has a batch there.
     let mut batches = trio.log(A).in_memory(at(499)..at(500)).unwrap().cloned().collect();
     assert_eq!(trio.log(A).aborted_among(&mut batches), [(ProducerId::new(499), at(499))]);
+}
+
+/// What a complete replica says of its chunks, if it has purged up to `offset`.
+fn purged_to(offset: u64) -> Provenance {
+    let [purged, clean, goal] = [at(offset); 3];
+    let marks = CompactionMarks { purged, clean, goal, ..Default::default() };
+    Provenance { marks, is_complete: true }
+}
+
+fn empty_chunk(from: u64) -> Chunk {
+    Chunk { range: at(from)..at(3), batches: Vec::new() }
+}
+
+/// C has a transaction's record, but not its abort marker. It jumps after A has purged both.
+fn jump_past_a_purge(level: FeatureLevel) -> Trio {
+    let (mut trio, id, epoch) = (Trio::led_by_a(), ProducerId::new(8), ProducerEpoch::new(0));
+    let stamp = Stamp { id, epoch, sequence: Some(Sequence::ZERO) };
+    trio.commit(Builder::new().transactional(stamp).record(trio.wall, None, None).finish());
+    let marker = Submitted::marker(id, epoch, Outcome::Abort, TransactionSerial::new(1), trio.wall);
+    trio.leave_c_behind([marker, scan(0)]);
+    let log = &mut trio.replicas[A].log;
+    assert!(log.admit(&empty_chunk(0), &purged_to(3)));
+    log.filled(at(0)..at(3));
+    log.compacted(None, Instant::default(), level);
+    trio.let_c_jump();
+    trio.sync(&[C]);
+    trio
+}
+
+fn has_discarded(trio: &mut Trio) -> bool {
+    trio.sync(&[C]);
+    trio.written[C].iter().any(|it| matches!(it, Change::Forget { .. }))
+}
+
+#[test]
+fn a_replica_that_jumps_past_a_forgotten_abort_withholds_its_records_until_they_can_be_replaced() {
+    let mut trio = jump_past_a_purge(FeatureLevel::NEWEST);
+    assert_eq!(trio.log(C).gaps(), [at(0)..at(3)], "the aborted record would be served");
+
+    let log = &mut trio.replicas[C].log;
+    assert!(!log.admit(&empty_chunk(1), &purged_to(0)), "the source may have the record too");
+    assert!(!log.admit(&empty_chunk(1), &Provenance { is_complete: false, ..purged_to(3) }));
+    assert!(!has_discarded(&mut trio));
+
+    // A source that has removed the record will do, although it still has the marker.
+    let mut source = purged_to(3);
+    source.marks.purged = at(0);
+    assert!(trio.replicas[C].log.admit(&empty_chunk(1), &source));
+    assert!(has_discarded(&mut trio));
+}
+
+#[test]
+fn records_that_may_belong_to_a_forgotten_abort_are_still_withheld_after_a_restart() {
+    let trio = jump_past_a_purge(FeatureLevel::NEWEST);
+    let saved = vec![trio.log(C).producer_state().snapshot()];
+    let found = RecoveredReplica {
+        state: Some(RecoveredState { saved, replay: Vec::new() }),
+        committed: at(3),
+        missing: vec![at(1)..at(3)],
+        ..RecoveredReplica::empty(replica_id(C), SCANS)
+    };
+    assert_eq!(Log::recover(found, LIMITS).unwrap().gaps(), [at(0)..at(3)]);
+}
+
+#[test]
+fn records_that_may_belong_to_a_forgotten_abort_can_be_written_off() {
+    let mut trio = jump_past_a_purge(FeatureLevel::NEWEST);
+    let chunk = trio.replicas[C].log.write_off(&[at(0)..at(3)]);
+    assert_eq!(chunk.map(|it| it.range), Some(at(0)..at(3)));
+    assert!(has_discarded(&mut trio));
+}
+
+#[test]
+fn no_abort_is_forgotten_at_a_feature_level_that_could_not_say_so() {
+    let trio = jump_past_a_purge(FeatureLevel::OLDEST);
+    assert_eq!(trio.log(C).gaps(), [at(1)..at(3)]);
+    assert!(trio.log(C).producer_state().transactions.last_aborted().is_some());
 }

@@ -478,9 +478,7 @@ fn compaction_leaves_an_aborted_transaction_alone_while_it_ends_the_log() {
     sim.audit();
 }
 
-// A known bug: journal/bugs/aborted-transactions-pile-up.md
 #[test]
-#[should_panic(expected = "the aborted transactions are still listed")]
 fn an_aborted_transaction_is_forgotten_once_compaction_has_removed_it() {
     let saved_bytes = [Commit, Abort].map(|outcome| {
         let mut setup = setup();
@@ -502,4 +500,33 @@ fn an_aborted_transaction_is_forgotten_once_compaction_has_removed_it() {
         aborted < committed + 3000,
         "the aborted transactions are still listed: {saved_bytes:?}"
     );
+}
+
+#[test]
+fn a_disk_from_before_a_forgotten_abort_does_not_bring_its_record_back() {
+    let (mut sim, mut truck) = truck_with(Protocol::V2, &EAGER);
+    let follower = brokers_of(&sim, truck.scans)[1];
+    truck.write(&mut sim, "aborted").unwrap();
+    sim.run_for(seconds(2));
+    let bay = sim.disk_holding(truck.scans, follower);
+    let backup = sim.back_up(bay);
+    truck.end(&mut sim, Abort).unwrap();
+    for _ in 0..10 {
+        truck.write(&mut sim, "committed").unwrap();
+        truck.end(&mut sim, Commit).unwrap();
+        sim.run_for(seconds(1));
+    }
+
+    sim.kill(follower, Crash);
+    sim.restore_image(bay, &backup);
+    sim.start(follower);
+    sim.run_until_settled();
+    let mut brokers = [A, B, C];
+    brokers.sort_by_key(|it| *it != follower);
+    reassign(&mut sim, truck.scans, brokers);
+    lead_again(&mut sim, truck.scans, follower);
+
+    let batches = sim.consume_batches(truck.scans);
+    assert!(batches.iter().all(|it| it.header.base.get() > 1), "the aborted record is back");
+    sim.audit();
 }

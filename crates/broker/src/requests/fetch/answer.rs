@@ -233,10 +233,13 @@ fn fetched(
 ) -> Fetched {
     let mut aborted = None;
     if committed_only {
-        // If the log start offset advanced during the read, the aborted transactions for these
-        // batches may have been deleted too, so the batches cannot be sent.
-        match cx.replicas().log(records.replica_id).filter(|log| log.start() <= records.range.start)
-        {
+        // If the log start offset advanced during the read, or compaction purged, the aborted
+        // transactions for these batches may have been forgotten, so the batches cannot be sent.
+        let log = cx.replicas().log(records.replica_id).filter(|log| {
+            log.start() <= records.range.start
+                && log.aborted_listed_from() <= records.aborted_listed_from.max(records.range.start)
+        });
+        match log {
             Some(log) => aborted = Some(log.aborted_among(&mut batches)),
             None => batches.clear(),
         }

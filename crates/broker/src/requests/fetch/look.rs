@@ -43,6 +43,8 @@ pub struct Records {
     pub replica_id: ReplicaId,
     pub range: Range<Offset>,
     pub bounds: Bounds,
+    /// The log's, before the records are read.
+    pub aborted_listed_from: Offset,
 }
 
 impl Records {
@@ -100,7 +102,14 @@ fn from(offset: Offset, named: Named, replica_id: ReplicaId, log: &Log, reader: 
     let (partition, bounds) = (named.id, log.bounds());
     let end = if reader.committed_only { bounds.last_stable } else { bounds.high_watermark };
     if offset < end {
-        return Look::Records(Records { partition, replica_id, range: offset..end, bounds });
+        let (range, aborted_listed_from) = (offset..end, log.aborted_listed_from());
+        return Look::Records(Records {
+            partition,
+            replica_id,
+            range,
+            bounds,
+            aborted_listed_from,
+        });
     }
     Look::Nothing {
         partition,

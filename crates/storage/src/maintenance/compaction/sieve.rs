@@ -117,8 +117,8 @@ impl Sieve {
         });
         match sifted {
             Ok(sifted) => (is_last || !is_empty).then_some(sifted),
-            // A batch that cannot be decoded is kept whole.
-            Err(_) => Some(batch.clone()),
+            // A batch that cannot be decoded is kept whole, unless it was aborted.
+            Err(_) => (is_last || !is_aborted).then(|| batch.clone()),
         }
     }
 
