@@ -79,6 +79,8 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A late OffsetCommit set an offset back if its client was no member, or its coordinator had returned](late-offset-commit-is-not-recognised.md)
 - [A member's late OffsetCommit set its offset back](late-offset-commit-sets-offset-back.md)
 - [An aborted transaction's write joined the next one if it arrived late twice on one connection](late-write-sent-twice-is-taken.md)
+- [A late OffsetCommit undid a rewind, if it was sent to a broker that later became the coordinator](late-commit-undoes-a-rewind.md)
+- [A late EndTxn of version 0 or 1 ended the next transaction, if it was sent to a broker that later became the coordinator](late-end-of-an-old-version-is-trusted.md)
 - [An error message or a quota that quoted a very long name could not be encoded](long-name-cannot-be-encoded.md)
 - [At feature level 2, a controller that loaded a snapshot could serve a late repeat again](level-2-snapshot-forgets-requests.md)
 - [An aborted transaction was committed with the next, if its marker was lost and its producer used many partitions](lost-marker-of-a-forgotten-partition.md)
@@ -101,6 +103,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 ## Fixed: stalls, crashes and other broken promises
 
 - [The reads of clients that had gone held up all others](abandoned-reads-hold-up-a-disk.md)
+- [A compacted topic's list of aborted transactions only grew](aborted-transactions-pile-up.md)
 - [aiokafka was refused for good if the leader changed right after a batch that was too large](aiokafka-refused-after-change-of-leader.md)
 - [aiokafka was refused for good after a batch that was too large](aiokafka-refused-for-good.md)
 - [A backfill crawled through offsets that compaction had emptied](backfill-crawls-through-removed-offsets.md)
@@ -216,10 +219,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Equal records are acknowledged and dropped if a client of Produce version 7 restarts its sequence after one batch](equal-first-batch-dropped-in-old-versions.md)
 - [A reader sees the rest of a committed transaction of which a batch was given up](given-up-batch-tears-a-transaction.md)
 - [A late EndTxn of transactions v1 can end the next transaction, if it is its connection's first request](late-end-passes-for-a-timely-one.md)
-- [An aborted transaction's write joins the next one if two late copies of it arrive far apart](late-copies-far-apart-pass-for-a-repeat.md)
-- [A late OffsetCommit can undo a rewind, if it was sent to a broker that later became the coordinator](late-commit-undoes-a-rewind.md)
-- [A late EndTxn of version 0 or 1 can end the next transaction, if it was sent to a broker that later became the coordinator](late-end-of-an-old-version-is-trusted.md)
-- [A compacted topic's list of aborted transactions only grows](aborted-transactions-pile-up.md)
+- [An aborted transaction's write joins the next one if librdkafka is set to keep a connection after a timeout](late-copies-far-apart-pass-for-a-repeat.md)
 - [After a billion archived producers, a broker's fullest partitions take no new ones](archived-producers-fill-their-budget.md)
 - [Changes of users and ACLs time out while most brokers are down, once the active controller has changed](ended-brokers-hold-up-access-changes.md)
 - [A committed transaction is hidden in a partition that lost its marker, if the coordinator has forgotten that partition](forgotten-commit-counts-as-aborted.md)

@@ -1,14 +1,15 @@
-# A late EndTxn of version 0 or 1 can end the next transaction, if it was sent to a broker that later became the coordinator
+# A late EndTxn of version 0 or 1 ended the next transaction, if it was sent to a broker that later became the coordinator
 
-Open. A wrong answer, as in Kafka. What is left of the first case of [a late EndTxn](late-end-passes-for-a-timely-one.md).
+Fixed. A wrong answer, as in Kafka. What was left of the first case of [a late EndTxn](late-end-passes-for-a-timely-one.md).
 
 **How it showed.** In a story, a client sends its commit to a broker that is not its coordinator, on a connection that it has used for metadata. The request is delayed, that broker becomes the coordinator, and half of the next transaction is committed.
-A client that looks its coordinator up before each call, as KafkaJS does, sends no such request.
 
-**Cause.** A new coordinator trusts such a connection for versions 0 and 1. KafkaJS keeps a connection to every broker, and never repeats an EndTxn.
+**Cause.** A new coordinator trusted such a connection for versions 0 and 1, because KafkaJS keeps a connection to every broker and never repeats an EndTxn.
 
-**Fix.** None yet. Without that trust, each change of coordinator failed KafkaJS's commit. Not tried: closing such connections when a coordinator loads, which would disturb every client of those versions.
+**Fix.** The trust is gone: a coordinator takes no call on a connection that is older than its load. To spare KafkaJS that refusal, it closes KafkaJS's connections as soon as it has loaded, and KafkaJS opens new ones without any error.
+Those are the connections of clients that give no name and use its versions, and that have mentioned one of this coordinator's transactional ids, or have asked for nothing but metadata. A wrong guess costs a reconnection or a refusal, and never a wrong answer.
 
-**Cost.** None.
+**Cost.** Those reconnections. A KafkaJS commit fails if it is sent at the moment of the closing, as it does while the coordinator loads. It also fails on a connection that had so far carried only writes outside transactions.
 
-**Tests.** `a_late_end_of_an_old_version_is_kept_out_by_a_broker_that_has_since_become_the_coordinator` is expected to fail.
+**Tests.** `a_late_end_of_an_old_version_is_kept_out_by_a_broker_that_has_since_become_the_coordinator` was an expected failure.
+`a_client_that_never_repeats_an_end_commits_at_a_new_coordinator_that_it_was_connected_to` replaces the story that asserted the trust. `a_new_coordinator_leaves_alone_the_connections_that_have_no_transactions` is new.

@@ -7,7 +7,7 @@ metadata, and that broker became the coordinator before it arrived. In the other
 
 **Cause.** A new coordinator trusted connections that were in use for other purposes. And a connection counts as opened when the broker accepts it. See [the design](../late-requests.md#what-is-left).
 
-**Fix.** The first is fixed: that trust is now given only to versions 0 and 1, for KafkaJS, which looks its coordinator up before every call and so never sends one to such a broker.
+**Fix.** The first is fixed: that trust is gone.
 
 No broker can cure the second. Take a client that opens a connection for each try, and sends EndTxn as its first bytes. Each try looks the same whether it is timely or late: a new connection with the same bytes.
 To let that client commit at all, a broker must take some try, say the third. The network can delay three tries of the transaction before, and the broker takes the third of those.
@@ -17,4 +17,4 @@ Refusing a first request once would only help clients that repeat it on the same
 
 **Tests.** `a_late_end_is_kept_out_by_a_broker_that_has_only_since_become_the_coordinator` was an expected failure. `a_late_end_is_kept_out_although_its_handshake_was_delayed_with_it` still is one.
 
-**Review.** The first case [remains for versions 0 and 1](late-end-of-an-old-version-is-trusted.md), and is now an expected failure. The argument for the second holds.
+**Review.** The first case remained for versions 0 and 1, and [is fixed for them too](late-end-of-an-old-version-is-trusted.md). The argument for the second holds.

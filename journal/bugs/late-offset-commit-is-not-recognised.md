@@ -15,4 +15,4 @@ If it was open to an earlier coordinator on that broker, it is closed whatever i
 **Tests.** `a_late_commit_of_a_client_that_is_no_member_does_not_set_its_offset_back` and `a_members_late_commit_does_not_set_its_offset_back_at_a_coordinator_that_has_returned` were expected failures.
 
 **Review.** A late commit still undid a rewind, after the coordinator had left and returned. That is fixed, and `a_late_commit_does_not_undo_a_rewind_at_a_coordinator_that_has_returned` fails without it.
-A commit that was sent to a broker before it had ever been the coordinator [can still do so](late-commit-undoes-a-rewind.md).
+A commit that was sent to a broker before it had ever been the coordinator [could still do so](late-commit-undoes-a-rewind.md). Its fix closes every connection that is older than the election, whatever it commits.

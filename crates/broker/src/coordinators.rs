@@ -21,7 +21,7 @@ mod workloads;
 
 use hawser_coordinator::transactions::{Call, Source};
 use hawser_coordinator::{Context, Groups, Name, Reply, Ticket, Transactions, Workload};
-use hawser_model::{Instant, NodeId, PartitionId, ProducerId};
+use hawser_model::{NodeId, PartitionId, ProducerId};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::transaction::{AddPartitions, Marker, Message, Protocol};
 
@@ -33,7 +33,7 @@ use crate::replica_manager::ReplicaManager;
 use crate::waiter::{CoordinatorTask, InternalTopic, Outcome, RequestItem, Waiter};
 use add_partitions::PartitionAdds;
 pub use add_partitions::Writer;
-use callers::Callers;
+pub use callers::Callers;
 pub use late_commits::LateCommits;
 use late_writes::LateWrites;
 pub use late_writes::{Contents, REPEAT_PAUSE};
@@ -199,18 +199,9 @@ impl Coordinators {
         env: &mut Env,
         replicas: &mut ReplicaManager,
         (id, user): (&str, Option<Name>),
-        (mut source, call): (Option<Source>, Call),
+        (source, call): (Option<Source>, Call),
         waiter: Waiter,
     ) {
-        if let Some(source) = &mut source
-            && let Ok(PartitionId { index, .. }) =
-                coordinating_partition::<Transactions>(env.view, id)
-        {
-            source.is_bystander &= !self.shards.transactions.has_run_since(index, source.opened_at);
-            if source.is_only_try {
-                self.callers.note(ConnectionId(source.connection), index);
-            }
-        }
         self.call_deferred(env, replicas, id, waiter, |it: &mut Transactions, context, ticket| {
             context.user = user;
             it.call(context, id, ticket, source, call);
@@ -230,12 +221,11 @@ impl Coordinators {
     }
 
     pub fn disconnect(&mut self, connection: ConnectionId) {
-        self.callers.disconnect(connection);
+        self.callers.forget(connection);
     }
 
-    /// Whether an earlier coordinator of this partition's groups has run here at or after `time`.
-    pub fn has_coordinated_groups_since(&self, index: u32, time: Instant) -> bool {
-        self.shards.groups.has_run_since(index, time)
+    pub fn callers(&mut self) -> &mut Callers {
+        &mut self.callers
     }
 
     pub fn late_commits(&mut self) -> &mut LateCommits {
@@ -372,8 +362,7 @@ impl Coordinators {
         if std::mem::take(&mut self.needs_review) | replicas.take_internal_topic_change() {
             let (shards, host) = &mut self.split(replicas);
             shards.groups.review(env, host);
-            let left = shards.transactions.review(env, host);
-            self.callers.close(env.out, &left);
+            shards.transactions.review(env, host);
         }
     }
 
@@ -382,7 +371,7 @@ impl Coordinators {
     }
 
     fn split<'a>(&'a mut self, replicas: &'a mut ReplicaManager) -> (&'a mut AllShards, Host<'a>) {
-        let Self { shards, outputs, producer_ids, work, .. } = self;
-        (shards, Host { replicas, outputs, producer_ids, work })
+        let Self { shards, outputs, producer_ids, work, callers, .. } = self;
+        (shards, Host { replicas, outputs, producer_ids, work, callers })
     }
 }

@@ -12,6 +12,7 @@ mod describe_producers;
 mod fetch;
 mod find_coordinator;
 mod group_admin;
+mod kafkajs;
 mod list_offsets;
 mod listing;
 mod membership;
@@ -31,6 +32,7 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use hawser_access::{Rights, User};
+use hawser_coordinator::transactions::Software;
 use hawser_model::{Instant, Nonce, PartitionId};
 use hawser_protocol::kafka::{Request, RequestBody, Response, api_versions};
 
@@ -96,7 +98,7 @@ impl Requests {
         if let RequestBody::ApiVersions(it) = &request.body {
             self.note_software(id.connection, &it.client_software_name);
         }
-        self.connections.note_use(id.connection, request.header.key);
+        self.connections.note_use(cx, id.connection, &request);
         let reviewed = self.connections.review(id.connection, cx.view.cluster.access());
         let Some((sender, rights)) = reviewed else {
             return self.purgatory.begin(cx, id, |_| respond(Response::HangUp));
@@ -211,7 +213,8 @@ fn handle(
             respond(Response::HangUp)
         }
         Metadata(it) => {
-            metadata.handle(cx, rights, sender.is_librdkafka, version, it).map(Waiting::Metadata)
+            let is_librdkafka = source.software == Software::Librdkafka;
+            metadata.handle(cx, rights, is_librdkafka, version, it).map(Waiting::Metadata)
         }
         FindCoordinator(it) => {
             find_coordinator::handle(cx, rights, version, it).map(Waiting::FindCoordinator)

@@ -12,17 +12,16 @@
 //! its connection, or if it repeats a write that was refused on that connection since the barrier,
 //! because a client that has given a connection up never reads the refusal.
 //!
-//! A repeat proves that only for a client that waits for the refusal, so closing the connection is
-//! safer. But librdkafka waits longer before each reconnection, up to 10 s, unless its last was long
-//! ago. So records are repeated only on a young connection, and no repeat counts that comes too soon
-//! to follow from the refusal.
+//! A repeat proves that only for a client that sends no copy while it waits for the refusal. So the
+//! connection is closed, unless its client is known to wait and closing would harm it: see
+//! `may_repeat`. And no repeat counts that comes too soon to follow from the refusal.
 //!
 //! Nothing here is written to the log. A new leader takes its election for everybody's barrier.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use hawser_coordinator::transactions::{MAY_BE_LATE, Source};
+use hawser_coordinator::transactions::{MAY_BE_LATE, Software, Source};
 use hawser_model::{
     Instant, LeaderEpoch, ProducerEpoch, ProducerId, ProducerIdentity, ReplicaId, Sequence,
 };
@@ -76,6 +75,18 @@ enum Since {
     Admitted(u64),
 }
 
+/// Whether a client is asked to repeat a write on its connection, which is closed otherwise.
+fn may_repeat(software: Software, connection_age: Duration, contents: Contents) -> bool {
+    match (software, contents) {
+        // It closes a connection on which a request has timed out. But it waits longer before each
+        // reconnection, up to 10 s, unless its last was long ago.
+        (Software::Librdkafka, _) => connection_age < SETTLED_AGE,
+        // KafkaJS sends its offsets again only once they are refused, and never after a closure.
+        (Software::Unnamed, Contents::Offsets { .. }) => true,
+        _ => false,
+    }
+}
+
 impl LateWrites {
     pub fn note_abort(&mut self, leading: Leading, producer: ProducerIdentity, now: Instant) {
         let barrier = self.barrier(leading, producer, now);
@@ -88,16 +99,14 @@ impl LateWrites {
         &mut self,
         leading: Leading,
         producer: ProducerIdentity,
-        (Source { connection, opened_at, .. }, contents): (Source, Contents),
+        (Source { connection, opened_at, software }, contents): (Source, Contents),
         now: Instant,
     ) -> Result<(), ErrorCode> {
         let barrier = self.barrier(leading, producer, now);
-        // Offsets are always repeated, since KafkaJS does not send them again on a new connection.
-        let may_repeat = now - opened_at < SETTLED_AGE || !matches!(contents, Contents::Records(_));
         match &mut barrier.since {
             _ if Some(opened_at) > barrier.at => {}
             Since::Admitted(last) if *last == connection => {}
-            _ if !may_repeat => return Err(MAY_BE_LATE),
+            _ if !may_repeat(software, now - opened_at, contents) => return Err(MAY_BE_LATE),
             Since::Refused(last, refused) if *last == connection => {
                 match refused.iter().find(|(it, _)| *it == contents) {
                     Some(&(_, at)) if now - at >= REPEAT_PAUSE => {}

@@ -12,12 +12,13 @@ use std::time::Duration;
 
 use hawser_coordinator::{Context, Entry, Output, Reply, Ticket, Workload};
 use hawser_model::metadata::Partition;
-use hawser_model::{Instant, Offset, ReplicaId};
+use hawser_model::{Offset, ReplicaId};
 use hawser_protocol::batch::{Batch, up_to_bytes};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_replication::Log;
 use hawser_storage::Priority;
 
+use super::callers::Callers;
 use super::outputs::{Held, Outputs};
 use super::replay::replay;
 use super::topics::{Creation, Kind, partition_at, partitions_led};
@@ -29,7 +30,9 @@ use crate::producer_ids::ProducerIds;
 use crate::replica_manager::ReplicaManager;
 use crate::replicas::Leading;
 use crate::view::View;
-use crate::waiter::{CoordinatorTask, Outcome, RequestItem, ShardId, ShardTask, Waiter};
+use crate::waiter::{
+    CoordinatorTask, InternalTopic, Outcome, RequestItem, ShardId, ShardTask, Waiter,
+};
 
 const LOAD_CHUNK_BYTES: u32 = 1 << 20;
 /// Ends the step between two chunks, so that a long load does not delay the broker's other work.
@@ -42,8 +45,6 @@ const RETRY_PAUSE: Duration = Duration::from_millis(10);
 pub struct Shards<M> {
     /// By partition index.
     shards: BTreeMap<u32, Shard<M>>,
-    /// When the last shard of each partition was unloaded.
-    ended_at: BTreeMap<u32, Instant>,
     pub creation: Creation,
 }
 
@@ -65,6 +66,7 @@ pub struct Host<'a> {
     pub outputs: &'a mut Outputs,
     pub producer_ids: &'a mut ProducerIds,
     pub work: &'a mut StepWork,
+    pub callers: &'a mut Callers,
 }
 
 /// Whether a request needs to write to its coordinator's partition.
@@ -78,11 +80,6 @@ pub enum Intent {
 impl<M: Kind> Shards<M> {
     pub fn is_empty(&self) -> bool {
         self.shards.is_empty()
-    }
-
-    /// Whether an earlier shard of the partition has been running here at or after `time`.
-    pub fn has_run_since(&self, index: u32, time: Instant) -> bool {
-        self.ended_at.get(&index).is_some_and(|ended_at| *ended_at >= time)
     }
 
     pub fn loaded(&self) -> impl Iterator<Item = &M> {
@@ -116,12 +113,8 @@ impl<M: Kind> Shards<M> {
         Some((ShardId { index, replica_id, epoch }, leading))
     }
 
-    /// Returns the indexes of the partitions whose shards it has unloaded.
-    pub fn review(&mut self, env: &mut Env, host: &mut Host) -> Vec<u32> {
-        let mut unloaded = Vec::new();
+    pub fn review(&mut self, env: &mut Env, host: &mut Host) {
         for (_, ended) in self.shards.extract_if(.., |_, it| it.leading(host.replicas).is_none()) {
-            unloaded.push(ended.id.index);
-            self.ended_at.insert(ended.id.index, env.view.now());
             env.out.cancel(ended.wake_timer);
             for waiter in ended.tickets.into_values() {
                 env.out.wake(
@@ -147,7 +140,6 @@ impl<M: Kind> Shards<M> {
                 self.shards.entry(index).or_insert(shard).load(env, host, Offset::ZERO);
             }
         }
-        unloaded
     }
 
     pub fn resume(&mut self, env: &mut Env, host: &mut Host, task: ShardTask, outcome: Outcome) {
@@ -273,7 +265,9 @@ impl<M: Kind> Shard<M> {
 
     /// Replays the log from offset `next`, a chunk at a time, and then marks the shard as loaded.
     fn load(&mut self, env: &mut Env, host: &mut Host, mut next: Offset) {
-        let Some(Leading { leader, log, .. }) = self.leading(host.replicas) else { return };
+        let Some(leading @ Leading { leader, log, .. }) = self.leading(host.replicas) else {
+            return;
+        };
         // A record may have been replayed whose tombstone is now gone. Nothing is appended during a
         // load, so compaction comes to an end, and the load does too.
         if self.purged != log.marks().purged {
@@ -296,6 +290,9 @@ impl<M: Kind> Shard<M> {
             self.load_after(env, RETRY_PAUSE, next);
         } else if rest.is_empty() {
             self.is_loaded = true;
+            if matches!(M::ID, InternalTopic::Transactions) && leading.elected_at().is_some() {
+                host.callers.close(env.out, self.id.index);
+            }
             self.run(env, host, None, M::resume);
         } else if let Some(chunk) = log.in_memory(rest.clone()).map(first_chunk) {
             let end = chunk.last().expect("the range is not empty").header.end();

@@ -9,11 +9,13 @@
 use std::net::IpAddr;
 
 use hawser_access::{Rights, User};
-use hawser_coordinator::transactions::Source;
+use hawser_coordinator::transactions::{Software, Source};
 use hawser_model::metadata::{Access, AccessVersion};
 use hawser_model::{Instant, Map};
-use hawser_protocol::kafka::messages::ApiKey;
+use hawser_protocol::kafka::Request;
 
+use super::context::Context;
+use super::kafkajs::Purpose;
 use super::metadata::is_librdkafka;
 use crate::event::ConnectionId;
 
@@ -27,22 +29,27 @@ pub struct Connection {
     pub client: IpAddr,
     pub user: User,
     pub source: Source,
-    pub is_librdkafka: bool,
+    purpose: Purpose,
     rights: Option<(AccessVersion, Rights)>,
 }
 
 impl Connections {
     pub fn open(&mut self, id: ConnectionId, client: IpAddr, user: User, since: Instant) {
-        let source =
-            Source { connection: id.0, opened_at: since, is_bystander: false, is_only_try: false };
-        self.open
-            .insert(id, Connection { client, user, source, is_librdkafka: false, rights: None });
+        let source = Source { connection: id.0, opened_at: since, software: Software::Unnamed };
+        self.open.insert(
+            id,
+            Connection { client, user, source, purpose: Purpose::Unknown, rights: None },
+        );
     }
 
     /// Notes the name of the client's software, from its ApiVersions request.
     pub fn note_software(&mut self, id: ConnectionId, software: &str) {
-        if let Some(connection) = self.open.get_mut(&id) {
-            connection.is_librdkafka |= is_librdkafka(software);
+        if let Some(Connection { source, .. }) = self.open.get_mut(&id) {
+            source.software = match software {
+                "" => source.software,
+                name if is_librdkafka(name) => Software::Librdkafka,
+                _ => Software::Other,
+            };
         }
     }
 
@@ -50,13 +57,11 @@ impl Connections {
         self.open.remove(&id);
     }
 
-    /// Notes whether a request shows that its connection was not opened for a transaction coordinator.
-    pub fn note_use(&mut self, id: ConnectionId, key: ApiKey) {
-        use ApiKey::*;
-        if matches!(key, Metadata | FindCoordinator | Produce | Fetch | TxnOffsetCommit)
-            && let Some(connection) = self.open.get_mut(&id)
+    pub fn note_use(&mut self, cx: &mut Context, id: ConnectionId, request: &Request) {
+        if let Some(connection) = self.open.get_mut(&id)
+            && connection.source.software == Software::Unnamed
         {
-            connection.source.is_bystander = true;
+            connection.purpose.note(cx, id, request);
         }
     }
 

@@ -11,15 +11,16 @@ use hawser_coordinator::transactions::{Call, Source};
 use hawser_coordinator::{Context as ShardContext, Name, Ticket, Workload};
 use hawser_model::metadata::Partition;
 use hawser_model::{
-    Instant, LeaderEpoch, NodeId, Offset, PartitionId, ProducerId, ProducerIdentity, ReplicaId,
-    Timestamp,
+    LeaderEpoch, NodeId, Offset, PartitionId, ProducerId, ProducerIdentity, ReplicaId, Timestamp,
 };
 use hawser_protocol::batch::Submitted;
 use hawser_protocol::kafka::{ErrorCode, Response, TopicRef};
 use hawser_protocol::peer::admin::{self, DeletionReason};
 use hawser_protocol::peer::transaction::Marker;
 
-use crate::coordinators::{self, Contents, Coordinator, Coordinators, Intent, LateCommits, Writer};
+use crate::coordinators::{
+    self, Callers, Contents, Coordinator, Coordinators, Intent, LateCommits, Writer,
+};
 use crate::disks::{Disks, Query};
 use crate::env::Env;
 use crate::outbox::Outbox;
@@ -285,8 +286,8 @@ impl Context<'_> {
         );
     }
 
-    pub fn has_coordinated_groups_since(&self, log: PartitionId, time: Instant) -> bool {
-        self.coordinators.has_coordinated_groups_since(log.index, time)
+    pub fn callers(&mut self) -> &mut Callers {
+        self.coordinators.callers()
     }
 
     pub fn late_commits(&mut self) -> &mut LateCommits {

@@ -17,7 +17,7 @@ use crate::coordinators::coordinator_of;
 use crate::view::View;
 
 const GROUP_KEY: i8 = 0;
-const TRANSACTION_KEY: i8 = 1;
+pub const TRANSACTION_KEY: i8 = 1;
 
 /// From this version on, a request has a list of keys.
 const BATCH_VERSION: i16 = 4;

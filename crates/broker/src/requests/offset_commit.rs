@@ -143,8 +143,7 @@ pub fn handle(
 }
 
 /// This broker knows nothing of the connections on which a client committed at other coordinators.
-/// So a connection that is older than its election may advance offsets, but not set one back. One that
-/// was open to an earlier coordinator here may do neither, since it could undo a rewind.
+/// So it takes no commit on a connection that is older than its election.
 fn store_unless_late(
     cx: &mut Context,
     rights: &Rights,
@@ -158,9 +157,8 @@ fn store_unless_late(
     let log = coordinating_partition::<Groups>(cx.view, commit.group).ok();
     let leading = log.and_then(|id| cx.leading(cx.view.cluster.partition(id)?).ok());
     let predates_election = leading.is_some_and(|it| it.elected_at() >= Some(source.opened_at));
-    let has_returned = log.is_some_and(|it| cx.has_coordinated_groups_since(it, source.opened_at));
     cx.call_coordinator(0, commit.group, Intent::Write, |groups: &mut Groups, context| {
-        if has_returned || predates_election && groups.would_go_back(context, &commit) {
+        if predates_election {
             return Err(MAY_BE_LATE);
         }
         context.user = user_of(rights);

@@ -31,9 +31,6 @@ use crate::waiter::Outcome;
 const INIT_FENCED_VERSION: i16 = 4;
 const FENCED_VERSION: i16 = 2;
 
-/// The first version of all four that KafkaJS does not send.
-const REPEATED_VERSION: i16 = 2;
-
 /// From this version on, EndTxn gives the producer a new epoch.
 const TRANSACTIONS_V2_VERSION: i16 = 5;
 
@@ -183,8 +180,7 @@ impl Transaction {
         id: &str,
         call: Result<Call, ErrorCode>,
     ) -> Progress<Self> {
-        let source = Source { is_only_try: self.version < REPEATED_VERSION, ..self.source };
-        match call.map(|call| cx.call_transactions(user, id, source, call)) {
+        match call.map(|call| cx.call_transactions(user, id, self.source, call)) {
             Ok(()) => Progress::Wait(self),
             Err(code) => self.answer(Err(code)),
         }

@@ -49,18 +49,6 @@ impl Groups {
         Ok(())
     }
 
-    /// Whether the commit has an offset that is lower than the one it would replace.
-    pub fn would_go_back(&self, context: &Context, commit: &Commit) -> bool {
-        let Some(offsets) = self.groups.get(commit.group).and_then(Group::offsets) else {
-            return false;
-        };
-        commit.offsets.iter().any(|(partition, new)| {
-            let old =
-                TopicPartition::of(*partition, context.cluster).and_then(|it| offsets.get(&it));
-            old.is_some_and(|old| new.offset < old.committed.offset)
-        })
-    }
-
     /// Refuses to tell this many of a group's offsets, or all, if the workload does not admit that now.
     pub fn admit_fetch(
         &self,

@@ -10,9 +10,8 @@
 //! opened later. So it was sent after that EndTxn. Any other connection is closed: a producer that
 //! still uses it repeats the call on a new one, and nobody repeats a late call.
 //!
-//! Nothing here is written to the log. A new coordinator trusts the connections that are opened after
-//! it has loaded, since its predecessors' last EndTxn came before that. It also trusts those that
-//! were in use [for other purposes](Source::is_bystander) by a client that may never repeat an EndTxn.
+//! Nothing here is written to the log. A new coordinator trusts only the connections that are opened
+//! after it has loaded, since its predecessors' last EndTxn came before that.
 
 use hawser_model::{Instant, ProducerIdentity};
 use hawser_protocol::kafka::ErrorCode;
@@ -28,12 +27,16 @@ pub const MAY_BE_LATE: ErrorCode = ErrorCode::NetworkException;
 pub struct Source {
     pub connection: u64,
     pub opened_at: Instant,
-    /// The client has used the connection for other requests, and this broker was no earlier
-    /// coordinator of its transactions while the connection was open. So the client had no reason to
-    /// send it a call before the present coordinator took over.
-    pub is_bystander: bool,
-    /// The request is of a version that KafkaJS sends, which repeats no call whose connection closes.
-    pub is_only_try: bool,
+    pub software: Software,
+}
+
+/// What a client has called itself in ApiVersions, on one connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Software {
+    /// KafkaJS, for one, gives no name.
+    Unnamed,
+    Librdkafka,
+    Other,
 }
 
 #[derive(Debug, Default)]
@@ -71,8 +74,7 @@ impl LateCalls {
         source: Source,
         now: Instant,
     ) -> Result<(), ErrorCode> {
-        let follows_load =
-            source.is_bystander && source.is_only_try || Some(source.opened_at) > self.loaded_at;
+        let follows_load = Some(source.opened_at) > self.loaded_at;
         let follows = |end: &End| end.connection == source.connection || source.opened_at > end.at;
         let last_end = self.last_end.as_ref().filter(|end| end.producer == current);
         let is_timely = follows_load && last_end.is_none_or(follows);

@@ -51,6 +51,8 @@ pub struct Actor {
     /// The chance that a request is delayed until after the actor has given its connection up. If
     /// this is set, the actor also begins each connection with ApiVersions, as stock clients do.
     pub lateness: Option<f64>,
+    /// The name that it gives in that ApiVersions. Empty if it gives none.
+    pub software: &'static str,
     /// Believed until a request fails.
     routes: BTreeMap<Role, NodeId>,
     stage: Rc<Stage>,
@@ -77,6 +79,7 @@ impl Script {
             timeout: dice.time(millis(300)..seconds(8)),
             has_stragglers: false,
             lateness: None,
+            software: "",
             routes: BTreeMap::new(),
             stage: stage.clone(),
         };
@@ -234,7 +237,10 @@ impl Actor {
     async fn connect(&mut self, node: NodeId) -> Option<()> {
         if !self.with(move |port| port.sim.is_connected((port.id, node))).await {
             self.routes.retain(|_, believed| *believed != node);
-            self.call(node, ApiVersionsRequest::default(), 0, self.timeout).await?;
+            let hello =
+                ApiVersionsRequest::default().with_client_software_name(self.software.into());
+            let version = if self.software.is_empty() { 0 } else { 3 };
+            self.call(node, hello, version, self.timeout).await?;
         }
         Some(())
     }

@@ -75,6 +75,7 @@ pub fn transactor(name: &str, claim: Claim, dice: &mut Dice) -> Script {
         let timeout = actor.dice.time(seconds(1)..seconds(10));
         let (identity, sequences, open_since, reused) = Default::default();
         actor.lateness = Some(actor.dice.one_of([0.0, 0.03, 0.15]));
+        actor.software = actor.dice.one_of(["", "librdkafka", "sarama"]);
         let is_contested = claim != Claim::Sole;
         let transactor = Transactor {
             actor,

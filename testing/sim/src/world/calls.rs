@@ -159,6 +159,18 @@ impl Sim {
         connection
     }
 
+    /// Connects like [`Self::open`], as a client that names its software.
+    pub fn open_as(&mut self, node: NodeId, software: &'static str) -> Connection {
+        let connection = self.new_connection(node);
+        let hello = ApiVersionsRequest::default().with_client_software_name(software.into());
+        self.request_on(&connection, &hello, 3).expect("an answer");
+        connection
+    }
+
+    pub fn is_open(&self, connection: &Connection) -> bool {
+        self.is_connected(connection.ends)
+    }
+
     /// The connection's last request must have been answered.
     pub fn begin_on<R: Call>(&mut self, on: &Connection, request: &R, version: i16) -> Pending {
         on.pending.0.take();

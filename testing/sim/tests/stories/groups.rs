@@ -153,9 +153,7 @@ fn a_late_commit_does_not_undo_a_rewind_at_a_coordinator_that_has_returned() {
     assert_eq!(fetch_offset(&mut sim, coordinator, scans), Ok(73), "the rewind was undone");
 }
 
-// A known bug: journal/bugs/late-commit-undoes-a-rewind.md
 #[test]
-#[should_panic(expected = "the rewind was undone")]
 fn a_late_commit_does_not_undo_a_rewind_at_a_broker_that_has_since_become_the_coordinator() {
     let (mut sim, scans, offsets, coordinator) = billing();
     let heir = if coordinator == A { B } else { A };
@@ -166,6 +164,7 @@ fn a_late_commit_does_not_undo_a_rewind_at_a_broker_that_has_since_become_the_co
         let late = requests::offset_commit(&GROUP, &sim.target(scans), 101);
         _ = sim.request_on(&abandoned, &late, 9);
         assert_eq!(fetch_offset(sim, heir, scans), Ok(73), "the rewind was undone");
+        assert_eq!(commit_offset(sim, heir, scans, 80), Ok(()));
     });
 }
 

@@ -8,7 +8,9 @@ use hawser_protocol::batch::Outcome::{Abort, Commit};
 use hawser_protocol::kafka::ErrorCode::{
     CoordinatorLoadInProgress, NetworkException, NotEnoughReplicas,
 };
-use hawser_protocol::kafka::messages::{MetadataRequest, ProduceRequest, TxnOffsetCommitRequest};
+use hawser_protocol::kafka::messages::{
+    FindCoordinatorRequest, MetadataRequest, ProduceRequest, TxnOffsetCommitRequest,
+};
 use hawser_protocol::peer::transaction::Protocol;
 use hawser_sim::story::Connection;
 
@@ -28,6 +30,10 @@ fn connect_to(sim: &mut Sim, node: NodeId) -> Connection {
     let connection = sim.open(node);
     sim.request_on(&connection, &MetadataRequest::default(), 9).unwrap();
     connection
+}
+
+fn connect_librdkafka(sim: &mut Sim, partition: PartitionId) -> Connection {
+    sim.open_as(sim.leader(partition).unwrap(), "librdkafka")
 }
 
 fn write(sim: &mut Sim, on: &Connection, request: &ProduceRequest) -> Result<u64, ErrorCode> {
@@ -98,14 +104,35 @@ fn a_late_end_is_kept_out_although_its_producer_went_back_to_an_older_connection
 }
 
 #[test]
-fn a_new_coordinator_takes_an_end_on_a_connection_that_was_open_for_other_purposes() {
+fn a_client_that_never_repeats_an_end_commits_at_a_new_coordinator_that_it_was_connected_to() {
+    for has_looked_up in [false, true] {
+        let (mut sim, truck) = under_way();
+        let heir = if sim.leader(truck.log) == Some(A) { B } else { A };
+        let kept = sim.open(heir);
+        sim.request_on(&kept, &MetadataRequest::default(), 6).unwrap();
+        if has_looked_up {
+            let lookup = FindCoordinatorRequest::default().with_key_type(1);
+            sim.request_on(&kept, &lookup.with_key("truck".into()), 2).unwrap();
+        }
+        lead_elsewhere(&mut sim, truck.log, |sim| {
+            // Like a stock client, the story opens a connection again if it has been closed meanwhile.
+            let ended = sim.request_on(&kept, &truck.end_request(Commit), KAFKAJS);
+            assert_eq!(ended.map(|it| it.error_code), Ok(0), "the only try to commit is refused");
+        });
+    }
+}
+
+#[test]
+fn a_new_coordinator_leaves_alone_the_connections_that_have_no_transactions() {
     let (mut sim, truck) = under_way();
     let heir = if sim.leader(truck.log) == Some(A) { B } else { A };
-    let (unused, used) = (sim.open(heir), connect_to(&mut sim, heir));
+    let consumer = sim.open(heir);
+    sim.request_on(&consumer, &MetadataRequest::default(), 6).unwrap();
+    sim.request_on(&consumer, &FindCoordinatorRequest::default(), 2).unwrap();
     lead_elsewhere(&mut sim, truck.log, |sim| {
-        let end = truck.end_request(Commit);
-        assert_eq!(sim.request_on(&unused, &end, KAFKAJS).err(), Some(NetworkException));
-        assert_eq!(sim.request_on(&used, &end, KAFKAJS).unwrap().error_code, 0);
+        // A connection that had been opened anew would be trusted.
+        let ended = sim.request_on(&consumer, &truck.end_request(Commit), KAFKAJS);
+        assert_eq!(ended.err(), Some(NetworkException));
     });
 }
 
@@ -138,7 +165,7 @@ fn a_late_first_try_to_initialise_does_not_fence_its_own_producer() {
 fn a_late_write_of_an_aborted_transaction_is_not_part_of_the_next() {
     for changes_leader in [false, true] {
         let (mut sim, mut truck) = under_way();
-        let abandoned = connect(&mut sim, truck.scans);
+        let abandoned = connect_librdkafka(&mut sim, truck.scans);
         let late = Truck { ..truck }.write_request(&sim, "aborted");
         let scans = truck.scans;
         let mut go_on = |sim: &mut Sim| {
@@ -158,7 +185,7 @@ fn a_late_write_of_an_aborted_transaction_is_not_part_of_the_next() {
 #[test]
 fn a_producer_that_keeps_its_connection_through_an_abort_repeats_only_its_first_writes() {
     let (mut sim, mut truck) = under_way();
-    let kept = connect(&mut sim, truck.scans);
+    let kept = connect_librdkafka(&mut sim, truck.scans);
     truck.end(&mut sim, Abort).unwrap();
     truck.begin(&mut sim);
 
@@ -170,7 +197,7 @@ fn a_producer_that_keeps_its_connection_through_an_abort_repeats_only_its_first_
 #[test]
 fn a_producer_that_takes_turns_on_two_connections_is_not_refused_for_good() {
     let (mut sim, mut truck) = under_way();
-    let pool = [(); 2].map(|()| connect(&mut sim, truck.scans));
+    let pool = [(); 2].map(|()| connect_librdkafka(&mut sim, truck.scans));
     truck.end(&mut sim, Abort).unwrap();
     truck.begin(&mut sim);
 
@@ -220,9 +247,7 @@ fn a_late_end_is_kept_out_by_a_broker_that_has_only_since_become_the_coordinator
     end_late_at_the_next_coordinator(3);
 }
 
-// A known bug: journal/bugs/late-end-of-an-old-version-is-trusted.md
 #[test]
-#[should_panic(expected = "half of the second transaction is committed")]
 fn a_late_end_of_an_old_version_is_kept_out_by_a_broker_that_has_since_become_the_coordinator() {
     end_late_at_the_next_coordinator(KAFKAJS);
 }
@@ -258,27 +283,39 @@ fn a_late_end_is_kept_out_although_its_handshake_was_delayed_with_it() {
 
 #[test]
 fn a_late_write_is_kept_out_although_it_was_sent_twice_on_its_connection() {
-    write_late_twice(Duration::ZERO);
+    for software in ["", "librdkafka"] {
+        write_late_twice(software, Duration::ZERO);
+    }
+}
+
+#[test]
+fn a_late_write_is_kept_out_although_its_two_copies_arrive_far_apart() {
+    for software in ["", "sarama"] {
+        write_late_twice(software, millis(200));
+    }
 }
 
 // A known bug: journal/bugs/late-copies-far-apart-pass-for-a-repeat.md
 #[test]
 #[should_panic(expected = "the aborted write is in the next transaction")]
-fn a_late_write_is_kept_out_although_its_two_copies_arrive_far_apart() {
-    write_late_twice(millis(200));
+fn a_late_write_is_kept_out_although_librdkafka_was_set_to_keep_its_connection_after_a_timeout() {
+    write_late_twice("librdkafka", millis(200));
 }
 
-fn write_late_twice(apart: Duration) {
+fn write_late_twice(software: &'static str, apart: Duration) {
     let (mut sim, mut truck) = under_way();
-    let abandoned = connect(&mut sim, truck.scans);
+    let abandoned = sim.open_as(sim.leader(truck.scans).unwrap(), software);
     let late = Truck { ..truck }.write_request(&sim, "aborted");
     truck.end(&mut sim, Abort).unwrap();
     truck.begin(&mut sim);
 
-    for _ in 0..2 {
+    sim.begin_on(&abandoned, &late, 9);
+    sim.run_for(apart);
+    // The story would open a closed connection again, which a late copy cannot.
+    if sim.is_open(&abandoned) {
         sim.begin_on(&abandoned, &late, 9);
-        sim.run_for(apart);
     }
+    sim.run_for(apart);
 
     assert_eq!(truck.bounds(&mut sim), [2, 2], "the aborted write is in the next transaction");
 }
@@ -286,7 +323,7 @@ fn write_late_twice(apart: Duration) {
 #[test]
 fn a_connection_that_is_old_enough_to_have_timed_out_is_closed_and_not_asked_to_repeat() {
     let (mut sim, mut truck) = truck(Protocol::V1);
-    let abandoned = connect(&mut sim, truck.scans);
+    let abandoned = connect_librdkafka(&mut sim, truck.scans);
     sim.run_for(seconds(20));
     truck.begin(&mut sim);
     let late = Truck { ..truck }.write_request(&sim, "aborted");

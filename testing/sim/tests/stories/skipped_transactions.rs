@@ -62,7 +62,7 @@ fn begin_with(sim: &mut Sim, truck: &mut Truck, value: &str) {
     }
     // The first write after an abort marker must be sent twice.
     let sequence = truck.sequence;
-    if truck.write(sim, value) == Err(ErrorCode::NotEnoughReplicas) {
+    if truck.write(sim, value) == Err(ErrorCode::NetworkException) {
         truck.sequence = sequence;
         truck.write(sim, value).unwrap();
     }

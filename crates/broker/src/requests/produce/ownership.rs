@@ -67,7 +67,7 @@ fn began_unbound(log: &Log, id: ProducerId) -> bool {
 #[cfg(test)]
 mod tests {
     use hawser_access::Rights;
-    use hawser_coordinator::transactions::Source;
+    use hawser_coordinator::transactions::{Software, Source};
     use hawser_model::metadata::{ClusterSecret, Record};
     use hawser_model::{Offset, ProducerEpoch, Sequence, Timestamp};
     use hawser_protocol::batch::{Builder, Stamp};
@@ -98,8 +98,7 @@ mod tests {
             let topic = TopicRef::Name("scans".into());
             let partitions = vec![PartitionData { topic, index: 0, batch }];
             let request = Request { transactional_id: None, acks: -1, timeout: SECOND, partitions };
-            let source =
-                Source { connection: 1, opened_at, is_bystander: false, is_only_try: false };
+            let source = Source { connection: 1, opened_at, software: Software::Other };
             let cx = &mut Context::new(shared.env(), &mut manager, &mut coordinators);
             let sender = (user, rights.as_ref().unwrap());
             let Progress::Wait(it) = producers.handle(cx, source, sender, 9, request) else {

@@ -1,0 +1,50 @@
+//! Finds the connections on which KafkaJS may call a transaction coordinator, for the sake of
+//! [`Callers`](crate::coordinators::Callers). It gives no name, so its versions must do.
+
+use hawser_coordinator::Transactions;
+use hawser_protocol::kafka::{Request, RequestBody};
+
+use super::context::Context;
+use super::find_coordinator::TRANSACTION_KEY;
+use crate::coordinators::coordinating_partition;
+use crate::event::ConnectionId;
+
+/// Whether a connection has been used for more than metadata.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Purpose {
+    Unknown,
+    Shown,
+}
+
+impl Purpose {
+    pub fn note(&mut self, cx: &mut Context, connection: ConnectionId, request: &Request) {
+        match (*self, &request.body, request.header.version) {
+            (Self::Unknown, RequestBody::Metadata(_), 6) => cx.callers().note(connection, None),
+            (_, RequestBody::Metadata(_) | RequestBody::ApiVersions(_), _) | (Self::Shown, ..) => {}
+            (Self::Unknown, ..) => {
+                *self = Self::Shown;
+                cx.callers().forget(connection);
+            }
+        }
+        if let Some(id) = transactional_id(request)
+            && let Ok(log) = coordinating_partition::<Transactions>(cx.view, id)
+        {
+            cx.callers().note(connection, Some(log.index));
+        }
+    }
+}
+
+/// The transactional id in a request of a version that KafkaJS sends.
+fn transactional_id(request: &Request) -> Option<&str> {
+    use RequestBody::*;
+    match (&request.body, request.header.version) {
+        (FindCoordinator(it), ..=2) if it.key_type == TRANSACTION_KEY => Some(&it.key),
+        (Produce(it), ..=7) => it.transactional_id.as_deref(),
+        (InitProducerId(it), ..=1) => it.transactional_id.as_ref().map(|id| id.as_str()),
+        (AddPartitionsToTxn(it), ..=1) => Some(&it.v3_and_below_transactional_id),
+        (AddOffsetsToTxn(it), ..=1) => Some(&it.transactional_id),
+        (TxnOffsetCommit(it), ..=1) => Some(&it.transactional_id),
+        (EndTxn(it), ..=1) => Some(&it.transactional_id),
+        _ => None,
+    }
+}
