@@ -7,11 +7,10 @@ controllers had sent before the restore. The broker applied them, found another 
 
 **Cause.** A broker compared only indexes. The lost history had gone further than the new one, so its entries looked like the next ones.
 
-**Fix.** Terms never fall within one history, so a broker ignores changes and snapshots of a lower term than its own. The exception is a snapshot when the controllers' last answer to
-this very process had a lower term too, since a salvage that never heard of the broker's term may have chosen such a one.
+**Fix.** A controller announces its term before it sends metadata, and terms are drawn at random after a restart of the quorum. So a broker takes a snapshot only in the highest term
+that was announced to this very process, or in that of the last answer to it. It takes changes only in terms from its own to the highest. A first fix refused only lower terms, but
+the lost history's may be the higher one.
 
-This does not help if the lost history had the higher term, which takes a restart of the quorum between the backup and the restore.
+**Cost.** Metadata that overtakes its announcement is dropped, and sent again after 0.3 to 2.4 s. Both travel on one connection, so that takes a broken connection.
 
-**Cost.** None.
-
-**Tests.** `late_changes_from_before_a_restore_are_not_applied_to_the_new_history` and `nor_does_a_late_snapshot_replace_it`. Both fail without the fix.
+**Tests.** `late_changes_from_before_a_restore_are_not_applied_to_the_new_history`, `nor_does_a_late_snapshot_replace_it` and `nor_one_of_a_history_that_had_reached_a_higher_term`. All fail without the fix.

@@ -8,7 +8,7 @@
 //! leave as one write for each disk and one message for each peer. So the cost of a step is
 //! proportional to what changed, and batches grow by themselves as the load does.
 
-use hawser_model::metadata::{Cluster, Position};
+use hawser_model::metadata::Cluster;
 use hawser_model::{Instant, NodeId, Now, PartitionId};
 use hawser_protocol::peer::Message;
 use hawser_protocol::peer::control::{FromBroker, FromController};
@@ -262,12 +262,9 @@ impl Broker {
         if logs.is_some_and(|(ours, theirs)| ours != theirs) {
             return tracing::debug!(%from, "ignoring a controller of another cluster");
         }
-        if let FromController::Alive { committed, time: Some(time), .. } = &message
-            && time.asked.boot == own_boot
-        {
-            controller.last_answered = *committed;
+        if !controller.terms.admit(&message, own_boot, view.cluster.position.term) {
+            return tracing::debug!(%from, "ignoring late metadata");
         }
-        let is_of_lower_term = |it: Position| it.term < view.cluster.position.term;
         match message {
             FromController::Alive { committed, time, .. } if committed >= view.cluster.position => {
                 let mut asked_at = view.clock.with_pauses();
@@ -293,11 +290,6 @@ impl Broker {
             // With metadata the broker could become a leader, and it would have no cluster time
             // with which to stamp what it appends.
             FromController::Snapshot(_) if !view.clock.knows_cluster_time() => {}
-            // A late one, of a history that has been lost. But a salvage that never heard of this
-            // broker's term may have chosen a lower one, and the controllers' answers then show that.
-            FromController::Snapshot(it)
-                if is_of_lower_term(it.position) && !is_of_lower_term(controller.last_answered) => {
-            }
             FromController::Snapshot(snapshot) => {
                 if let Some(affected) = metadata::apply_snapshot(own, &mut view.cluster, snapshot) {
                     self.replicas.copy_metadata(None);
@@ -307,9 +299,6 @@ impl Broker {
             FromController::Changes { after, .. } if after > view.cluster.position.index => {
                 controller.request_heartbeat();
             }
-            // Either they have all been applied, or they are of a history that has been lost.
-            FromController::Changes { changes, .. }
-                if changes.last().is_some_and(|it| is_of_lower_term(it.position)) => {}
             FromController::Changes { changes, .. } => {
                 let before = view.cluster.position;
                 let affected = metadata::apply_changes(own, &mut view.cluster, &changes);

@@ -6,6 +6,7 @@
 //! metadata reflects it. So nothing depends on any one message arriving.
 
 mod asks;
+mod terms;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -22,6 +23,7 @@ use crate::outbox::Outbox;
 use crate::view::View;
 use crate::waiter::Waiter;
 use asks::{Asks, Held};
+use terms::Terms;
 
 /// After this many unanswered heartbeats, the broker sends them to all the controllers.
 const MAX_UNANSWERED_HEARTBEATS: u32 = 2;
@@ -60,8 +62,7 @@ pub struct ControllerLink {
     periodic: Every,
     wants_heartbeat: bool,
     asks: Asks,
-    /// What had been committed, by the last answer to a report of this process.
-    pub last_answered: Position,
+    pub terms: Terms,
     /// See [`Heartbeat::controller_disk`].
     pub controller_disk: Option<String>,
 }

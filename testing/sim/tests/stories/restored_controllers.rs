@@ -204,6 +204,19 @@ fn nor_does_a_late_snapshot_replace_it() {
     hear_late_metadata(fail_over, |said| matches!(said, FromController::Snapshot(_)));
 }
 
+#[test]
+fn nor_one_of_a_history_that_had_reached_a_higher_term() {
+    // Each restart of the quorum skips up to 2^20 terms.
+    let restart_quorum = |sim: &mut Sim| {
+        while sim.cluster().position.term < 1 << 22 {
+            CONTROLLERS.into_iter().for_each(|node| sim.kill(node, Crash));
+            start(sim, &CONTROLLERS);
+            assert!(carries_on(sim));
+        }
+    };
+    hear_late_metadata(restart_quorum, |said| matches!(said, FromController::Snapshot(_)));
+}
+
 /// What was sent to one process of [`C`] reaches the next, which restored controllers registered.
 fn hear_late_metadata(prepare: fn(&mut Sim), is_late: fn(&FromController) -> bool) {
     let (mut sim, scans, mut truck) = three_replicas();
