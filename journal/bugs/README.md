@@ -9,6 +9,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Calling off a move discarded the only replica that knew of a commit](called-off-move-discards-a-witness.md)
 - [Clocks that were wrong together deleted fresh records](clocks-wrong-together.md)
 - [`hawser topic delete` deleted another topic, in another cluster](command-acts-on-another-cluster.md)
+- [A corrupt batch that the last replica did not know to be committed ended its log](corrupt-uncommitted-batch-ends-the-log.md)
 - [A journal that was cut off inside a group commit did not serve that commit's intact batches](cut-journal-loses-part-of-a-group-commit.md)
 - [A deleted user deleted a topic through a broker that was cut off](deleted-user-acts-through-a-cut-off-broker.md)
 - [A controller that was deposed while suspended set a broker's time back, and its writes expired early if it then died](deposed-controller-sets-stamps-back.md)
@@ -215,7 +216,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A bad sector still costs the rest of a journal that the previous release wrote last](journal-without-an-outline-is-not-mended.md)
 - [After a salvage under clocks that are behind, offsets, producers and transactional ids expire late](salvage-under-slow-clocks-delays-expiry.md)
 - [Restored controllers use offsets again that a single absent holder had gone on to commit](one-absent-holder-may-have-gone-on.md)
-- [A corrupt batch that the last replica did not know to be committed ends its log](corrupt-uncommitted-batch-ends-the-log.md)
+- [Replicas that each have another uncommitted batch corrupt do not repair one another](severed-batches-do-not-repair-one-another.md)
 - [Equal records are acknowledged and dropped if a client of Produce version 7 restarts its sequence after one batch](equal-first-batch-dropped-in-old-versions.md)
 - [A reader sees the rest of a committed transaction of which a batch was given up](given-up-batch-tears-a-transaction.md)
 - [A late EndTxn of transactions v1 can end the next transaction, if it is its connection's first request](late-end-passes-for-a-timely-one.md)

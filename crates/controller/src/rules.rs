@@ -81,6 +81,8 @@ pub struct Report {
     pub commit_bound: Option<LogPosition>,
     /// Whether it has the batch that one of the partition's commit bounds names.
     pub reaches_commit_bound: bool,
+    /// Its position with the batches that a corrupt one has severed from its log, if there are any.
+    pub severed: Option<LogPosition>,
 }
 
 /// Changes the leader, in a new epoch.

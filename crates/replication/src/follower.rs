@@ -71,6 +71,7 @@ impl Follower {
     pub fn take(&mut self, log: &mut Log, step: Step) {
         match (step, &self.state) {
             (Step::Accept { keep, epoch_start }, State::Asking) if keep >= log.committed() => {
+                log.drop_severed();
                 log.truncate(keep);
                 log.discard_pieces();
                 self.state = State::Accepted { epoch_start };

@@ -94,6 +94,7 @@ impl Leader {
         now: Timestamp,
     ) -> Self {
         log.use_rebuilt_producer_state();
+        log.rejoin_severed(partition);
         log.adopt(partition.epoch);
         while let Some(span) = partition.skips.last().and_then(|skip| skip.next_span(log.end())) {
             log.append(Submitted::skip(span).place(log.end(), partition.epoch, now));

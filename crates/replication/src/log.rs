@@ -15,6 +15,7 @@ mod producers;
 mod retry_search;
 mod saving;
 mod scanning;
+mod severed;
 mod start;
 
 use std::ops::Range;
@@ -24,7 +25,7 @@ use hawser_format::Unreadable;
 use hawser_model::{LeaderEpoch, LogPosition, Offset, PartitionId, ReplicaId};
 use hawser_protocol::batch::Batch;
 use hawser_protocol::kafka::fetch::Bounds;
-use hawser_storage::{Change, RecoveredReplica};
+use hawser_storage::{Change, RecoveredReplica, SeveredBatch};
 
 use self::archiving::Lookups;
 pub use self::retry_search::RetrySearch;
@@ -69,6 +70,7 @@ pub struct Log {
     adopted: Option<LeaderEpoch>,
     /// The batches that are in memory: all uncommitted ones, and the latest committed ones.
     tail: Tail,
+    severed: Vec<SeveredBatch>,
     gaps: Gaps,
     /// The disk has been told to discard the records before this offset, and they are not all back.
     forgotten: Offset,
@@ -140,6 +142,7 @@ impl Log {
             adopted,
             durability: Durability::new(Extent { end: tail.end(), adopted }),
             tail,
+            severed: found.severed,
             gaps,
             forgotten: Offset::ZERO,
             compaction: Compaction::new(found.marks),

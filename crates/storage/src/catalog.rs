@@ -50,6 +50,9 @@ pub struct Catalog {
     pub unsaved: BTreeMap<ReplicaId, JournalId>,
     /// The log start offsets of trims that a full disk has acted on before it could journal them.
     pub early_starts: BTreeMap<ReplicaId, Offset>,
+    /// The logs that still have the batches from a corrupt uncommitted one on, each with that batch's
+    /// offset. To the broker they end there, so they are truncated before it next changes their end.
+    pub severed: BTreeMap<ReplicaId, Offset>,
     /// The ranges that have been found corrupt, until the broker has been told.
     pub unreported: Vec<(ReplicaId, Range<Offset>)>,
     /// Files that nothing refers to any more, until maintenance has removed them.
@@ -177,6 +180,7 @@ impl Catalog {
             emptied: BTreeSet::new(),
             unsaved,
             early_starts: BTreeMap::new(),
+            severed: BTreeMap::new(),
             unreported: Vec::new(),
             garbage: Vec::new(),
             growing: Vec::new(),

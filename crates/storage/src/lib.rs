@@ -80,7 +80,7 @@ pub use disk::Disk;
 pub use inspection::Inspection;
 pub use opening::{OpenError, Owner};
 pub use options::Options;
-pub use recovered::{Cut, Recovered, RecoveredReplica, RecoveredState};
+pub use recovered::{Cut, Recovered, RecoveredReplica, RecoveredState, SeveredBatch};
 pub use recovery::check_owner;
 pub use salvage::Salvage;
 pub use work_queue::WorkQueue;

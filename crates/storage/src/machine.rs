@@ -53,6 +53,7 @@ impl Machine {
         match command {
             Command::Write { ticket, witness, changes } => {
                 changes.iter().for_each(|change| self.preview(change));
+                let changes = self.with_truncations(changes);
                 self.commits.submit(Request::of_write(ticket, witness, changes));
             }
             Command::Read { id, replica_id, range, max_bytes, priority } => {
@@ -95,6 +96,27 @@ impl Machine {
                 self.maintenance.retainer.note_new_policy(replica_id);
             }
         }
+    }
+
+    /// Puts the truncation of a log's severed batches before the first change that gives them up.
+    fn with_truncations(&mut self, mut changes: Vec<Change>) -> Vec<Change> {
+        if self.catalog.severed.is_empty() {
+            return changes;
+        }
+        let truncations = Vec::from_iter(changes.iter().filter_map(|change| {
+            let replica_id = match *change {
+                Change::Append { replica_id, ref batches, .. } if !batches.is_empty() => replica_id,
+                Change::Truncate { replica_id, .. }
+                | Change::Adopt { replica_id, .. }
+                | Change::Jump { replica_id, .. }
+                | Change::Create { replica_id, .. }
+                | Change::Delete { replica_id } => replica_id,
+                _ => return None,
+            };
+            Some(Change::Truncate { replica_id, end: self.catalog.severed.remove(&replica_id)? })
+        }));
+        changes.splice(..0, truncations);
+        changes
     }
 
     /// Background work is recorded behind the writes that are waiting. So work that one of those

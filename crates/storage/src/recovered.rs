@@ -70,6 +70,18 @@ pub struct RecoveredReplica {
     /// them. It is reported each time that the disk is opened, until the disk has been written to
     /// again.
     pub lost_tail: bool,
+    /// What the log had beyond `uncommitted`, from the first corrupt batch on, if any of that is
+    /// intact. It is reported, with `lost_tail`, until the log is appended to, truncated, jumps or
+    /// adopts an epoch.
+    pub severed: Vec<SeveredBatch>,
+}
+
+/// An uncommitted batch that is corrupt, or that a corrupt one has severed from its log.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SeveredBatch {
+    pub header: BatchHeader,
+    /// `None` if it is corrupt.
+    pub body: Option<Bytes>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -95,6 +107,7 @@ impl RecoveredReplica {
             state: Some(RecoveredState::default()),
             uncommitted: Vec::new(),
             lost_tail: false,
+            severed: Vec::new(),
         }
     }
 }

@@ -118,8 +118,9 @@ pub fn open(
     files.indexes.ends = ends(&listed, &catalog);
     verify::check_files(&files, &mut catalog, &listed, abandoned)?;
     let lost_tails = verify::load_tails(&files, &mut catalog)?;
-    let cut =
-        unmended.filter(|_| !catalog.contents.lossy).and_then(|it| it.cut(&lost_tails, &catalog));
+    let cut = unmended
+        .filter(|_| !catalog.contents.lossy)
+        .and_then(|it| it.cut(&lost_tails.places, &catalog));
     let recovered = Recovered { cut, ..report::report(&files, &mut catalog, checkpointed)? };
     catalog.unreported.clear();
     collect_garbage(listed, &mut catalog);
@@ -129,7 +130,7 @@ pub fn open(
     keep_standby(folder, &files.options)?;
 
     let mut commits = Commits::new(open, checkpointed, next_file, &catalog, now.instant);
-    commits.submit(Request::internal(lost_tails.into_iter().map(|it| it.0).collect(), None));
+    commits.submit(Request::internal(lost_tails.records, None));
     let maintenance = Maintenance::new(
         &catalog,
         &folder.label,

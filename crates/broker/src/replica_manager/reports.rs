@@ -98,6 +98,7 @@ impl ReplicaManager {
             reaches_commit_bound: replica.reaches_commit_bound(partition),
             last_batch: replica.log.batch_ending_at(replica.log.end()),
             commit_bound: replica.bound_from_leading().or(replica.commit_bound()),
+            severed: replica.log.severed_tail(),
             is_fsynced: replica.log.on_disk().end == replica.log.end(),
         })
     }

@@ -17,7 +17,8 @@ use super::{Environment, Health, Report};
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Comparison {
     Winner(Winner),
-    /// These replicas may yet report. If there are none, no holder is left.
+    /// These replicas may yet report. If there are none, no holder is left, or any election but an
+    /// unclean one would drop severed batches that may have been acknowledged.
     Awaiting(Vec<Replica>),
     /// All have reported, and even the best lacks records that are known to have been committed.
     Short {
@@ -75,6 +76,12 @@ pub fn compare(partition: &Partition, environment: &impl Environment) -> Compari
         awaited.is_empty() || (compared >= 2 && environment.has_comparison_wait_expired());
     if is_enough && best.state.is_holder() && position >= known_committed {
         let (id, furthest) = extension_of(position, &reported).unwrap_or((best.id, position));
+        // Only a holder whose journal ends whole can show that severed batches were never committed.
+        if reported.iter().all(|(it, _)| !it.state.is_holder() || has_damaged_end(it))
+            && reported.iter().any(|(_, it)| it.severed > Some(furthest))
+        {
+            return Comparison::Awaiting(awaited);
+        }
         // A move's new replica is sent batches before any holder has fsynced them, so after a plain
         // crash it is often ahead. But a former holder may have batches that were committed.
         let is_new = |it: &Replica| {

@@ -97,6 +97,7 @@ mod tests {
             last_batch: Some(at(last)),
             commit_bound: None,
             reaches_commit_bound: false,
+            severed: None,
         }
     }
 

@@ -487,6 +487,7 @@ impl Environment for View<'_> {
             last_batch,
             commit_bound,
             reaches_commit_bound,
+            ref severed,
             ..
         } = self.candidate(replica)?;
         Some(Report {
@@ -497,6 +498,7 @@ impl Environment for View<'_> {
             last_batch,
             commit_bound,
             reaches_commit_bound,
+            severed: severed.as_ref().map(|it| it.position),
         })
     }
 

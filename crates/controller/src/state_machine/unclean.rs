@@ -113,9 +113,18 @@ pub fn running_candidates(
         Some(it) if it.producer_state_condition == ProducerStateCondition::Rebuilding => {
             Err(format!("broker {} to rebuild its producer state from its log", replica.node))
         }
-        Some(it) => Ok((it.clone(), *replica)),
+        Some(it) => Ok((with_severed_tail(it.clone()), *replica)),
     };
     replicas.filter(|it| view.health(it) >= Health::Degraded).map(candidate).collect()
+}
+
+/// The replica as it will be once its corrupt uncommitted batches are written off.
+fn with_severed_tail(mut candidate: Candidate) -> Candidate {
+    if let Some(severed) = candidate.severed.take() {
+        (candidate.position, candidate.complete) = (severed.position, false);
+        candidate.gaps.extend(severed.gaps);
+    }
+    candidate
 }
 
 /// `None` if the survivor was given every committed batch, and nothing shows it to have lost any
@@ -130,6 +139,7 @@ fn truncation_by_electing(
     let known = election.reports.values().map(|(_, it)| it.committed);
     let was_holder = replica.state.is_holder() || election.up_to_date.contains(&replica.id);
     let is_up_to_date = was_holder
+        && !pending.partition(id).evidence.damaged_ends.contains(&replica.id)
         && survivor.position >= known.fold(pending.partition(id).known_committed, LogPosition::max);
     (!is_up_to_date).then_some(Truncation { at: survivor.position.end, epoch: election.epoch })
 }

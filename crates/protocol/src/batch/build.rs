@@ -9,7 +9,8 @@ use super::check::summarize;
 use super::invalid::Origin;
 use super::layout::{self, Fields};
 use super::{
-    Batch, BatchHeader, Compression, Kind, Outcome, RecordHeader, Stamp, Submitted, record,
+    Batch, BatchHeader, Compression, Contents, Kind, Outcome, RecordHeader, Stamp, Submitted,
+    record,
 };
 
 #[derive(Clone, Debug)]
@@ -147,6 +148,20 @@ impl Batch {
         let (Stamp { id, epoch, .. }, time) =
             (header.contents.producer?, header.contents.max_timestamp);
         Some(Self { header, body: Submitted::marker(id, epoch, outcome, serial, time).body })
+    }
+
+    /// The batch that has this header, as compaction would leave it with none of its records. It
+    /// must not be a marker.
+    pub fn emptied_with(header: BatchHeader) -> Self {
+        let Contents { span, max_timestamp, producer, kind } = header.contents;
+        let builder = match producer {
+            Some(stamp) if kind == Kind::Transactional => Builder::new().transactional(stamp),
+            Some(stamp) => Builder::new().producer(stamp),
+            None => Builder::new(),
+        };
+        let (last_offset_delta, base_timestamp) = ((span - 1).cast_signed(), max_timestamp);
+        let fields = Fields { last_offset_delta, base_timestamp, max_timestamp, ..builder.fields };
+        Self { header, body: fields.encode_body(&[]) }
     }
 
     /// A batch with no records, which moves a consumer's position past `offset`.

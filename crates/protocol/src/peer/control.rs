@@ -307,6 +307,17 @@ pub struct Candidate {
     pub last_batch: Option<LogPosition>,
     /// The last batch that can have been committed, if the replica is a holder that has lost nothing.
     pub commit_bound: Option<LogPosition>,
+    pub severed: Option<SeveredTail>,
+}
+
+/// The batches that a replica has beyond its log's end, the first of which is corrupt. Only an unclean
+/// election makes them a part of the log again.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SeveredTail {
+    /// The log's position with them.
+    pub position: LogPosition,
+    /// The offsets of those that are corrupt, ascending.
+    pub gaps: Vec<Range<Offset>>,
 }
 
 pub const MOST_REPORTED_GAPS: usize = 1000;
@@ -441,7 +452,9 @@ hawser_format::schema! {
         8 reaches_commit_bound: bool [since 3, ignorable], 9 is_fsynced: bool [since 3, ignorable],
         20 last_batch: Option<LogPosition> [since 3, ignorable],
         21 commit_bound: Option<LogPosition> [since 3, ignorable],
+        22 severed: Option<SeveredTail> [since 3, ignorable],
     }
+    struct SeveredTail { 0 position: LogPosition, 1 gaps: Vec<Range<Offset>> }
     enum ProducerStateCondition { 0 Intact, 1 Rebuilding, 2 Rebuilt { 0 hidden_transactions: u64 } }
     struct ReplicaReport {
         0 partition: PartitionId, 1 replica_id: ReplicaId, 2 bytes: u64, 3 bytes_per_second: u64,

@@ -224,6 +224,7 @@ fn compaction_keeps_offsets_and_sequences_even_with_no_record_left() {
     let emptied = thinned.retain(|_| false).unwrap();
     assert_eq!(keys(&emptied), []);
     assert_eq!(Contents::of(&emptied.body), Ok(batch.header.contents));
+    assert_eq!(Contents::of(&Batch::emptied_with(batch.header).body), Ok(batch.header.contents));
 }
 
 #[test]

@@ -22,6 +22,7 @@ use super::{Corruption, Site};
 use crate::name::{FileId, JournalId, JournalPosition, Name};
 use crate::policy::SegmentLimits;
 use crate::record::LogEntry;
+use crate::recovered::SeveredBatch;
 use crate::segment::{Origin, Segment, Unsorted};
 use crate::state_file::names;
 
@@ -64,7 +65,7 @@ pub struct Uncommitted {
     pub batch_bytes: Option<u64>,
     /// Whether it is the first batch after a truncation, and so must begin a new segment.
     pub follows_truncation: bool,
-    /// `None` only during recovery.
+    /// `None` during recovery, and afterwards if it is corrupt.
     pub body: Transient<Option<Bytes>>,
 }
 
@@ -128,6 +129,12 @@ impl Log {
     /// The uncommitted batches, up to the first that is corrupt.
     pub fn tail(&self) -> impl Iterator<Item = Batch> {
         self.uncommitted.iter().map_while(Uncommitted::batch)
+    }
+
+    /// The uncommitted batches from the first corrupt one on.
+    pub fn severed(&self) -> impl Iterator<Item = SeveredBatch> {
+        let bodies = self.uncommitted.iter().map(|it| (it.header, it.batch().map(|it| it.body)));
+        bodies.skip_while(|it| it.1.is_some()).map(|(header, body)| SeveredBatch { header, body })
     }
 
     /// The oldest journal file that holds a batch since the last save.

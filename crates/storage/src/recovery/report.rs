@@ -40,7 +40,9 @@ pub fn report(
             missing: log.missing(log.start..log.committed),
             state,
             uncommitted: log.tail().collect(),
-            lost_tail: contents.lost_tails.contains(&replica_id),
+            lost_tail: contents.lost_tails.contains(&replica_id)
+                || catalog.severed.contains_key(&replica_id),
+            severed: log.severed().collect(),
         });
     let (copy, replicas): (Vec<_>, _) = replicas.partition(|it| it.replica_id == METADATA_COPY);
     Ok(Recovered {

@@ -34,13 +34,14 @@ impl Unmended {
     }
 
     /// `tails` has each replica whose tail recovery has cut, with the place of its corrupt batch.
-    pub fn cut(&self, tails: &[(Record, JournalPosition)], catalog: &Catalog) -> Option<Cut> {
+    pub fn cut(&self, tails: &[(ReplicaId, JournalPosition)], catalog: &Catalog) -> Option<Cut> {
         let within = tails.iter().filter(|(_, at)| *at >= self.from);
         let is_prefix = |replica_id: &ReplicaId| {
             let losses = catalog.contents.lost_tails.iter().filter(|it| *it == replica_id);
-            losses.count() == 1 && !self.adopters.contains(replica_id)
+            let is_severed = catalog.severed.contains_key(replica_id);
+            losses.count() + usize::from(is_severed) == 1 && !self.adopters.contains(replica_id)
         };
-        let replicas = within.filter_map(|(record, _)| record.entry.replica_id());
+        let replicas = within.map(|&(replica_id, _)| replica_id);
         let replicas = Vec::from_iter(replicas.filter(is_prefix));
         (!replicas.is_empty()).then_some(Cut { position: self.position, replicas })
     }

@@ -11,7 +11,7 @@ use crate::catalog::{Catalog, Log};
 use crate::files::Files;
 use crate::folder::Folder;
 use crate::frame::Scanner;
-use crate::fs::{Access, unless_full};
+use crate::fs::{Access, if_found, unless_full};
 use crate::maintenance::SegmentCheck;
 use crate::name::{JournalId, JournalPosition, Name};
 use crate::record::{LogEntry, Record};
@@ -63,14 +63,17 @@ pub fn check_files(
     })
 }
 
+pub struct LostTails {
+    /// Each replica whose log ends before a corrupt batch, with the place of that batch.
+    pub places: Vec<(ReplicaId, JournalPosition)>,
+    /// They cut the logs that have nothing intact beyond it, and are journaled before any write.
+    pub records: Vec<Record>,
+}
+
 /// Reads the uncommitted batches that the checkpoint left in the journal, and ends each log before
-/// the first that is corrupt. Returns the records that say so, to be journaled before any write,
-/// each with the place of that batch.
-pub fn load_tails(
-    files: &Files,
-    catalog: &mut Catalog,
-) -> io::Result<Vec<(Record, JournalPosition)>> {
-    let mut records = Vec::new();
+/// the first that is corrupt. Intact batches after it stay in the catalog, as severed ones.
+pub fn load_tails(files: &Files, catalog: &mut Catalog) -> io::Result<LostTails> {
+    let (mut places, mut records) = (Vec::new(), Vec::new());
     for (&replica_id, log) in &mut catalog.contents.logs {
         for batch in log.uncommitted.iter_mut().filter(|batch| batch.body.0.is_none()) {
             let (name, position) = (Name::Journal(batch.position.file), batch.position.byte);
@@ -86,15 +89,19 @@ pub fn load_tails(
         let end = log.tail().last().map_or(log.committed, |batch| batch.header.end());
         if let Some(corrupt) = log.uncommitted.iter().find(|it| it.header.base == end) {
             unless_full(set_tail_aside(&files.folder, replica_id, log, end))?;
-            records
-                .push((Record::of_replica(replica_id, LogEntry::LostTail(end)), corrupt.position));
+            places.push((replica_id, corrupt.position));
+            if log.severed().any(|it| it.body.is_some()) {
+                catalog.severed.insert(replica_id, end);
+            } else {
+                records.push(Record::of_replica(replica_id, LogEntry::LostTail(end)));
+            }
         }
     }
-    for (record, _) in &records {
+    for record in &records {
         let replica_id = record.entry.replica_id().expect("it is a replica's");
         catalog.apply_to(replica_id, record.clone()).expect("any tail may be cut");
     }
-    Ok(records)
+    Ok(LostTails { places, records })
 }
 
 /// Copies the frames of the intact batches that follow a corrupt uncommitted one, for a salvage.
@@ -112,9 +119,13 @@ fn set_tail_aside(
         last = Some(name);
     }
     let Some(name) = last else { return Ok(()) };
-    let aside = folder
-        .fs
-        .create(&format!("{name}.tail-of-{replica_id}-from-{end}.aside"), Access::Buffered)?;
+    // An earlier recovery may have found more of them intact.
+    let name = format!("{name}.tail-of-{replica_id}-from-{end}.aside");
+    let aside = match if_found(folder.fs.open(&name, Access::Buffered))? {
+        Some(earlier) if earlier.size()? > frames.len() as u64 => return Ok(()),
+        Some(earlier) => earlier,
+        None => folder.fs.create(&name, Access::Buffered)?,
+    };
     aside.write_at(0, &frames)?;
     aside.sync().and_then(|()| folder.fs.sync_folder())
 }

@@ -3,9 +3,10 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use hawser_model::{Offset, ReplicaId};
+use hawser_model::{LeaderEpoch, Offset, ReplicaId};
+use hawser_protocol::batch::Batch;
 use hawser_storage::{
-    Change, Command, Options, Priority, ReadError, ReadId, SavedState, WorkQueue,
+    Change, Command, Options, Priority, ReadError, ReadId, SavedState, SeveredBatch, WorkQueue,
 };
 
 use crate::rig::{PLACES, REPLICA, Rig, batch, batches, offsets, partition, quiet};
@@ -201,18 +202,28 @@ fn corruption_in_an_uncommitted_batch_from_before_the_checkpoint_is_a_lost_tail(
     assert!((3..40).all(|offset| rig.try_find(".aside", offset).is_some()));
 }
 
-/// Expected to fail: see `journal/bugs/corrupt-uncommitted-batch-ends-the-log.md`.
 #[test]
-#[should_panic(expected = "the log ends early")]
-fn the_batches_after_a_corrupt_uncommitted_one_stay_in_the_log() {
+fn the_batches_after_a_corrupt_uncommitted_one_are_reported_until_the_log_goes_on() {
     let mut rig = Rig::new();
     append_uncommitted(&mut rig, 0..40);
     rig.checkpoint();
     rig.corrupt_record(".journal", 2);
+    let body = |it: Batch| Some(it.body).filter(|_| it.header.base != Offset::new(2));
+    let severed = batches(2..40).into_iter();
+    let severed =
+        Vec::from_iter(severed.map(|it| SeveredBatch { header: it.header, body: body(it) }));
 
+    for _ in 0..3 {
+        let found = rig.restart().replicas.remove(0);
+        assert!(found.lost_tail && found.severed == severed);
+        rig.save(2, b"a write that leaves the end alone");
+        rig.seal();
+        rig.checkpoint();
+    }
+
+    rig.write(Change::Adopt { replica_id: REPLICA, epoch: LeaderEpoch::new(2) });
     let found = rig.restart().replicas.remove(0);
-
-    assert!(found.uncommitted.ends_with(&batches(3..40)), "the log ends early");
+    assert!(!found.lost_tail && found.severed.is_empty() && found.uncommitted.is_empty());
 }
 
 #[test]

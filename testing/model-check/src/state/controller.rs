@@ -297,6 +297,7 @@ fn report(check: &Check, replica: ModelReplica, metadata: &Metadata) -> Report {
         last_batch: Some(disk.log.last().unpack()),
         commit_bound: Some(commit_bound.unpack()),
         reaches_commit_bound,
+        severed: None,
     }
 }
 

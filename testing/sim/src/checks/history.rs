@@ -186,6 +186,7 @@ impl Checks {
     /// Some replica has been told to store this.
     pub(super) fn appended(&mut self, partition: PartitionId, batch: &Batch) {
         let (entry, at) = (Entry::of(batch), self.time.now());
+        let is_given_up = self.note_if_given_up(partition, batch);
         let appended = &mut self.histories.entry(partition).or_default().appended;
         let Appended { entry: first, .. } =
             appended.entry((entry.base, entry.epoch)).or_insert_with(|| Appended {
@@ -208,7 +209,28 @@ impl Checks {
             assert!(!is_restamped || may_be, "{entry:?} lost the timestamps that it was sent with");
         } else {
             let is_a_clients = entry.contents.producer.is_some_and(|it| it.sequence.is_some());
-            assert!(!is_a_clients, "no client sent {entry:?}");
+            assert!(!is_a_clients || is_given_up, "no client sent {entry:?}");
         }
+    }
+
+    /// Whether this is an earlier batch without its records, which an operator has written off. It then
+    /// takes that batch's place.
+    fn note_if_given_up(&mut self, id: PartitionId, batch: &Batch) -> bool {
+        let (entry, header) = (Entry::of(batch), batch.header);
+        let is_emptied =
+            self.cluster().partition(id).is_some_and(|it| it.has_written_off(entry.base))
+                && *batch == Batch::emptied_with(header);
+        let History { appended, committed, .. } = self.histories.entry(id).or_default();
+        let earlier = appended.get_mut(&(entry.base, entry.epoch));
+        let Some(earlier) = earlier.filter(|it| is_emptied && it.batch.header == header) else {
+            return false;
+        };
+        committed
+            .get_mut(&entry.base)
+            .filter(|it| **it == earlier.entry)
+            .into_iter()
+            .for_each(|it| *it = entry);
+        (earlier.entry, earlier.batch, earlier.records) = (entry, batch.clone(), OnceCell::new());
+        true
     }
 }

@@ -90,6 +90,116 @@ fn a_flipped_bit_in_the_last_writes_before_a_crash_costs_the_last_replica_nothin
     }
 }
 
+const PARCELS: [&str; 5] = ["parcel-0", "parcel-1", "parcel-2", "parcel-3", "parcel-4"];
+
+/// All of [`PARCELS`] are acknowledged, and every broker crashes before [`C`] has heard of that. Its
+/// disk has these of them corrupt. If they are gathered, the damage is in its last group commit.
+fn crash_with_a_corrupt_tail(
+    corrupted: &[usize],
+    is_gathered: bool,
+) -> (Sim, PartitionId, Vec<Parcel>) {
+    let (mut sim, scans, mut truck) = three_replicas();
+    sim.run_until_settled();
+    let unfed = sim.hold(|packet| packet.to == B && is_feed(packet));
+    let gathered = sim.hold(move |packet| is_gathered && packet.to == C && is_feed(packet));
+    let parcels = Vec::from_iter(PARCELS.map(|value| truck.pack(value)));
+    let pending = Vec::from_iter(parcels.iter().zip(1..).map(|(parcel, end)| {
+        let pending = sim.send(A, parcel);
+        sim.run_until(|sim| sim.on_disk(scans, if is_gathered { A } else { C }) == end);
+        pending
+    }));
+    sim.clear(gathered);
+    sim.run_until(|sim| sim.on_disk(scans, C) == 5);
+    let untold = sim.lose(|packet| packet.to == C && is_feed(packet));
+    sim.clear(unfed);
+    pending.iter().for_each(|it| _ = sim.receipt(it).unwrap());
+    [A, B, C].into_iter().for_each(|node| sim.kill(node, Crash));
+    sim.clear(untold);
+    let disk = sim.disk_holding(scans, C);
+    for &place in corrupted {
+        let (name, position) = find(&mut sim, disk, ".journal", PARCELS[place].as_bytes());
+        sim.corrupt_byte(disk, &name, position);
+    }
+    (sim, scans, parcels)
+}
+
+#[test]
+fn a_corrupt_batch_that_the_last_replica_did_not_know_to_be_committed_costs_only_itself() {
+    for corrupted in [&[0][..], &[3], &[1, 2], &[1, 4]] {
+        for (restarts, is_gathered) in [(0, false), (0, true), (1, false), (1, true)] {
+            let (mut sim, scans, parcels) = crash_with_a_corrupt_tail(corrupted, is_gathered);
+            [A, B]
+                .map(|node| sim.disk_holding(scans, node))
+                .into_iter()
+                .for_each(|it| sim.wipe(it));
+            sim.checks.expect_loss_before(scans, Offset::new(5));
+            start_all(&mut sim);
+            sim.run_for(seconds(3));
+            for _ in 0..restarts {
+                sim.kill(C, PowerLoss);
+                sim.start(C);
+                sim.run_for(seconds(3));
+            }
+
+            let told = elect_unclean(&mut sim, scans);
+            sim.run_until_settled();
+
+            let (count, first) = (corrupted.len(), corrupted[0]);
+            assert!(
+                told.contains(&format!("{count} records between offsets {first} and")),
+                "{told}"
+            );
+            let intact = Vec::from_iter((0..5).filter(|it| !corrupted.contains(it)));
+            for node in [A, B, C] {
+                assert_eq!(
+                    sim.consume(scans),
+                    Vec::from_iter(intact.iter().map(|&it| PARCELS[it]))
+                );
+                sim.kill(node, PowerLoss);
+                sim.start(node);
+                sim.run_until_settled();
+            }
+            let leader = sim.leader(scans).unwrap();
+            corrupted.iter().for_each(|&it| sim.checks.expect_again(scans, parcels[it].stamp()));
+            parcels.iter().for_each(|parcel| _ = sim.write_at(leader, parcel).unwrap());
+            let all = intact.iter().chain(corrupted).map(|&it| PARCELS[it]);
+            assert_eq!(sim.consume(scans), Vec::from_iter(all), "each retry is stored once");
+        }
+    }
+}
+
+#[test]
+fn a_corrupt_uncommitted_batch_costs_nothing_while_another_replica_has_it() {
+    let (mut sim, scans, _) = crash_with_a_corrupt_tail(&[1], true);
+
+    start_all(&mut sim);
+    sim.run_until_settled();
+
+    for node in [A, B] {
+        sim.kill(node, PowerLoss);
+    }
+    sim.run_until(|sim| sim.leader(scans) == Some(C));
+    assert_eq!(sim.consume(scans), PARCELS);
+}
+
+/// Expected to fail: see `journal/bugs/severed-batches-do-not-repair-one-another.md`.
+#[test]
+#[should_panic(expected = "the partition stays offline")]
+fn replicas_that_each_have_another_uncommitted_batch_corrupt_repair_one_another() {
+    let (mut sim, scans, _) = crash_with_a_corrupt_tail(&[1], false);
+    for (node, place) in [(A, 2), (B, 3)] {
+        let disk = sim.disk_holding(scans, node);
+        let (name, position) = find(&mut sim, disk, ".journal", PARCELS[place].as_bytes());
+        sim.corrupt_byte(disk, &name, position);
+    }
+
+    start_all(&mut sim);
+    sim.run_for(seconds(10));
+
+    assert!(sim.leader(scans).is_some(), "the partition stays offline");
+    assert_eq!(sim.consume(scans), PARCELS);
+}
+
 #[test]
 fn the_retry_of_a_batch_that_was_given_up_is_stored_anew_and_once() {
     let mut sim = stage();

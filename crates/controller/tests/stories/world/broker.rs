@@ -220,6 +220,7 @@ impl Broker {
                         is_fsynced: true,
                         last_batch: None,
                         commit_bound: None,
+                        severed: None,
                     });
                 }
             }
