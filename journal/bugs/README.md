@@ -19,6 +19,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Of five controllers, a wait of 0.8 s stood in for a proof](five-controllers-wait-for-a-proof.md)
 - [A group's deletion whose last batch was given up erased the offsets that were committed later](given-up-deletion-erased-later-offsets.md)
 - [A bad sector lost the rest of the journal, if the disk's new key was in no checkpoint yet](journal-not-mended-just-after-an-upgrade.md)
+- [A bad sector cost the rest of a journal that the previous release wrote last](journal-without-an-outline-is-not-mended.md)
 - [A disk that was mounted after its broker had started was erased](late-mount-erased-the-disk.md)
 - [A late request of transactions v1 acted on the producer's next transaction](late-request-acts-on-next-transaction.md)
 - [The loss of controllers' disks deleted or stranded records that were intact on three brokers](lost-controller-disks.md)
@@ -213,10 +214,9 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Open
 
-- [A bad sector still costs the rest of a journal that the previous release wrote last](journal-without-an-outline-is-not-mended.md)
 - [After a salvage under clocks that are behind, offsets, producers and transactional ids expire late](salvage-under-slow-clocks-delays-expiry.md)
 - [Restored controllers use offsets again that a single absent holder had gone on to commit](one-absent-holder-may-have-gone-on.md)
-- [Replicas that each have another uncommitted batch corrupt do not repair one another](severed-batches-do-not-repair-one-another.md)
+- [Replicas that have all lost uncommitted batches or journal entries do not repair one another](damaged-replicas-do-not-repair-one-another.md)
 - [Equal records are acknowledged and dropped if a client of Produce version 7 restarts its sequence after one batch](equal-first-batch-dropped-in-old-versions.md)
 - [A reader sees the rest of a committed transaction of which a batch was given up](given-up-batch-tears-a-transaction.md)
 - [A late EndTxn of transactions v1 can end the next transaction, if it is its connection's first request](late-end-passes-for-a-timely-one.md)

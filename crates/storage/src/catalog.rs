@@ -11,6 +11,7 @@ mod log;
 mod lost;
 mod pages;
 mod saved;
+mod sequel;
 mod transient;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,14 +19,14 @@ use std::ops::Range;
 
 use hawser_model::metadata::Witness;
 use hawser_model::{BrokerEpoch, Offset, ReplicaId};
-use hawser_protocol::batch::{BatchHeader, PREFIX_BYTES};
+use hawser_protocol::batch::BatchHeader;
 
-pub use self::log::{Log, Source};
-use self::log::{NewSegments, Uncommitted};
+use self::log::NewSegments;
+pub use self::log::{Log, Source, Uncommitted};
 use self::lost::LOST_SINCE;
 pub use self::lost::Lost;
 pub use self::pages::Page;
-use self::transient::Transient;
+pub use self::sequel::Sequel;
 use crate::command::METADATA_COPY;
 use crate::disk_format::DiskFormat;
 use crate::journal::BLOCK;
@@ -246,17 +247,7 @@ impl Catalog {
             match record.entry {
                 Entry::Appended(replica_id, header, uncommitted) => {
                     self.unsaved.entry(replica_id).or_insert(file);
-                    let batch = Uncommitted {
-                        header,
-                        position: file.at(frame.start),
-                        frame_bytes: frame.end - frame.start,
-                        batch_bytes: record
-                            .body
-                            .as_ref()
-                            .map(|it| (PREFIX_BYTES + it.len()) as u64),
-                        follows_truncation: false,
-                        body: Transient(record.body),
-                    };
+                    let batch = Uncommitted::new(header, file, frame.clone(), record.body);
                     self.change_log(replica_id, |log, new| log.append(batch, uncommitted, new))?;
                 }
                 Entry::Replica(replica_id, _) => self.apply_to(replica_id, record)?,
@@ -315,6 +306,23 @@ impl Catalog {
             self.unsaved.insert(replica_id, first.map_or(self.head(), |it| it.position).file);
         }
         Ok(())
+    }
+
+    /// Moves the head past frames that have not been applied. Each log's next batch then begins a new
+    /// segment, since a reader takes all the log's frames between a segment's first and last.
+    pub fn pass_over(&mut self, to: JournalPosition) {
+        if to.file > self.head().file {
+            self.continue_in(to.file);
+        }
+        self.contents.head = to;
+        self.contents.logs.values_mut().for_each(|log| log.is_truncated = true);
+    }
+
+    /// Takes a log on past the breaks in a journal, and creates it if need be.
+    pub fn add_sequel(&mut self, replica_id: ReplicaId, sequel: Sequel) -> Result<(), Illegal> {
+        self.contents.logs.entry(replica_id).or_insert_with(|| Log::new(sequel.partition));
+        self.unsaved.entry(replica_id).or_default();
+        self.change_log(replica_id, |log, new| sequel.add_to(log, new))
     }
 
     /// Seals the head's file, and moves the head to the file `next`.

@@ -8,6 +8,7 @@
 
 mod abandon;
 mod report;
+mod resume;
 mod unmended;
 mod verify;
 
@@ -87,6 +88,9 @@ pub fn open(
     catalog.is_replaying = false;
     checkpoint_files.make_durable(&*folder.fs, &bytes)?;
     let (ending, outline) = (replay.ending, replay.make_durable()?);
+    if ending == Ending::Lossy {
+        resume::resume(folder, &listed, &mut catalog)?;
+    }
     let replayed = catalog.contents.sealed.range(checkpointed..).map(|(&file, &end)| file.at(end));
     for end in replayed.chain([catalog.head()]) {
         let file = folder.open(Name::Journal(end.file), Access::Buffered)?;
@@ -215,7 +219,7 @@ fn replay<'a>(
         let key = catalog.contents.format.key;
         if let Err(illegal) = catalog.apply(records, &layout) {
             tracing::error!(disk = %folder.label.disk, "journal abandoned: {illegal}");
-            replay.ending = Ending::Lossy;
+            replay.ending = Ending::Illegal;
             break;
         }
         folder.set_format(catalog.contents.format);

@@ -11,7 +11,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use hawser_model::{CompactionMarks, LeaderEpoch, Offset, PartitionId, ReplicaId, Timestamp};
-use hawser_protocol::batch::{Batch, BatchHeader, up_to_bytes};
+use hawser_protocol::batch::{Batch, BatchHeader, PREFIX_BYTES, up_to_bytes};
 
 use super::history::History;
 use super::lost::Lost;
@@ -49,7 +49,7 @@ pub struct Log {
     pub history: History,
     pub uncommitted: VecDeque<Uncommitted>,
     /// Whether batches have been truncated since the last append.
-    is_truncated: bool,
+    pub(super) is_truncated: bool,
     /// The headers of committed batches that were found corrupt, by offset. The producer state can
     /// be rebuilt from headers alone, so it need not be lost with such a batch.
     corrupt: BTreeMap<Offset, BatchHeader>,
@@ -388,6 +388,23 @@ impl Log {
 }
 
 impl Uncommitted {
+    /// `body` is `None` if it is corrupt.
+    pub fn new(
+        header: BatchHeader,
+        file: JournalId,
+        frame: Range<u64>,
+        body: Option<Bytes>,
+    ) -> Self {
+        Self {
+            header,
+            position: file.at(frame.start),
+            frame_bytes: frame.end - frame.start,
+            batch_bytes: body.as_ref().map(|it| (PREFIX_BYTES + it.len()) as u64),
+            follows_truncation: false,
+            body: Transient(body),
+        }
+    }
+
     /// A transaction marker can be made again from its header, so its body is never lost.
     fn batch(&self) -> Option<Batch> {
         let intact = self.body.0.clone().map(|body| Batch { header: self.header, body });

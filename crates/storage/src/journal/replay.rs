@@ -21,7 +21,7 @@ use crate::name::{JournalId, JournalPosition, Name};
 use crate::opening::OpenError;
 use crate::record::Record;
 
-const READ_AHEAD_BYTES: u64 = 4 << 20;
+pub const READ_AHEAD_BYTES: u64 = 4 << 20;
 
 /// How the part of the journal that can be followed ends, mildest first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -32,6 +32,8 @@ pub enum Ending {
     Damaged,
     /// In damage that group commits follow, or in a file that is gone, blank or cut short.
     Lossy,
+    /// Within an intact group commit, which cannot follow those before it.
+    Illegal,
 }
 
 pub struct Replay<'a> {
@@ -212,7 +214,7 @@ fn has_group_commit(scanner: &mut Scanner, from: u64) -> Result<bool, OpenError>
 }
 
 /// Fsyncs the file first, so that nothing is replayed which a power loss could take back.
-fn scan(folder: &Folder, id: JournalId) -> io::Result<Scanner> {
+pub fn scan(folder: &Folder, id: JournalId) -> io::Result<Scanner> {
     let mut scanner = Scanner::open(folder, Name::Journal(id), Access::Buffered, 0)?;
     if let Some(file) = &scanner.file {
         file.sync()?;

@@ -2,7 +2,7 @@
 //!
 //! # Invariant
 //!
-//! What lies beyond the damage is never replayed, and is not destroyed: it is set aside in files
+//! What lies beyond the damage is not destroyed: it is set aside in files
 //! whose names end in `.aside`, which only an operator removes. The damage stays to be seen until a
 //! checkpoint has recorded it.
 
@@ -117,7 +117,7 @@ pub fn set_unknown_segments_aside(folder: &Folder, catalog: &mut Catalog) -> io:
 
 /// Copies what a journal file holds from this position on, unless that is all zeros. False if there
 /// is no space for it, so that it must stay where it is.
-fn copy_aside(folder: &Folder, from: JournalPosition) -> io::Result<bool> {
+pub fn copy_aside(folder: &Folder, from: JournalPosition) -> io::Result<bool> {
     let name = Name::Journal(from.file);
     let aside = format!("{name}.from-{}.aside", from.byte);
     let mut scanner = Scanner::open(folder, name, Access::Buffered, folder.size(name)?)?;

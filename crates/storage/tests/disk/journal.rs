@@ -215,14 +215,14 @@ fn corrupted_framing_that_no_outline_has_makes_the_disk_lossy_until_the_next_wri
         for _ in 0..2 {
             let found = rig.restart();
             assert!(found.lossy && found.position > 13);
-            assert_eq!(found.replicas[0].committed, Offset::new(corrupted));
+            assert_eq!(found.replicas[0].committed, Offset::new(12));
+            assert_eq!(rig.read(corrupted + 1..12), Ok(batches(corrupted + 1..12)));
         }
 
-        // The group commits beyond the corruption are never replayed after a new one.
-        rig.append(corrupted..corrupted + 1);
+        rig.append(12..13);
         let found = rig.restart();
         assert!(!found.lossy);
-        assert_eq!(found.replicas[0].committed, Offset::new(corrupted + 1));
+        assert_eq!(found.replicas[0].committed, Offset::new(13));
     }
 }
 

@@ -14,6 +14,7 @@ mod model;
 mod opening;
 mod real;
 mod recovery;
+mod resuming;
 mod retention;
 mod rig;
 mod search;

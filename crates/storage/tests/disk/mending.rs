@@ -311,20 +311,6 @@ fn an_uncommitted_batch_that_is_hit_at_the_end_leaves_a_prefix_unless_an_adoptio
     }
 }
 
-// A known bug: journal/bugs/journal-without-an-outline-is-not-mended.md
-#[test]
-#[should_panic(expected = "the batches after the bad sector are not served")]
-fn a_bad_sector_in_a_journal_of_the_previous_release_costs_only_the_batch_in_it() {
-    let mut rig = Rig::at_level(FeatureLevel::OLDEST, one_large_file());
-    append_singly(&mut rig, 0..20);
-    rig.files(".outline").iter().for_each(|name| rig.remove(name));
-    blank(&rig, 3, SECTOR);
-
-    assert!(rig.restart().replicas[0].committed >= Offset::new(3));
-
-    assert!(rig.read(4..20).is_ok(), "the batches after the bad sector are not served");
-}
-
 #[test]
 fn a_journal_is_mended_although_no_checkpoint_has_its_key_yet() {
     let mut rig = Rig::at_level(FeatureLevel::OLDEST, quiet());

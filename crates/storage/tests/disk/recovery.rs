@@ -63,9 +63,15 @@ fn the_intact_frames_of_a_torn_write_are_never_sorted_in_place_of_the_real_batch
 fn what_followed_lost_writes_is_never_taken_for_the_batches_that_replace_them() {
     for place in PLACES {
         let mut rig = Rig::keeping_in(place, large_segments());
-        (0..40).for_each(|n| journal_only(&mut rig, append(batches(n..n + 1))));
+        // Recovery would keep the later batches if they were known to be committed.
+        for n in 0..40 {
+            let (batches, committed) = (batches(n..n + 1), Offset::new(5.min(n + 1)));
+            journal_only(&mut rig, Change::Append { replica_id: REPLICA, batches, committed });
+        }
         assert_eq!(rig.files(".journal").len(), 3);
+        let (name, at) = rig.find(".journal", 5);
         destroy_group_commit(&rig, 5);
+        rig.overwrite(&name, at - at % BLOCK, &[0; BLOCK_BYTES]);
         assert!(rig.restart().lossy);
         let expected = [batches(0..5), others(5..40)].concat();
 

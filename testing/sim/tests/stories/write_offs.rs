@@ -182,7 +182,7 @@ fn a_corrupt_uncommitted_batch_costs_nothing_while_another_replica_has_it() {
     assert_eq!(sim.consume(scans), PARCELS);
 }
 
-/// Expected to fail: see `journal/bugs/severed-batches-do-not-repair-one-another.md`.
+/// Expected to fail: see `journal/bugs/damaged-replicas-do-not-repair-one-another.md`.
 #[test]
 #[should_panic(expected = "the partition stays offline")]
 fn replicas_that_each_have_another_uncommitted_batch_corrupt_repair_one_another() {

@@ -15,7 +15,9 @@ const REPLICAS: u64 = 5;
 
 /// Also applies it to the reference. Records are filled with `filler`, unless that is empty.
 pub fn draw(random: &mut SmallRng, reference: &mut Reference, filler: &[u8]) -> Change {
-    let replica_id = ReplicaId::new(random.random_range(0..REPLICAS));
+    let mut ids =
+        (random.random_range(0..REPLICAS)..).step_by(REPLICAS as usize).map(ReplicaId::new);
+    let replica_id = ids.find(|it| !reference.retired.contains(it)).unwrap();
     let change = match reference.logs.get_mut(&replica_id) {
         None => Change::Create { replica_id, partition: partition(replica_id) },
         Some(log) => draw_for(random, replica_id, log, filler),
@@ -39,8 +41,8 @@ fn draw_for(random: &mut SmallRng, replica_id: ReplicaId, log: &mut Log, filler:
             Change::Save { replica_id, at, state: saved_state(random) }
         }
         22..26 => {
-            let from = log.end();
-            log.batches.extend(batches(random, from, 20, filler));
+            let (from, skipped) = (log.end(), batches(random, log, 20, filler));
+            log.batches.extend(skipped);
             log.jumped_over.push(from..log.end());
             let start =
                 if random.random_bool(0.2) { between(random, from, log.end()) } else { log.start };
@@ -51,7 +53,7 @@ fn draw_for(random: &mut SmallRng, replica_id: ReplicaId, log: &mut Log, filler:
         }
         26..29 => Change::Trim { replica_id, start: between(random, log.start, log.committed) },
         _ => {
-            let batches = batches(random, log.end(), 4, filler);
+            let batches = batches(random, log, 4, filler);
             let all: Vec<Batch> = log.batches.iter().chain(&batches).cloned().collect();
             Change::Append { replica_id, batches, committed: boundary(random, &all, log.committed) }
         }
@@ -68,8 +70,8 @@ fn boundary(random: &mut SmallRng, batches: &[Batch], least: Offset) -> Offset {
     *ends.chain([least]).collect::<Vec<_>>().choose(random).unwrap()
 }
 
-fn batches(random: &mut SmallRng, mut base: Offset, most: usize, filler: &[u8]) -> Vec<Batch> {
-    let mut batches = Vec::new();
+fn batches(random: &mut SmallRng, log: &Log, most: usize, filler: &[u8]) -> Vec<Batch> {
+    let (mut batches, mut base) = (Vec::new(), log.end());
     // Stretches of the log have large batches.
     let usual_size = if base.get() / 60 % 3 == 1 { 1200 } else { 40 };
     for _ in 0..random.random_range(0..=most) {
@@ -83,7 +85,9 @@ fn batches(random: &mut SmallRng, mut base: Offset, most: usize, filler: &[u8]) 
         };
         let plain = [random.random()];
         let value = if filler.is_empty() { &plain } else { filler }.iter().copied().cycle();
-        batches.push(batch(base, &times, &Vec::from_iter(value.take(size))));
+        let mut batch = batch(base, &times, &Vec::from_iter(value.take(size)));
+        batch.header.epoch = log.epoch;
+        batches.push(batch);
         base = base + records;
     }
     batches

@@ -25,6 +25,26 @@ fn covers(ranges: &[(u64, Range<Offset>)], instance: u64, offset: Offset) -> boo
     ranges.iter().any(|(of, range)| *of == instance && range.contains(&offset))
 }
 
+/// A log may go on beyond the damage that made its disk lossy. Its history must then be the committed
+/// one, and its tail and adoption ones that it has had since. All else is as it was at the damage.
+fn add_sequel(reference: &mut Reference, later: &[Reference], found: &RecoveredReplica) {
+    let lives = || later.iter().filter_map(|it| it.logs.get(&found.replica_id));
+    let instance = lives().next().expect("there never was such a replica").instance;
+    let states = || lives().filter(|it| it.instance == instance);
+    let log = reference.logs.entry(found.replica_id).or_insert(Log { instance, ..Log::default() });
+    let is_prefix = log.within(log.committed..log.end()).starts_with(&found.uncommitted);
+    if is_prefix && (found.committed, found.adopted) == (log.committed, log.adopted) {
+        return;
+    }
+    let last = states().next_back().unwrap();
+    assert!((log.committed..=last.committed).contains(&found.committed));
+    assert!(found.adopted == log.adopted || states().any(|it| it.adopted == found.adopted));
+    let has_tail = |it: &Log| it.within(found.committed..it.end()).starts_with(&found.uncommitted);
+    assert!(states().any(has_tail), "it never had that tail");
+    log.batches = [last.within(Offset::ZERO..found.committed), found.uncommitted.clone()].concat();
+    (log.committed, log.adopted, log.epoch) = (found.committed, found.adopted, last.epoch);
+}
+
 impl World {
     pub(super) fn check_recovered(&mut self, recovered: Recovered) {
         assert!(self.has_journal_corrupted || !recovered.lossy && !recovered.damaged_end);
@@ -37,6 +57,10 @@ impl World {
         let mut reference = self.references[writes].clone();
         if recovered.lossy || recovered.damaged_end {
             reference.closed_by = None;
+        }
+        if recovered.lossy {
+            let later = &self.references[writes..];
+            recovered.replicas.iter().for_each(|found| add_sequel(&mut reference, later, found));
         }
         assert_eq!(recovered.closed_by, reference.closed_by);
         assert!(recovered.replicas.iter().map(|it| &it.replica_id).eq(reference.logs.keys()));
@@ -57,6 +81,7 @@ impl World {
             (log.start, log.committed, log.adopted)
         );
         assert_eq!(replica_id.marks, log.marks);
+        log.epoch = log.epoch.next();
         if replica_id.lost_tail {
             assert!(self.trouble == Trouble::Corrupt);
             let end =
@@ -227,6 +252,8 @@ impl World {
         let mut changes = Vec::new();
         for (&replica_id, log) in &self.latest().logs {
             let state = SavedState::Full("small".into());
+            // Severed batches are kept until their replica has a leader.
+            changes.push(Change::Adopt { replica_id, epoch: log.epoch });
             changes.push(Change::Save { replica_id, at: log.end(), state });
             changes.push(match replica_id.get() % 2 {
                 0 => Change::Delete { replica_id },

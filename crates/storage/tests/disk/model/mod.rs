@@ -276,8 +276,15 @@ impl World {
         let mut next = Reference { closed_by: None, ..self.latest().clone() };
         let count = self.random.random_range(0..4);
         let filler = if self.random.random_bool(0.2) { self.own_frames() } else { Vec::new() };
-        let mut changes: Vec<_> =
-            (0..count).map(|_| changes::draw(&mut self.random, &mut next, &filler)).collect();
+        let mut changes = Vec::new();
+        for _ in 0..count {
+            let change = changes::draw(&mut self.random, &mut next, &filler);
+            // Damage can hide a deletion together with a creation. No controller gives an id out twice.
+            if let (Change::Delete { replica_id }, Trouble::Corrupt) = (&change, self.trouble) {
+                next.retired.insert(*replica_id);
+            }
+            changes.push(change);
+        }
         if self.random.random_bool(0.05) {
             changes.push(Change::Close { broker_epoch: BrokerEpoch::new(self.random.random()) });
             next.apply(changes.last().unwrap().clone(), 0);

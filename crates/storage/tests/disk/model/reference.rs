@@ -1,6 +1,6 @@
 //! What a disk should hold after some changes, worked out in the plainest way.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -12,6 +12,8 @@ use hawser_storage::{Change, SavedState};
 pub struct Reference {
     pub logs: BTreeMap<ReplicaId, Log>,
     pub closed_by: Option<BrokerEpoch>,
+    /// The ids that are not used again.
+    pub retired: BTreeSet<ReplicaId>,
 }
 
 #[derive(Clone, Default)]
@@ -20,6 +22,8 @@ pub struct Log {
     pub instance: u64,
     /// From offset 0, with those that were trimmed or jumped over.
     pub batches: Vec<Batch>,
+    /// That of its next batches. As with a broker, it rises whenever the log may have been cut.
+    pub epoch: LeaderEpoch,
     pub start: Offset,
     pub committed: Offset,
     pub adopted: Option<LeaderEpoch>,
@@ -62,7 +66,9 @@ impl Reference {
                 self.log(replica_id).committed = committed;
             }
             Change::Truncate { replica_id, end } => {
-                self.log(replica_id).batches.retain(|it| it.header.base < end)
+                let log = self.log(replica_id);
+                log.batches.retain(|it| it.header.base < end);
+                log.epoch = log.epoch.next();
             }
             Change::Adopt { replica_id, epoch } => self.log(replica_id).adopted = Some(epoch),
             Change::Trim { replica_id, start } => self.log(replica_id).start = start,
