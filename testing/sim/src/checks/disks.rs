@@ -4,7 +4,7 @@
 //!
 //! A disk reopens with all that it had called durable, followed by a prefix of the rest. If
 //! corruption has cost it any of that, it says so, and while its outline is whole that is no more
-//! than gaps and uncommitted batches. It serves exactly the committed history.
+//! than gaps and the uncommitted batches that are corrupt. It serves exactly the committed history.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -91,7 +91,7 @@ impl Shadow {
         }
     }
 
-    fn check_reopening(&self, found: &BTreeMap<ReplicaId, Log>, hurt: &[ReplicaId]) {
+    fn check_reopening(&self, found: &BTreeMap<ReplicaId, Log>, recovered: &Recovered) {
         let (mut logs, last_round) = match self.tampering {
             Tampering::Anything => return,
             _ if self.has_whole_outline() => (self.durable.clone(), Vec::new()),
@@ -99,15 +99,21 @@ impl Shadow {
             Tampering::JournalCorruption => self.last_round.clone(),
             _ => (self.durable.clone(), Vec::new()),
         };
+        let cut = |id: &ReplicaId| {
+            recovered.replicas.iter().find(|it| it.lost_tail && it.replica_id == *id)
+        };
         let fits = |logs: &BTreeMap<ReplicaId, Log>, replica_id| match (
             logs.get(replica_id),
             found.get(replica_id),
         ) {
-            (Some(log), Some(found)) => log.may_reopen_as(found),
+            (Some(log), Some(found)) => match cut(replica_id) {
+                Some(replica) => log.may_be_cut_to(found, &replica.severed),
+                None => log.may_reopen_as(found),
+            },
             (log, found) => log.is_none() && found.is_none(),
         };
         let mut unexplained: Vec<&ReplicaId> = self.durable.keys().chain(found.keys()).collect();
-        unexplained.retain(|replica_id| !hurt.contains(replica_id) && !fits(&logs, replica_id));
+        unexplained.retain(|replica_id| !fits(&logs, replica_id));
         for change in last_round.iter().chain(self.writing.iter().flat_map(|write| &write.2)) {
             apply(&mut logs, change);
             unexplained.retain(|replica_id| !fits(&logs, replica_id));
@@ -205,7 +211,7 @@ impl Checks {
         let hurt = has_lost_end || !hurt_replicas.is_empty();
         assert!(!hurt || shadow.tampering > Tampering::None, "a crash alone corrupt {recovered:?}");
         if !has_lost_end || shadow.has_whole_outline() {
-            shadow.check_reopening(&found, &hurt_replicas);
+            shadow.check_reopening(&found, recovered);
             self.coverage.count_if(has_lost_end, "disk: replayed a damaged end from its outline");
         }
         if shadow.has_whole_outline() {

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use hawser_model::{LeaderEpoch, Offset, PartitionId, ReplicaId};
-use hawser_storage::{Change, RecoveredReplica};
+use hawser_storage::{Change, RecoveredReplica, SeveredBatch};
 
 use super::Entry;
 
@@ -58,6 +58,13 @@ impl Log {
         let skipped = found.uncommitted.len().checked_sub(self.uncommitted.len());
         found.end() == self.end()
             && skipped.is_some_and(|skip| found.uncommitted.range(skip..).eq(&self.uncommitted))
+    }
+
+    /// A lost tail leaves a prefix, and if any batch beyond that is intact, all are reported as severed.
+    pub fn may_be_cut_to(&self, found: &Self, severed: &[SeveredBatch]) -> bool {
+        let mut prefix = self.clone();
+        prefix.uncommitted.retain(|entry| entry.base < found.end());
+        prefix.may_reopen_as(found) && severed.last().is_none_or(|it| it.header.end() >= self.end())
     }
 }
 
