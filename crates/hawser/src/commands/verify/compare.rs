@@ -131,8 +131,8 @@ fn difference(
 
 fn agree_where_both_kept(one: &Batch, other: &Batch) -> Result<bool> {
     let (one, other) = (one.records()?, other.records()?);
-    let kept: BTreeMap<_, _> = one.iter().map(|it| (it.offset, (it.key, it.value))).collect();
-    Ok(other.iter().all(|it| kept.get(&it.offset).is_none_or(|same| *same == (it.key, it.value))))
+    let kept: BTreeMap<_, _> = one.iter().map(|it| (it.offset, it)).collect();
+    Ok(other.iter().all(|it| kept.get(&it.offset).is_none_or(|same| *same == it)))
 }
 
 fn fetch(
@@ -176,6 +176,19 @@ mod tests {
         for compacted in [false, true] {
             assert_eq!(difference(&[on(1, "a"), on(2, "a")], 2, compacted).unwrap(), None);
             assert!(difference(&[on(1, "a"), on(2, "b")], 2, compacted).unwrap().is_some());
+        }
+    }
+
+    #[test]
+    fn a_changed_header_or_timestamp_is_a_difference_even_on_a_compacted_topic() {
+        let with = |time, header: &str| {
+            let (mut builder, time) = (Builder::new(), Timestamp::new(time));
+            builder.push_with_headers(time, None, None, &[(header.as_bytes(), None)]);
+            let batch = builder.finish().place(Offset::ZERO, LeaderEpoch::new(1), time);
+            (BrokerId(1), batch)
+        };
+        for other in [with(0, "b"), with(1, "a")] {
+            assert!(difference(&[with(0, "a"), other], 2, true).unwrap().is_some());
         }
     }
 
