@@ -26,7 +26,7 @@ const NEW_FILE_MODE: Mode = Mode::from_bits_truncate(0o666);
 pub struct RealFileSystem {
     path: PathBuf,
     /// The claim owns the descriptor, so that a disk which has failed can be unmounted.
-    locked: Mutex<Weak<Directory>>,
+    locked: Arc<Mutex<Weak<Directory>>>,
     is_read_only: bool,
     made_at: Instant,
 }
@@ -37,10 +37,25 @@ struct Directory {
     path: PathBuf,
 }
 
+/// Unlocks the folder when it is dropped, even if another thread is still listing it through the
+/// same descriptor.
+struct FolderLock {
+    directory: Arc<Directory>,
+    locked: Arc<Mutex<Weak<Directory>>>,
+}
+
+impl Drop for FolderLock {
+    fn drop(&mut self) {
+        *self.locked.lock() = Weak::new();
+        // If this fails, closing the descriptor unlocks it.
+        let _ = self.directory.handle.unlock();
+    }
+}
+
 impl RealFileSystem {
     /// Touches nothing.
     pub fn new(path: impl Into<PathBuf>) -> Self {
-        let (path, locked) = (path.into(), Mutex::default());
+        let (path, locked) = (path.into(), Arc::default());
         Self { path, locked, is_read_only: false, made_at: Instant::now() }
     }
 
@@ -114,7 +129,7 @@ impl FileSystem for RealFileSystem {
             return Err(io::ErrorKind::WouldBlock.into());
         }
         *locked = Arc::downgrade(&directory);
-        Ok(Box::new(directory))
+        Ok(Box::new(FolderLock { directory, locked: Arc::clone(&self.locked) }))
     }
 
     fn create(&self, name: &str, access: Access) -> io::Result<Arc<dyn File>> {
@@ -259,5 +274,24 @@ impl File for RealFile {
 fn advise(file: &fs::File, range: Range<u64>, advice: rustix::fs::Advice) {
     if let Some(length) = std::num::NonZeroU64::new(range.end.saturating_sub(range.start)) {
         let _ = rustix::fs::fadvise(file, range.start, Some(length), advice);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_listing_that_is_under_way_does_not_keep_a_folder_locked() {
+        let folder = tempfile::tempdir().unwrap();
+        let files = RealFileSystem::new(folder.path());
+        let first = files.lock().unwrap();
+        let listing = files.directory().unwrap();
+        drop(first);
+
+        let _second = files.lock().unwrap();
+
+        drop(listing);
+        assert!(RealFileSystem::new(folder.path()).lock().is_err());
     }
 }
