@@ -104,6 +104,12 @@ impl Store {
         Ok((Self { files, label, file, end, pause, _claim: claim }, stored))
     }
 
+    /// Whether the owner may open a store that may be in use. Only a refusal means anything, and
+    /// `fs` must keep writes from the disk.
+    pub fn peek(fs: &dyn FileSystem, owner: &Owner) -> Result<(), OpenError> {
+        recover(fs, &Label { cluster: owner.cluster.clone(), node: owner.node }).map(drop)
+    }
+
     /// Whether a folder with these files holds a store.
     pub fn is_among(names: &[String]) -> bool {
         files::current(names).is_some()

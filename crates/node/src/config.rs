@@ -143,6 +143,14 @@ impl Config {
         self.roles.contains(&role)
     }
 
+    /// The addresses that the node listens on, each with its setting.
+    pub fn listeners(&self) -> impl Iterator<Item = (&'static str, &Address)> {
+        let kafka = self.has_role(Role::Broker).then_some(("listen.kafka", &self.listen.kafka));
+        [("listen.peer", &self.listen.peer), ("listen.http", &self.listen.http)]
+            .into_iter()
+            .chain(kafka)
+    }
+
     pub fn advertised_kafka(&self) -> &Address {
         self.advertise.kafka.as_ref().unwrap_or(&self.listen.kafka)
     }

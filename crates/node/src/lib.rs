@@ -40,6 +40,7 @@ mod node;
 mod open_files;
 mod pace;
 mod peers;
+mod preflight;
 mod process;
 mod relay;
 mod secrets;
@@ -49,5 +50,6 @@ mod status_query;
 mod threads;
 mod tls;
 
-pub use node::{check, run};
+pub use node::run;
+pub use preflight::check;
 pub use tls::crypto_provider;

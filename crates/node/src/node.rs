@@ -63,14 +63,6 @@ pub fn run(config: &Config) -> Result<()> {
     outcome
 }
 
-/// Reads the secrets and certificates that the configuration names, as a start does. It binds no
-/// port and touches no disk, so the node may be running.
-pub fn check(config: &Config) -> Result<()> {
-    Tls::start(config)?;
-    secrets::node_secret(config)?;
-    Authenticator::start(config, threads::spawn_pool("helper", 1)?, Arc::default()).map(drop)
-}
-
 struct Node<'a> {
     config: &'a Config,
     owner: Owner,

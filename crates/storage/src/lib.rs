@@ -81,6 +81,6 @@ pub use inspection::Inspection;
 pub use opening::{OpenError, Owner};
 pub use options::Options;
 pub use recovered::{Cut, Recovered, RecoveredReplica, RecoveredState, SeveredBatch};
-pub use recovery::check_owner;
+pub use recovery::{check_owner, peek_at_owner};
 pub use salvage::Salvage;
 pub use work_queue::WorkQueue;

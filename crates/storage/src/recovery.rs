@@ -54,6 +54,11 @@ pub fn check_owner(fs: Arc<dyn FileSystem>, owner: &Owner) -> Result<Option<Disk
     Ok(load(&*BadSectorFileSystem::over(fs), owner)?.map(|loaded| loaded.label.disk))
 }
 
+/// Like [`check_owner`], but the disk may be in use. Only a refusal means anything then.
+pub fn peek_at_owner(fs: &dyn FileSystem, owner: &Owner) -> Result<(), OpenError> {
+    load(fs, owner).map(drop)
+}
+
 pub fn claim(fs: &dyn FileSystem) -> Result<Claim, OpenError> {
     fs.lock().map_err(|error| match error.kind() {
         io::ErrorKind::WouldBlock => OpenError::Refused(

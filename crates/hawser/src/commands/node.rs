@@ -13,7 +13,7 @@ pub struct Arguments {
     /// Override one setting of the file
     #[arg(long, value_name = "KEY=VALUE")]
     set: Vec<Override>,
-    /// Check the configuration and the secrets and certificates that it names, and exit
+    /// Check the configuration and the files, addresses and disks that it names, and exit
     #[arg(long)]
     check: bool,
 }

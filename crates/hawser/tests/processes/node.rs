@@ -68,6 +68,31 @@ fn the_check_of_a_running_nodes_configuration_reads_the_files_that_it_names() ->
 }
 
 #[test]
+fn the_check_of_a_running_nodes_configuration_refuses_addresses_and_disks_of_others() -> Result<()>
+{
+    let cluster = one_broker().start()?;
+    let same_port = format!("listen.kafka={}", cluster.node(1).peer);
+    for (id, settings, complaint) in [
+        // A multicast address of one link is no machine's own.
+        (
+            1,
+            &["listen.kafka=[ff02::1]:9092", "security.allow_unauthenticated=true"][..],
+            "cannot listen",
+        ),
+        (1, &[&same_port], "address of its own"),
+        (1, &["id=2"], "belongs to node 1"),
+        (1001, &["cluster=other"], "refusing the disk"),
+    ] {
+        let mut check = hawser();
+        check.args(&cluster.node(id).command[1..]).arg("--check");
+        assert!(check.status()?.success());
+        check.args(settings.iter().flat_map(|setting| ["--set", setting]));
+        assert!(complaint_of(&mut check).contains(complaint), "{settings:?}");
+    }
+    cluster.finish()
+}
+
+#[test]
 fn one_node_can_hold_both_roles() -> Result<()> {
     let mut cluster = one_broker().start()?;
     cluster.down()?;

@@ -52,6 +52,14 @@ fn identity(config: &Config) -> Checked {
 }
 
 fn addresses(config: &Config) -> Checked {
+    for (place, (setting, address)) in config.listeners().enumerate() {
+        let is_taken = config.listeners().take(place).any(|(_, earlier)| earlier == address);
+        require(
+            !is_taken || address.port == 0,
+            setting,
+            "give each listener an address of its own",
+        )?;
+    }
     let is_reachable =
         |address: &Address| !address.host.parse().is_ok_and(|ip: IpAddr| ip.is_unspecified());
     let advice = "others cannot connect to a wildcard address; set this to one that they can reach";
