@@ -42,6 +42,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [The retry of a batch that an unclean election had given up was refused](retry-of-given-up-batch-refused.md)
 - [A returning replica was cut if it had not noted that its further records were committed](returning-replica-cut-unseen.md)
 - [A user who had been shut out deleted records through a broker that was cut off](revoked-user-deletes-records.md)
+- [The runbook for two histories of the metadata lost records](runbook-loses-one-of-two-histories.md)
 - [What a broker wrote on waking from a suspension expired early, if it died before a controller answered it](suspended-broker-dies-unheard.md)
 - [What a broker wrote on waking from a suspension expired early](suspended-broker-stamps-early.md)
 - [A follower that woke from a suspension and died purged tombstones early](suspended-follower-purges-tombstones-early.md)
@@ -165,6 +166,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A move to a disk that was slower than the partition's writes never ended](move-to-slower-disk-never-ends.md)
 - [One AlterReplicaLogDirs hung the controllers for minutes](moves-between-disks-hang-the-controllers.md)
 - [A new cluster served clients before it could spare a controller](new-cluster-cannot-spare-a-controller.md)
+- [A node with both roles now and then refused its own disk as being in use](node-refuses-its-own-disk.md)
 - [No alert fired when the whole cluster was down](no-alert-for-a-dead-cluster.md)
 - [Retention freed nothing of a partition that had no leader](offline-partition-keeps-expired-records.md)
 - [One user could fill a coordinator, and lock others out of their groups](one-user-fills-a-coordinator.md)

@@ -11,3 +11,7 @@ Fixed. A broken promise. The review's devices 8.
 **Cost.** The check must be run by a user who may read them.
 
 **Tests.** `the_check_of_a_running_nodes_configuration_reads_the_files_that_it_names`, which fails on the old binary.
+
+**Review.** Twelve configurations were checked and then started. Bad secrets, keys and certificates were all refused. But the check passed a listener on a host that is not this machine, two listeners on one port, and
+another node's or cluster's disks. It now binds a spare port at each address and reads the disks' labels, without locking them. `the_check_of_a_running_nodes_configuration_refuses_addresses_and_disks_of_others` failed before that.
+It also passed a secret that only root can read, because the runbooks ran it as root. They now run it as the service's user. It cannot tell whether a port will be free, since the running node has it.

@@ -10,8 +10,8 @@ on those two. The other two brokers, which had a later topic, were then refused.
 **Why it is open.** Nothing can keep the branches from forming: restored controllers and brokers of the same age are exactly the cluster of that day with two brokers down, and that cluster must be able to create a topic.
 Nor can a rule join them in general. Both may have created one name, or one have deleted what the other wrote to, or changed the same ACL, and either choice takes back an acknowledgement. Only branches that touch different topics could be joined.
 
-**What limits the harm.** No disk is changed, and [the runbook](../../docs/runbooks/controller.md#a-broker-or-a-disk-is-refused) lets an operator choose a history and dump
-the other's records. It takes a restored majority of the controllers, and either half of the brokers as old as they are or five minutes without the others.
+**What limits the harm.** No disk is changed, and [the runbook](../../docs/runbooks/controller.md#two-histories) lets an operator choose a history, and serve
+the other as a second cluster, so that no record is lost. It takes a restored majority of the controllers, and either half of the brokers as old as they are or five minutes without the others.
 To graft one branch's topics onto the other, ids would have to be drawn at random after each restart of the quorum. That has not been built.
 
 The restored controllers' change may also be [one that was never committed in their backup](uncommitted-change-in-a-backup.md), if they run for 5 s before any broker does.

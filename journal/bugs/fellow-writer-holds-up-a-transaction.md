@@ -15,4 +15,5 @@ the other user's. A refusal counted only for the first write of a queue, and the
 
 **Tests.** `writes_under_another_transactional_id_hold_up_no_producer_and_are_refused_together` replaces the script that was expected to fail, and fails without the fix. The script was run again, and passed.
 
-**Review.** Read only. A final refusal reaches only writes that had arrived before the question was sent, so none of them can belong to a later transaction than the answer.
+**Review.** A final refusal reaches only writes that had arrived before the question was sent, so none of them can belong to a later transaction than the answer. A second reviewer ran the simulator with 2,000 forged batches, in both versions of the protocol, under the owner's epoch and later ones, and under later ones inside an open transaction.
+The owner's write took at most 4 ms, and its transaction committed.

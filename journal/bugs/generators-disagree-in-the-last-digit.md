@@ -11,3 +11,5 @@ Fixed. A flaky test. Found by the test suite.
 **Cost.** None.
 
 **Tests.** That test, unchanged.
+
+**Review.** Read only. `serde_json` writes the shortest digits that identify a float, and that feature makes it parse them exactly, so the test's comparison is as strict as before.

@@ -11,3 +11,6 @@ Fixed. A stall. The review's coordinators 10.
 **Cost.** None.
 
 **Tests.** `a_client_cannot_create_an_internal_topic_that_fills_the_cluster` fails without the fix. The review's script, which was an expected failure, holds.
+
+**Review.** Against real brokers, 51 partitions were refused by count, by assignment and with `validate_only`, and 500 from the command line. So were 30 replicas, a broker that was named twice, and `CreatePartitions`.
+A Metadata request did not create the topic. Read only: 50 partitions with a replica on every broker still pass, which fills only a cluster whose limit is below about 50 replicas a broker.

@@ -10,4 +10,7 @@ Fixed. Lost data. Found by a reviewer of the fix for [admin changes at a cut-off
 
 **Cost.** With logins, a `DeleteRecords` takes one more round trip to the controller.
 
-**Tests.** `a_broker_that_has_yet_to_hear_of_a_revocation_deletes_no_records_for_that_user`, which fails without the barrier. Links between real processes were not cut for it.
+**Tests.** `a_broker_that_has_yet_to_hear_of_a_revocation_deletes_no_records_for_that_user`, which fails without the barrier.
+
+**Review.** With real processes, the leader was cut off from the controllers, the user's ACL or password was removed through another broker, and the user then sent the leader a `DeleteRecords`.
+Once the link healed it was refused, and no record was gone. With no revocation it succeeded. Read only: a revocation after the barrier does not stop the deletion, but the two requests then overlap.

@@ -13,4 +13,5 @@ Fixed. A wrong answer: a slow reader of that replica could miss a deletion. Foun
 **Tests.** `a_replica_that_wakes_from_a_suspension_and_dies_keeps_tombstones_for_their_whole_time` was seen to fail without the fix.
 `a_restart_does_not_begin_the_tombstones_time_again` shows that the stamp is still stored.
 
-**Review.** Read only. Whatever drops the stored stamp also drops the unconfirmed one, and a confirmed stamp is written to disk in the same step.
+**Review.** Whatever drops the stored stamp also drops the unconfirmed one, and a confirmed stamp is written to disk in the same step. A second reviewer ran the unit test's replica through every suspension of up to a minute, heard of after 1 to 24 s, with a death in each of the first 50 s.
+None purged early. No real machine was suspended.

@@ -9,3 +9,5 @@ The network can delay it in just the same way, and nothing in it says which clie
 No stock client puts two such producers on one connection. Each producer's own writes keep their order.
 
 Both are listed under [the limits for producers](../../docs/guarantees.md#producers).
+
+**Review.** Read only, and agreed. Neither case reorders two acknowledged writes of one producer, and no other kind of request overlaps a write on its connection but Fetch and ApiVersions.
