@@ -43,7 +43,7 @@ Two disks fail under brokers that live on, and the third is put back by a second
 brokers knew better. Now a broker whose disk fails tells the controller what each copy on it knew to be committed. The furthest
 such position is the partition's **floor**. It is recorded in the change that gives the disk up, so it outlives the witness and
 the controller, and costs no write of its own. A running copy that is behind may not lead, but says the same when there is no
-leader, and a comparison waits for it. If every holder is short of that, [it becomes the floor too](bugs/commit-forgotten-with-its-witness.md). A copy that is short does not lead, `hawser status` gives both offsets, and an unclean
+leader, and a comparison waits for it. If every holder that has reported is short of that, [it becomes the floor too](bugs/commit-forgotten-with-its-witness.md). A copy that is short does not lead, `hawser status` gives both offsets, and an unclean
 election clears the floor.
 
 A sound holder has every commit, so no witness can bar it. That is why the floor is what was *committed*, and not what the witness

@@ -14,3 +14,7 @@ no longer spares the operator an unclean election. A witness that is away from t
 
 **Tests.** `a_commit_that_every_holder_lacks_is_not_forgotten_with_the_replica_that_told_of_it` failed before the fix.
 `a_replica_that_may_not_lead_still_shows_up_an_old_one` expected the old holder to stay doubtful. It now expects it to be behind, and the commit to be recorded.
+
+**Review.** It did not hold [while one holder was awaited](commit-forgotten-while-a-holder-is-awaited.md), which is fixed. The changed test is stricter: a replica that is behind may do less than a doubtful one, and
+it now also demands that there is no leader. Reading found no way for a sound holder to fall short, so only a disk that has lost writes can cost an unclean election. That includes a partition whose only holders are
+doubtful replicas on such disks. Once the short holders are behind, `hawser status` may no longer give the two offsets.

@@ -20,11 +20,12 @@ pub enum Comparison {
     /// These replicas may yet report. If there are none, no holder is left, or any election but an
     /// unclean one would drop severed batches that may have been acknowledged.
     Awaiting(Vec<Replica>),
-    /// All have reported, and even the best lacks records that are known to have been committed.
+    /// Even the best of those that have reported lacks records that are known to have been committed.
     Short {
         best: Replica,
         end: Offset,
         committed: LogPosition,
+        awaited: Vec<Replica>,
     },
 }
 
@@ -96,8 +97,8 @@ pub fn compare(partition: &Partition, environment: &impl Environment) -> Compari
             && reported.iter().all(|(replica, it)| is_new(replica) || it.position <= reach)
             && partition.skips.last().is_none_or(|skip| skip.to <= furthest.end);
         Comparison::Winner(Winner { id, position: furthest, is_proven })
-    } else if awaited.is_empty() && position < known_committed {
-        Comparison::Short { best, end: position.end, committed: known_committed }
+    } else if position < known_committed && (awaited.is_empty() || best.state.is_holder()) {
+        Comparison::Short { best, end: position.end, committed: known_committed, awaited }
     } else {
         Comparison::Awaiting(awaited)
     }

@@ -36,8 +36,7 @@ pub fn awaited_for_election(
         Err(awaited) => format!("{awaited}, and then an unclean election"),
     };
     let awaited = match rules::compare(partition, &pending.view(id)) {
-        Comparison::Awaiting(awaited) => awaited,
-        Comparison::Short { .. } => Vec::new(),
+        Comparison::Awaiting(awaited) | Comparison::Short { awaited, .. } => awaited,
         Comparison::Winner(_) => return vec!["an election, which is due".to_owned()],
     };
     let mut lines: Vec<_> = awaited.iter().map(describe).collect();
@@ -53,7 +52,7 @@ pub fn awaited_for_election(
             lines.push(format!("or, if that is gone for good, {commands}, with no known loss"));
             return lines;
         }
-        Comparison::Short { best, end, committed } => format!(
+        Comparison::Short { best, end, committed, .. } => format!(
             "all before offset {} was acknowledged, but the best replica left, on broker {}, ends \
              at {end}",
             committed.end, best.node

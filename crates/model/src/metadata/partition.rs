@@ -32,7 +32,7 @@ pub struct Partition {
     /// brokers than this.
     pub min_isr: u8,
     /// The furthest position that any broker reported as committed, when its disk failed or in a
-    /// comparison that no holder passed. A holder whose log ends before this has lost records.
+    /// comparison whose best holder fell short. A holder whose log ends before this has lost records.
     pub known_committed: LogPosition,
     /// The log start offset. No replica deletes a record before it has been committed here.
     pub start: LogStart,

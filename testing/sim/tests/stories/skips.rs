@@ -108,8 +108,8 @@ fn a_comparison_ends_when_the_move_whose_new_replica_it_awaits_is_called_off() {
 }
 
 /// Every holder has lost three records unnoticed, whose offsets are returned. [`D`], the new replica
-/// of a move, has them, and so the partition is offline.
-fn offline_on_a_new_replicas_word() -> (Sim, PartitionId, [u64; 3]) {
+/// of a move, has them, and so the partition is offline. The `absent` brokers have not started yet.
+fn offline_on_a_new_replicas_word(absent: &[NodeId]) -> (Sim, PartitionId, [u64; 3]) {
     let (mut sim, scans, mut truck) = three_replicas_in(short_memory(4));
     write_history(&mut sim, &mut truck, 8);
     sim.lose(is_backfill);
@@ -123,7 +123,7 @@ fn offline_on_a_new_replicas_word() -> (Sim, PartitionId, [u64; 3]) {
     for (node, backup) in [A, B, C].into_iter().zip(&backups) {
         sim.restore_image(sim.disk_holding(scans, node), backup);
     }
-    start_all(&mut sim);
+    sim.nodes().filter(|node| !absent.contains(node)).for_each(|node| sim.start(node));
     sim.run_for(seconds(5));
     assert_eq!(sim.leader(scans), None);
     (sim, scans, used)
@@ -131,7 +131,7 @@ fn offline_on_a_new_replicas_word() -> (Sim, PartitionId, [u64; 3]) {
 
 #[test]
 fn calling_off_a_move_does_not_discard_the_only_replica_that_knows_of_a_commit() {
-    let (mut sim, scans, used) = offline_on_a_new_replicas_word();
+    let (mut sim, scans, used) = offline_on_a_new_replicas_word(&[]);
 
     sim.operate(Operation::Cancel(scans)).unwrap();
     sim.run_for(seconds(5));
@@ -146,7 +146,7 @@ fn calling_off_a_move_does_not_discard_the_only_replica_that_knows_of_a_commit()
 #[test]
 fn a_commit_that_every_holder_lacks_is_not_forgotten_with_the_replica_that_told_of_it() {
     for is_removed in [false, true] {
-        let (mut sim, scans, used) = offline_on_a_new_replicas_word();
+        let (mut sim, scans, used) = offline_on_a_new_replicas_word(&[]);
 
         sim.kill(D, if is_removed { Crash } else { Blackout });
         sim.nodes().filter(|&node| node != D).for_each(|node| sim.start(node));
@@ -162,6 +162,21 @@ fn a_commit_that_every_holder_lacks_is_not_forgotten_with_the_replica_that_told_
         }
         assert!(sim.write(&Parcel::plain(scans, "new")) > used[2], "an offset was used twice");
     }
+}
+
+#[test]
+fn nor_is_it_forgotten_while_the_comparison_waits_for_one_holder() {
+    let (mut sim, scans, used) = offline_on_a_new_replicas_word(&[C]);
+
+    sim.kill(D, Blackout);
+    sim.nodes().filter(|&node| node != D).for_each(|node| sim.start(node));
+    sim.run_for(seconds(10));
+
+    sim.checks.expect_loss_from(scans, Offset::new(used[0]));
+    if sim.leader(scans).is_none() {
+        elect_unclean(&mut sim, scans);
+    }
+    assert!(sim.write(&Parcel::plain(scans, "new")) > used[2], "an offset was used twice");
 }
 
 #[test]

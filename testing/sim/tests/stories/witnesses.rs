@@ -210,6 +210,28 @@ fn a_replica_that_may_not_lead_still_shows_up_an_old_one() {
 }
 
 #[test]
+fn a_sound_holder_that_comes_late_leads_unaided_although_another_was_shown_to_be_old() {
+    let (mut sim, scans, mut truck) = three_replicas();
+    lose_follower(&mut sim, scans, C);
+    sim.write(&truck.pack("without C"));
+    let backup = back_up_unnoticed(&mut sim, scans, A);
+    sim.write(&truck.pack("kept"));
+    sim.start(C);
+    sim.run_until(|sim| sim.on_disk(scans, C) == 2);
+    [B, A].into_iter().for_each(|node| sim.kill(node, PowerLoss));
+    sim.run_for(millis(100));
+    restore_image(&mut sim, scans, A, &backup);
+    sim.run_for(seconds(10));
+    assert_eq!((sim.leader(scans), sim.state(scans, C)), (None, Some(Behind)));
+
+    sim.start(B);
+
+    sim.run_until_settled();
+    assert_eq!(sim.consume(scans), ["without C", "kept"]);
+    sim.audit();
+}
+
+#[test]
 fn a_broker_whose_disk_fails_as_it_is_being_closed_still_tells_what_was_committed() {
     let mut sim = Sim::with_brokers(3);
     let scans = sim.create_partition([A, B]);
