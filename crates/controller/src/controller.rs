@@ -172,6 +172,11 @@ impl Controller {
                     None => drop(self.ended.insert(node, now)),
                 }
             }
+            Event::BrokerDown { node, address } => {
+                if self.cluster().broker(node).is_none_or(|it| it.peer == address) {
+                    self.handle(now, Event::PeerDown(node), out);
+                }
+            }
             Event::Persisted => self.quorum.persisted(out),
             Event::Stop => self.quorum.stop(now),
         }

@@ -16,6 +16,12 @@ pub enum Event {
     },
     /// The node's connection was reset and a new one refused: its process is dead.
     PeerDown(NodeId),
+    /// The same, of a node that is only a broker. The I/O layer may have taken `address` from a second
+    /// process with that id, whose end says nothing of the registered one.
+    BrokerDown {
+        node: NodeId,
+        address: Address,
+    },
     /// The oldest unfinished [`Effect::Persist`] is durable.
     Persisted,
     /// The process is about to exit. If this controller is the active one, it hands over.

@@ -178,6 +178,18 @@ impl Peers {
         }
     }
 
+    fn report_down(&self, node: NodeId, address: Address) {
+        if let Some(controller) = &self.roles.controller {
+            controller.send(match self.is_controller(node) {
+                true => hawser_controller::Event::PeerDown(node),
+                false => hawser_controller::Event::BrokerDown { node, address },
+            });
+        }
+        if let Some(broker) = &self.roles.broker {
+            broker.send(hawser_broker::Event::PeerDown(node));
+        }
+    }
+
     /// Records whether a peer is reachable, and returns whether that has changed. A peer has
     /// several links, and only the first to notice a change should log it.
     fn note_reach(&self, node: NodeId, is_in_reach: bool) -> bool {
@@ -240,15 +252,6 @@ impl Roles {
                 broker.send(hawser_broker::Event::Message { from, message })
             }
             _ => tracing::debug!(%from, "a message came for a role that this node lacks"),
-        }
-    }
-
-    fn report_down(&self, node: NodeId) {
-        if let Some(controller) = &self.controller {
-            controller.send(hawser_controller::Event::PeerDown(node));
-        }
-        if let Some(broker) = &self.broker {
-            broker.send(hawser_broker::Event::PeerDown(node));
         }
     }
 }

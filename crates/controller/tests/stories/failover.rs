@@ -373,3 +373,33 @@ fn a_degraded_leader_that_hands_over_releases_nobody() {
 
     assert_eq!(world.replica_states(scans), [Eligible, InSync, Eligible]);
 }
+
+#[test]
+fn the_end_of_a_second_process_does_not_free_a_silent_brokers_id() {
+    for (fails_over, is_its_own_end) in [(false, false), (true, false), (false, true), (true, true)]
+    {
+        let mut world = World::new(0, 3, 3, Settings::default());
+        world.run_for(seconds(5));
+        let registered = world.cluster().broker(A).unwrap().clone();
+        world.unplug(A);
+        world.run_for(seconds(3));
+
+        let second = Address { host: "second".to_owned(), port: 1 };
+        let address = if is_its_own_end { registered.peer } else { second };
+        for voter in world.controller_ids() {
+            world.tell(voter, Event::BrokerDown { node: A, address: address.clone() });
+        }
+        if fails_over {
+            world.kill(world.active().unwrap());
+        }
+        world.run_for(seconds(2));
+        let disk = world.new_disk();
+        let third = world.broker(A);
+        (third.host, third.disks) = ("third".to_owned(), vec![disk]);
+        world.start(A);
+        world.run_for(seconds(10));
+
+        let is_replaced = world.cluster().broker(A).unwrap().boot != registered.boot;
+        assert_eq!(is_replaced, is_its_own_end, "after a failover: {fails_over}");
+    }
+}

@@ -84,9 +84,10 @@ impl Link {
             if !self.was_up || self.failures >= BACKOFFS_MS.len() {
                 self.outbox.receive(&mut self.batch).await;
             }
-            match self.connect().await {
+            let address = self.address.borrow_and_update().clone();
+            match self.connect(&address).await {
                 Ok((stream, level)) => self.run_connection(stream, level).await,
-                Err(error) => self.note_unreachable(&error),
+                Err(error) => self.note_unreachable(address, &error),
             }
             self.batch.clear();
             self.outbox.receive_now(&mut self.batch);
@@ -97,17 +98,16 @@ impl Link {
         }
     }
 
-    async fn connect(&mut self) -> io::Result<(Box<dyn Stream>, FeatureLevel)> {
-        let address = self.address.borrow_and_update().clone();
+    async fn connect(&self, address: &Address) -> io::Result<(Box<dyn Stream>, FeatureLevel)> {
         let limit_ms = CONNECT_TIMEOUTS_MS[self.failures % CONNECT_TIMEOUTS_MS.len()];
-        self.peers.dial(self.to, &address, Duration::from_millis(limit_ms)).await
+        self.peers.dial(self.to, address, Duration::from_millis(limit_ms)).await
     }
 
-    fn note_unreachable(&mut self, error: &io::Error) {
-        let (node, address) = (self.to, self.address.borrow().clone());
+    fn note_unreachable(&mut self, address: Address, error: &io::Error) {
+        let node = self.to;
         if self.was_up && error.kind() == io::ErrorKind::ConnectionRefused {
             self.was_up = false;
-            self.peers.roles.report_down(node);
+            self.peers.report_down(node, address);
             if self.peers.note_reach(node, false) {
                 tracing::info!("node {node}'s process has ended");
             }

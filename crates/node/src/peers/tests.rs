@@ -124,8 +124,10 @@ async fn a_node_delivers_to_its_own_roles_without_a_socket() {
 #[tokio::test]
 async fn a_peer_that_dies_is_reported_once_though_the_link_was_idle() {
     let (mut a, listener, stream) = linked_to_a_socket().await;
+    let port = listener.local_addr().unwrap().port();
     drop((listener, stream));
-    assert!(matches!(a.next().await, Event::PeerDown(B)));
+    let event = a.next().await;
+    assert!(matches!(event, Event::BrokerDown { node: B, address } if address.port == port));
     a.say(B, "anyone there?");
     a.expect_nothing().await;
 }
