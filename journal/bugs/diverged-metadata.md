@@ -14,7 +14,7 @@ Nor can a rule join them in general. Both may have created one name, or one have
 the other as a second cluster, so that no record is lost. It takes a restored majority of the controllers, and either half of the brokers as old as they are or five minutes without the others.
 To graft one branch's topics onto the other, ids would have to be drawn at random after each restart of the quorum. That has not been built.
 
-The restored controllers' change may also be [one that was never committed in their backup](uncommitted-change-in-a-backup.md), if they run for 5 s before any broker does.
+The restored controllers' change may also be [one that was never committed in their backup](uncommitted-change-in-a-backup.md), if they run for 5 s before any broker does, or first hear one that is as old as they are.
 Every disk then contradicts them, so emptying the controllers loses nothing.
 
 **Cost.** None.

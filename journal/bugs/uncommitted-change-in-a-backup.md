@@ -16,3 +16,6 @@ for as long as one is opening its disks. If none starts, the change is committed
 
 **Tests.** `a_salvage_drops_a_change_in_a_backup_that_a_later_leader_had_replaced` and `nor_is_that_change_committed_before_the_brokers_disks_have_opened`. Both fail without the fix,
 and the second also with only its first half.
+
+**Review.** It did not hold if [an emptied broker spoke first](emptied-broker-ends-the-wait-for-a-witness.md), which is fixed. With the power cut at each of the first 12 ms of a topic's deletion, the controllers were back within 3 s.
+That a salvage drops no committed change was only read: the copy that lacks it must be of a later term, which every committed entry reaches unless the histories have already parted.

@@ -72,6 +72,8 @@ pub struct Guard {
     /// When a broker first testified, and when one last could not yet.
     first_testimony: Option<Instant>,
     last_awaited: Option<Instant>,
+    /// Whether a broker that testified had seen any of the log. One with emptied disks has not.
+    has_heard_a_witness: bool,
     /// The operator lets us go on with any witness, if the furthest log ends at this index.
     accept_loss: Option<u64>,
     /// The witnesses that the survey waits for, and the index with which an operator can end that.
@@ -99,6 +101,7 @@ impl Guard {
             reported_at: BTreeMap::new(),
             first_testimony: None,
             last_awaited: None,
+            has_heard_a_witness: false,
             accept_loss,
             unheard: None,
         }
@@ -127,13 +130,14 @@ impl Guard {
         if is_ours {
             self.reported_at.insert(broker, now);
             self.first_testimony.get_or_insert(now);
+            self.has_heard_a_witness |= !seen.is_empty();
         }
     }
 
-    /// Whether no broker has testified yet, and one is opening its disks or may be about to start.
+    /// Whether no broker has said yet how far the log had come, and one is opening its disks or may
+    /// be about to start.
     pub fn expects_first_testimony(&self, now: Instant, waited: Duration) -> bool {
-        self.first_testimony.is_none()
-            && (self.is_one_awaited(now) || waited < WAIT_FOR_ALL_WITNESSES)
+        !self.has_heard_a_witness && (self.is_one_awaited(now) || waited < WAIT_FOR_ALL_WITNESSES)
     }
 
     fn is_one_awaited(&self, now: Instant) -> bool {

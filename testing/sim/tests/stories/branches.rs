@@ -45,6 +45,19 @@ fn nor_is_that_change_committed_before_the_brokers_disks_have_opened() {
     assert_served_again(&mut sim, billing);
 }
 
+#[test]
+fn nor_on_the_word_of_an_emptied_broker() {
+    let (mut sim, billing) = restore_an_uncommitted_change();
+
+    Vec::from_iter(sim.bays(C)).into_iter().for_each(|bay| sim.wipe(bay));
+    start(&mut sim, &CONTROLLERS);
+    sim.start(C);
+    sim.run_for(seconds(4));
+    start_all(&mut sim);
+
+    assert_served_again(&mut sim, billing);
+}
+
 // A known bug: journal/bugs/diverged-metadata.md
 #[test]
 #[should_panic(expected = "carries_on")]
