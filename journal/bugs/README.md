@@ -66,6 +66,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 ## Fixed: wrong answers
 
 - [`hawser cluster down` in a copy of a folder stopped the original](cluster-down-in-a-copy.md)
+- [A commit was still forgotten with its witness while a comparison waited for a holder](commit-forgotten-while-a-holder-is-awaited.md)
 - [The controllers forgot a commit that every holder lacked, and its offsets were used again](commit-forgotten-with-its-witness.md)
 - [A topic config read back changed](config-reads-back-changed.md)
 - [`flush.ms=banana` was accepted](config-without-effect-takes-any-text.md)
@@ -201,9 +202,11 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A transaction stayed open for good after its coordinator's log had skipped offsets](transaction-stays-open-after-a-skip.md)
 - [A transaction stayed open for good after its coordinator's log was lost](transaction-stays-open-after-coordinator-loss.md)
 - [An unclean election lost records that it did not name](unclean-election-understates-its-loss.md)
+- [A broker with emptied disks let restored controllers commit a change that had been replaced](emptied-broker-ends-the-wait-for-a-witness.md)
 - [An uncommitted change in a controller's backup passed for a second history](uncommitted-change-in-a-backup.md)
 - [Batches were stored that stock consumers cannot read](unreadable-batches-are-stored.md)
 - [A coordinator that met a record which it could not read stopped for good](unreadable-record-stopped-a-coordinator.md)
+- [The end of a second process passed for the end of the paused broker whose id it wanted](second-process-end-frees-an-id.md)
 - [A second process that was kept waiting still made the paused broker exit](waiting-process-ends-a-paused-broker.md)
 
 ## Not fixed: no bug, or beyond any cure

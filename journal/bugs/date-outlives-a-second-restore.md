@@ -12,3 +12,5 @@ older backup. The records were kept longer by the difference.
 **Cost.** None.
 
 **Tests.** `so_does_one_that_was_dated_before_the_cluster_time_was_set_back_again` failed before the fix.
+
+**Review.** Only read. A new date is the upper bound of a cluster time that was told after the records had been committed, so it cannot make them expire early.

@@ -12,3 +12,5 @@ kcat. This case was not tried with kcat.
 **Cost.** Later versions of librdkafka then see that broker leave, as they would with Kafka.
 
 **Tests.** `a_dead_broker_is_not_listed_once_a_live_one_has_its_address` failed before the fix.
+
+**Review.** Only read. Addresses are compared as text, as the client compares them. If the successor dies too, both are listed under the one address again, but then neither leads anything.

@@ -17,3 +17,6 @@ Its other clients keep the default.
 **Cost.** A producer with that setting does not go back to its bootstrap list if every broker's address changes at once.
 
 **Tests.** With the setting, 16 producers went on through 40 blackouts in a row. Without it, 23 consumers and an idempotent producer went on through 66.
+
+**Review.** The setting does not hide the hang that a broker can prevent. Twelve producers with it went through two rolling restarts: of six whose software name made Hawser drop a stopped broker from the metadata, four hung, and none of the other six did.
+Torture no longer notices if a fault that should leave some broker in reach cuts this producer off from all for a moment, which only the hang had shown. Users who keep the default can still hang after a blackout, and no test shows that.

@@ -12,3 +12,6 @@ Fixed. A stall. Found by a reviewer of [the first fix](late-pull-ends-a-session-
 
 **Tests.** `a_broker_that_restored_controllers_gave_a_lower_epoch_follows_its_leader_again` now delivers its late pulls a second time, and loses the answers. It failed
 before the fix.
+
+**Review.** Only read. A confirmation waits for a probe with a later number in the same session, so this one cannot stand in for it. If the follower's new process follows nothing on that leader, it ignores the probes, and they go on
+five times a second until it does, as after any feed that is not acknowledged.

@@ -12,3 +12,5 @@ that the registration was committed. The salvaged metadata listed the broker's p
 **Cost.** None.
 
 **Tests.** `a_salvage_keeps_a_registration_that_only_the_brokers_memory_has` fails without the fix.
+
+**Review.** It held in stories in which each broker in turn crashed before the salvage, and returned after 1, 4 or 10 s. By reading, the extra version replaces another only if it has that one's last structural change.

@@ -12,3 +12,5 @@ it has heard of, which is an earlier one if the last messages were lost. The che
 **Cost.** None.
 
 **Tests.** `a_salvage_is_checked_although_no_broker_heard_the_last_decision` fails without the change.
+
+**Review.** Only read. Nothing but a salvage moves the index by more than one entry at a time, so no other snapshot can pass for one. The change only takes snapshots out of the branch that is not followed, so it checks more than before.
