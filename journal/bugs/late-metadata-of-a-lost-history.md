@@ -14,3 +14,5 @@ the lost history's may be the higher one.
 **Cost.** Metadata that overtakes its announcement is dropped, and sent again after 0.3 to 2.4 s. Both travel on one connection, so that takes a broken connection.
 
 **Tests.** `late_changes_from_before_a_restore_are_not_applied_to_the_new_history`, `nor_does_a_late_snapshot_replace_it` and `nor_one_of_a_history_that_had_reached_a_higher_term`. All fail without the fix.
+
+**Review.** It does not hold if [the announcement is late too](late-announcement-of-a-lost-term.md), which is open. By reading, no metadata goes out unannounced: a controller pushes only to a broker whose report it has answered in its own term.

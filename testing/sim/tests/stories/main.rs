@@ -13,6 +13,7 @@ mod groups;
 mod in_sync;
 mod last_holder;
 mod last_replica;
+mod late_metadata;
 mod late_requests;
 mod links;
 mod moves;

@@ -188,69 +188,8 @@ fn follow_again_after_lost_restarts(restarts: u32) -> Ordering {
     epoch_of_c(&sim).cmp(&lost_epoch)
 }
 
-#[test]
-fn late_changes_from_before_a_restore_are_not_applied_to_the_new_history() {
-    hear_late_metadata(|_| {}, |said| matches!(said, FromController::Changes { .. }));
-}
-
-#[test]
-fn nor_does_a_late_snapshot_replace_it() {
-    // An active controller sends the same snapshot again and again. Its successor makes a later one.
-    let fail_over = |sim: &mut Sim| {
-        let active = status(sim, A).active_controller;
-        sim.kill(active, Crash);
-        assert!(carries_on(sim));
-    };
-    hear_late_metadata(fail_over, |said| matches!(said, FromController::Snapshot(_)));
-}
-
-#[test]
-fn nor_one_of_a_history_that_had_reached_a_higher_term() {
-    // Each restart of the quorum skips up to 2^20 terms.
-    let restart_quorum = |sim: &mut Sim| {
-        while sim.cluster().position.term < 1 << 22 {
-            CONTROLLERS.into_iter().for_each(|node| sim.kill(node, Crash));
-            start(sim, &CONTROLLERS);
-            assert!(carries_on(sim));
-        }
-    };
-    hear_late_metadata(restart_quorum, |said| matches!(said, FromController::Snapshot(_)));
-}
-
-/// What was sent to one process of [`C`] reaches the next, which restored controllers registered.
-fn hear_late_metadata(prepare: fn(&mut Sim), is_late: fn(&FromController) -> bool) {
-    let (mut sim, scans, mut truck) = three_replicas();
-    let backups = back_up_controllers(&mut sim);
-    for _ in 0..5 {
-        sim.kill(C, Crash);
-        sim.start(C);
-        sim.run_until_settled();
-    }
-    prepare(&mut sim);
-    sim.kill(C, Crash);
-    let held = sim.hold(move |packet| {
-        packet.to == C && matches!(&packet.message, Some(Message::ToBroker(it)) if is_late(it))
-    });
-    sim.start(C);
-    sim.run_for(seconds(1));
-    let late = sim.take_held(held);
-    assert!(!late.is_empty());
-
-    let (apart, bays) = register_c_with_restored_controllers(&mut sim, &backups);
-    late.into_iter().for_each(|packet| sim.deliver(packet));
-    sim.run_for(millis(100));
-    assert!(sim.is_ready(C));
-
-    apart.into_iter().for_each(|it| sim.clear(it));
-    mount(&mut sim, bays);
-    assert!(carries_on(&mut sim));
-    sim.run_until_settled();
-    sim.write(&truck.pack("after"));
-    assert_eq!(sim.state(scans, C), Some(InSync));
-}
-
 /// C's disks would tell the controllers that they have gone back, and so would A and B.
-fn register_c_with_restored_controllers(
+pub fn register_c_with_restored_controllers(
     sim: &mut Sim,
     backups: &[Backup; 3],
 ) -> ([ObstacleId; 2], Vec<Bay>) {
