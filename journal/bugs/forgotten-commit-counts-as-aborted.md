@@ -1,12 +1,19 @@
-# A committed transaction is hidden in a partition that lost its marker, if the coordinator has forgotten that partition
+# A committed transaction was hidden in a partition that lost its marker, if the coordinator had forgotten that partition
 
-Open. A wrong answer.
+Fixed. A wrong answer.
 
-**How it showed.** In a story, a partition loses a commit marker in a skip. Before it has asked for that, its producer aborts in 70 other partitions. The committed record then counts as aborted.
+**How it showed.** In a story, a partition lost a commit marker in a skip. Before it had asked for that, its producer aborted in 70 other partitions. The committed record then counted as aborted.
+In another, the producer did not come back to the forgotten partition within `broker.coordinator.max_transaction_timeout`, and the same happened.
 
-**Cause.** A coordinator remembers [a bounded number of partitions](lost-marker-of-a-forgotten-partition.md) for each id. For the others it knows only the latest abort among them all, and an outcome that is not known counts as an abort.
-By reading, the same happens without any abort if the producer does not come back to the forgotten partition within `broker.coordinator.max_transaction_timeout`.
+**Cause.** A coordinator remembers the last marker of [a bounded number of partitions](lost-marker-of-a-forgotten-partition.md) for each id. For the others it knew only the latest abort among them all.
+And a leader that asked about a transaction which was open at its skip was told of remembered partitions only.
 
-**Fix.** None yet. Remembering every partition would put all that an id has ever used into each of its records. The transaction's number in each batch would still need the outcomes of old numbers.
+**Fix.** The coordinator keeps the last abort of each partition that has had one. That is all that a stand-in needs, since every later marker there was a commit.
+The leader's question names its partitions, and the answer has their stand-ins. There is none between a skip in the coordinator's own log and the id's next transaction, because a transaction whose record was lost must not be committed.
+What is kept belongs to one producer id, which leaves [a narrower case](former-ids-commit-counts-as-aborted.md).
 
-**Tests.** `so_does_a_skipped_commit_though_its_producer_has_aborted_in_all_those` is expected to fail.
+**Cost.** Each record in `__transaction_state` lists every partition in which its producer id has aborted, until the topic is deleted. Each counts 48 bytes toward the coordinator's memory.
+So a producer that has aborted in thousands of partitions makes all its later transactions dearer, which was not measured. One that never aborts pays nothing. The record and the question changed within feature level 3.
+
+**Tests.** `a_skipped_marker_keeps_its_outcome_though_its_producer_has_used_many_partitions_since` and `a_skipped_marker_is_sent_again_though_its_producer_has_left_for_many_other_partitions` fail without the fix.
+`a_stand_in_ends_no_transaction_that_was_open_at_a_skip` is their control.

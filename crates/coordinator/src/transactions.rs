@@ -22,7 +22,7 @@ pub use state::Call;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hawser_model::{Instant, ProducerId};
+use hawser_model::{Instant, PartitionId, ProducerId};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::transaction::Delivery;
 
@@ -92,15 +92,23 @@ impl Transactions {
     }
 
     /// Replies with those of these producers whose transaction is open, or still awaits a marker,
-    /// and with the last markers of all.
-    pub fn find_unfinished(&self, context: &mut Context, ticket: Ticket, asked: &[ProducerId]) {
-        let asked = BTreeSet::from_iter(asked);
+    /// and with the last markers of all. Each comes with the partitions where it was open at a skip.
+    pub fn find_unfinished(
+        &self,
+        context: &mut Context,
+        ticket: Ticket,
+        asked: &BTreeMap<ProducerId, Vec<PartitionId>>,
+    ) {
         let states = self.ids.values().map(Transaction::state);
         let unfinished = states.filter(|state| state.unfinished().is_some());
         let producers = unfinished.map(|it| it.marker().map_or(it.producer, |it| it.producer).id);
-        let found = producers.filter(|id| asked.contains(id)).collect();
-        let markers = self.ids.values().flat_map(|it| it.state().markers.last());
-        let markers = markers.filter(|it| asked.contains(&it.marker.producer.id)).collect();
+        let found = producers.filter(|id| asked.contains_key(id)).collect();
+        let mut markers = Vec::new();
+        for history in self.ids.values().map(|it| &it.state().markers) {
+            markers.extend(history.last().filter(|it| asked.contains_key(&it.marker.producer.id)));
+            let skipped = history.stands_in_for().and_then(|id| asked.get(&id));
+            markers.extend(history.before(skipped.into_iter().flatten()));
+        }
         context.out.replies.push((ticket, Reply::Unfinished(found, markers)));
     }
 

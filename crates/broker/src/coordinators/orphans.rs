@@ -14,7 +14,7 @@
 //! a transaction before any partition does, and until each has committed its marker. So one whose
 //! commit is only delayed is never aborted.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use hawser_coordinator::Reply;
@@ -65,7 +65,7 @@ impl Orphans {
         self.next_search = view.now() + SEARCH_INTERVAL;
         let Some(topic) = view.cluster.topic_named(Topic::TRANSACTIONS) else { return };
         let may_have_lost_records = may_have_lost_records(view, topic);
-        let (mut producers, mut suspects) = (BTreeSet::new(), Vec::new());
+        let (mut producers, mut suspects) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
         let searched: Vec<_> = match may_have_lost_records {
             true => replicas.all().collect(),
             false => replicas.leading_after_skips().collect(),
@@ -77,14 +77,16 @@ impl Orphans {
                 let spans_skip = Some(first) < skipped_to;
                 let suspect = overdue(view, replicas, replica.partition, producer)
                     .filter(|_| may_have_lost_records || spans_skip);
-                producers.extend((spans_skip || suspect.is_some()).then_some(producer));
+                if spans_skip || suspect.is_some() {
+                    let skipped = producers.entry(producer).or_default();
+                    skipped.extend(spans_skip.then_some(replica.partition));
+                }
                 suspects.extend(suspect);
             }
         }
         self.suspects = suspects;
         self.serial += 1;
         self.unanswered = topic.partitions().map(|(id, _)| id.index).collect();
-        let producers = Vec::from_iter(producers);
         for (id, _) in topic.partitions().filter(|_| !producers.is_empty()) {
             let ask = AskId { boot: view.config.boot, serial: self.serial };
             if let Some(node) = view.leader_of(id) {

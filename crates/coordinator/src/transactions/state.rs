@@ -299,11 +299,11 @@ impl State {
     }
 
     /// Completes the transaction if every partition has its marker, and returns whether it did.
-    pub fn finish(&mut self) -> bool {
+    pub fn finish(&mut self, cluster: &Cluster) -> bool {
         let done = matches!(&self.phase, Phase::Ending { unmarked, .. } if unmarked.is_empty());
         if done {
             self.phase = Phase::Idle { last: self.outcome() };
-            self.markers.trim(self.serial);
+            self.markers.trim(cluster, self.producer.id, self.serial);
         }
         done
     }

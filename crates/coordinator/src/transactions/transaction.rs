@@ -172,7 +172,7 @@ impl Transaction {
     }
 
     fn finish_if_delivered(&mut self, context: &mut Context, shared: &mut Shared) -> bool {
-        let is_finished = self.state.finish();
+        let is_finished = self.state.finish(context.cluster);
         if is_finished {
             self.save(context, shared);
             context.out.replies.extend(self.held_aborts.drain(..).map(|it| (it.1, it.2)));

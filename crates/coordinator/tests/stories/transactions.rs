@@ -35,7 +35,7 @@ impl Stage<Transactions> {
 
     fn answer(&self, ticket: Ticket) -> Option<Answer> {
         self.reply(ticket).map(|reply| match reply {
-            Reply::Granted(granted) => Ok(granted.producer),
+            Reply::Granted(granted) | Reply::GrantedAfter(granted, _) => Ok(granted.producer),
             Reply::Refused(code) => Err(*code),
             other => panic!("{other:?} answers no call"),
         })
@@ -217,6 +217,33 @@ fn a_producer_whose_epochs_run_out_gets_a_new_id() {
     };
     assert_eq!((marker.producer.id, marker.producer.epoch.to_wire()), (first_id, i16::MAX));
     assert_eq!((stage.call(end(last, Commit, Protocol::V2)), truck.epoch.get()), (Ok(truck), 0));
+}
+
+// A known bug: journal/bugs/former-ids-commit-counts-as-aborted.md
+#[test]
+#[should_panic(expected = "a leader that lost the commit would abort")]
+fn a_commit_can_be_sent_again_after_many_partitions_and_a_new_producer_id() {
+    let mut stage = Stage::<Transactions>::new().at_newest_level();
+    let (scans, first) = (stage.topic("scans", 41), stage.call(init(None)).unwrap());
+    let commit_in = |stage: &mut Stage<Transactions>, truck, index| {
+        stage.call(add(truck, &[at(scans, index)])).unwrap();
+        stage.call(end(truck, Commit, Protocol::V1)).unwrap();
+        stage.deliver();
+    };
+    let is_sent_again = |stage: &mut Stage<Transactions>| {
+        let asked = [(first.id, vec![at(scans, 0)])].into();
+        let ticket = stage.ask(|it, context, ticket| it.find_unfinished(context, ticket, &asked));
+        let Some(Reply::Unfinished(_, markers)) = stage.reply(ticket) else { panic!("no answer") };
+        markers.iter().any(|it| it.partition == at(scans, 0))
+    };
+    (0..40).for_each(|index| commit_in(&mut stage, first, index));
+    assert!(is_sent_again(&mut stage));
+
+    let mut instances = std::iter::repeat_with(|| stage.call(init(None)).unwrap());
+    let renamed = instances.find(|it| it.id != first.id).unwrap();
+    commit_in(&mut stage, renamed, 40);
+
+    assert!(is_sent_again(&mut stage), "a leader that lost the commit would abort");
 }
 
 #[test]

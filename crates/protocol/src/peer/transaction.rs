@@ -3,6 +3,7 @@
 //! Requests are repeated until they are answered, and each message is harmless however late it
 //! arrives.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use hawser_model::{PartitionId, ProducerId, ProducerIdentity, TransactionSerial};
@@ -27,7 +28,8 @@ pub enum Message {
     MarkerWritten(Delivery),
     /// From a leader with transactions that may never end, to the coordinator of this partition of
     /// `__transaction_state`: asks which of these producers have a transaction that it has yet to end.
-    FindUnfinished(AskId, u32, Vec<ProducerId>),
+    /// Each comes with the partitions in which its transaction was open at a skip.
+    FindUnfinished(AskId, u32, BTreeMap<ProducerId, Vec<PartitionId>>),
     /// The answer: those that have, and the last markers of all that it was asked about.
     Unfinished(AskId, u32, Vec<ProducerId>, Vec<EarlierMarker>),
 }
@@ -97,7 +99,9 @@ hawser_format::schema! {
         1 PartitionsAdded(id: AskId, value: Result<TransactionSerial, i16>),
         2 WriteMarker(delivery: Delivery),
         3 MarkerWritten(delivery: Delivery),
-        4 FindUnfinished(id: AskId, index: u32, producers: Vec<ProducerId>) [since 3],
+        4 FindUnfinished(
+            id: AskId, index: u32, producers: BTreeMap<ProducerId, Vec<PartitionId>>
+        ) [since 3],
         5 Unfinished(
             id: AskId, index: u32, producers: Vec<ProducerId>, markers: Vec<EarlierMarker>
         ) [since 3],

@@ -12,6 +12,7 @@ use crate::retries::producers_in_memory;
 use crate::stage::*;
 use crate::transactions::Truck;
 use crate::witnesses::back_up_unnoticed;
+use crate::write_offs::elect_the_stale_replica;
 
 const HARMED: [NodeId; 3] = [A, B, C];
 const SPARED: [NodeId; 3] = [D, E, NodeId::new(6)];
@@ -60,9 +61,10 @@ fn begin_with(sim: &mut Sim, truck: &mut Truck, value: &str) {
     if truck.protocol == Protocol::V1 {
         truck.begin(sim);
     }
-    // The first write after an abort marker must be sent twice.
+    // The first write after an abort marker, or after its producer was archived, must be sent twice.
     let sequence = truck.sequence;
-    if truck.write(sim, value) == Err(ErrorCode::NetworkException) {
+    if let Err(code) = truck.write(sim, value) {
+        assert!(code.is_retriable(), "{code:?}");
         truck.sequence = sequence;
         truck.write(sim, value).unwrap();
     }
@@ -116,14 +118,19 @@ fn the_next_transaction_does_not_decide_one_whose_marker_was_skipped() {
 fn back_from_the_archive() -> (Sim, Truck) {
     let (mut sim, mut truck) = truck_on(SPARED, HARMED);
     transact(&mut sim, &mut truck, "before", Abort);
-    for number in 0..4 {
-        sim.run_for(millis(500));
-        let other = sim.sender(truck.scans).pack(&format!("other {number}"));
-        sim.write(&other);
-    }
-    assert!(!producers_in_memory(&mut sim, truck.scans).contains(&truck.identity.id.to_wire()));
+    crowd_out(&mut sim, &truck, "other");
     begin_with(&mut sim, &mut truck, "first");
     (sim, truck)
+}
+
+/// Other producers write until the truck is archived.
+fn crowd_out(sim: &mut Sim, truck: &Truck, value: &str) {
+    for number in 0..4 {
+        sim.run_for(millis(500));
+        let other = sim.sender(truck.scans).pack(&format!("{value} {number}"));
+        sim.write(&other);
+    }
+    assert!(!producers_in_memory(sim, truck.scans).contains(&truck.identity.id.to_wire()));
 }
 
 #[test]
@@ -290,45 +297,88 @@ fn a_transaction_whose_abort_the_coordinator_skipped_is_not_resumed_by_the_next(
     assert_eq!(outcomes(&mut sim, &truck), [Some(Abort)]);
 }
 
-/// A partition loses a marker. Its producer uses more other partitions than the coordinator remembers,
-/// aborts in so many of those, and then commits in the first. Returns the outcomes there.
-fn after_many_partitions(protocol: Protocol, lost: Outcome, aborts: usize) -> Vec<Option<Outcome>> {
-    let (mut sim, mut truck) = truck_on(SPARED, HARMED);
-    truck.protocol = protocol;
-    let (scans, partitions) = (truck.scans, [(); 70].map(|()| sim.create_partition(SPARED)));
-    begin_with(&mut sim, &mut truck, "first");
-    lose_tail(&mut sim, scans, |sim| truck.end(sim, lost).unwrap());
-    let sequence = truck.sequence;
-    for (number, other) in partitions.into_iter().enumerate() {
-        (truck.scans, truck.sequence) = (other, Default::default());
-        transact(
-            &mut sim,
-            &mut truck,
-            &format!("in {other}"),
-            if number < aborts { Abort } else { Commit },
-        );
-    }
+/// Uses more other partitions than the coordinator remembers, and aborts in so many of those.
+fn use_many_partitions(sim: &mut Sim, truck: &mut Truck, aborts: usize) {
+    use_other_partitions(sim, truck, 70, aborts);
+}
 
-    (truck.scans, truck.sequence) = (scans, sequence);
-    transact(&mut sim, &mut truck, "next", Commit);
-    outcomes(&mut sim, &truck)
+fn use_other_partitions(sim: &mut Sim, truck: &mut Truck, count: usize, aborts: usize) {
+    let before = (truck.scans, truck.sequence);
+    for number in 0..count {
+        let other = sim.create_partition(SPARED);
+        (truck.scans, truck.sequence) = (other, Default::default());
+        transact(sim, truck, &format!("in {other}"), if number < aborts { Abort } else { Commit });
+    }
+    (truck.scans, truck.sequence) = before;
 }
 
 #[test]
 fn a_skipped_marker_keeps_its_outcome_though_its_producer_has_used_many_partitions_since() {
     for protocol in [Protocol::V1, Protocol::V2] {
-        for (lost, aborts) in [(Abort, 0), (Abort, 70), (Commit, 0), (Commit, 20)] {
-            assert_eq!(after_many_partitions(protocol, lost, aborts), [lost, Commit].map(Some));
+        for (lost, aborts) in [(Abort, 0), (Abort, 70), (Commit, 0), (Commit, 20), (Commit, 70)] {
+            let (mut sim, mut truck) = truck_on(SPARED, HARMED);
+            truck.protocol = protocol;
+            begin_with(&mut sim, &mut truck, "first");
+            lose_tail(&mut sim, truck.scans, |sim| truck.end(sim, lost).unwrap());
+            use_many_partitions(&mut sim, &mut truck, aborts);
+
+            transact(&mut sim, &mut truck, "next", Commit);
+
+            assert_eq!(outcomes(&mut sim, &truck), [lost, Commit].map(Some));
         }
     }
 }
 
-// A known bug: journal/bugs/forgotten-commit-counts-as-aborted.md
 #[test]
-#[should_panic(expected = "the committed record is hidden")]
-fn so_does_a_skipped_commit_though_its_producer_has_aborted_in_all_those() {
-    let outcomes = after_many_partitions(Protocol::V1, Commit, 70);
-    assert_eq!(outcomes, [Some(Commit); 2], "the committed record is hidden");
+fn a_skipped_marker_is_sent_again_though_its_producer_has_left_for_many_other_partitions() {
+    for (earlier, lost) in [(Abort, Commit), (Commit, Abort)] {
+        let (mut sim, mut truck) = truck_on(SPARED, HARMED);
+        transact(&mut sim, &mut truck, "earlier", earlier);
+        use_many_partitions(&mut sim, &mut truck, 70);
+        begin_with(&mut sim, &mut truck, "first");
+        lose_tail(&mut sim, truck.scans, |sim| truck.end(sim, lost).unwrap());
+        use_many_partitions(&mut sim, &mut truck, 70);
+        sim.clear_all();
+
+        sim.run_for(seconds(60));
+
+        assert_eq!(outcomes(&mut sim, &truck), [earlier, lost].map(Some));
+    }
+}
+
+#[test]
+fn a_stand_in_ends_no_transaction_that_was_open_at_a_skip() {
+    for outcome in [Abort, Commit] {
+        let (mut sim, mut truck) = back_from_the_archive();
+        truck.end(&mut sim, Commit).unwrap();
+        use_many_partitions(&mut sim, &mut truck, 35);
+        crowd_out(&mut sim, &truck, "more");
+        begin_with(&mut sim, &mut truck, "open");
+        lose_tail(&mut sim, truck.scans, |_| {});
+        sim.clear_all();
+        sim.run_for(seconds(11));
+        assert_eq!(outcomes(&mut sim, &truck), [Some(Abort), Some(Commit), None]);
+
+        truck.end(&mut sim, outcome).unwrap();
+        sim.run_for(seconds(1));
+
+        assert_eq!(outcomes(&mut sim, &truck), [Abort, Commit, outcome].map(Some));
+    }
+}
+
+#[test]
+fn a_stand_in_commits_no_transaction_whose_record_an_unclean_election_lost() {
+    let (mut sim, mut truck) = truck_on(HARMED, SPARED);
+    use_many_partitions(&mut sim, &mut truck, 0);
+    lose_follower(&mut sim, truck.log, C);
+    begin_with(&mut sim, &mut truck, "never committed");
+    elect_the_stale_replica(&mut sim, truck.log);
+
+    let mut truck = Truck::new(&mut sim, "truck", Protocol::V1, truck.scans);
+    use_other_partitions(&mut sim, &mut truck, 3, 0);
+    begin_with(&mut sim, &mut truck, "next");
+
+    assert_eq!(outcomes(&mut sim, &truck), [None; 2]);
 }
 
 #[test]

@@ -54,7 +54,7 @@ fn give_up(sim: &mut Sim, id: PartitionId, batch: &Batch, before_body: &[usize])
 }
 
 /// [`C`], which has been down for a while, is all that is left of the partition.
-fn elect_the_stale_replica(sim: &mut Sim, id: PartitionId) {
+pub fn elect_the_stale_replica(sim: &mut Sim, id: PartitionId) {
     let disks = [A, B].map(|node| sim.disk_holding(id, node));
     [A, B].into_iter().for_each(|node| sim.kill(node, PowerLoss));
     disks.into_iter().for_each(|disk| sim.wipe(disk));
