@@ -105,6 +105,27 @@ mod tests {
     use super::*;
     use crate::clock::TICK;
 
+    // A known bug: journal/bugs/unlucky-follower-leaves-the-isr.md
+    #[test]
+    #[should_panic(expected = "the follower's time is up")]
+    fn a_follower_is_given_three_commits_that_take_no_longer_than_its_leaders() {
+        let (mut detector, start) = (OverloadDetector::default(), Instant::default());
+        let (peers, timeout) = ([2, 3].map(NodeId::new), Duration::from_secs(1));
+        let [slow, slower] = [400, 1600].map(|ms| BacklogReport {
+            group_commit_time: Duration::from_millis(ms),
+            step_time: None,
+        });
+
+        for now in (1..48).map(|reports| start + REPORT_INTERVAL * reports) {
+            assert!(detector.is_report_due(slower, now));
+            detector.take_report(peers[0], slow, now);
+            detector.take_report(peers[1], slower, now);
+            detector.advance(|| peers.into(), timeout, now);
+        }
+
+        assert!(detector.time() - start < timeout, "the follower's time is up");
+    }
+
     #[test]
     fn reservations_on_its_peers_disks_are_no_excuse_for_a_disk_that_finishes_nothing() {
         let (mut detector, start) = (OverloadDetector::default(), Instant::default());

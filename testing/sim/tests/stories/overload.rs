@@ -14,11 +14,7 @@ struct Busy {
 
 impl Busy {
     fn new() -> Self {
-        Self::with_seed(Sim::story_seed())
-    }
-
-    fn with_seed(seed: u64) -> Self {
-        let mut sim = Sim::with_seed(Setup { brokers: 3, ..Setup::default() }, seed);
+        let mut sim = Sim::with_brokers(3);
         let layouts = [[A, B, C], [B, C, A], [C, A, B]].into_iter().flat_map(|it| [it; 2]);
         let partitions = layouts.map(|brokers| sim.create_partition(brokers)).collect();
         let mut busy = Self { sim, partitions };
@@ -53,7 +49,7 @@ impl Busy {
         trouble(&mut self);
         self.pace_every_disk(Pace::Normal);
         self.write_for(seconds(5));
-        assert_eq!(self.versions(), before, "an ISR or a leader has changed");
+        assert_eq!(self.versions(), before);
         self.sim.audit();
     }
 }
@@ -72,20 +68,8 @@ fn a_device_that_all_disks_share_stalls_again_and_again() {
 
 #[test]
 fn every_disk_crawls() {
-    crawl(Sim::story_seed());
-}
-
-// A known bug: journal/bugs/unlucky-follower-leaves-the-isr.md
-#[test]
-#[should_panic(expected = "an ISR or a leader has changed")]
-fn every_disk_crawls_whatever_the_seed() {
-    // About one seed in 400 fails. If other changes move those, this finds the next, but slowly.
-    [226, 438, 736].into_iter().chain(1..4000).for_each(crawl);
-}
-
-fn crawl(seed: u64) {
     for round in [millis(300), millis(700), seconds(2)] {
-        Busy::with_seed(seed).rides_out(|busy| {
+        Busy::new().rides_out(|busy| {
             busy.pace_every_disk(Pace::Slow(round));
             busy.write_for(seconds(20));
         });
