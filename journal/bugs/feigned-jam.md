@@ -24,3 +24,6 @@ The other tests' saturated link is therefore set up with nine late writes, and n
 
 **Third review.** The tests that use the saturated link demand what they did before. But their late writes are never answered, and a prompt answer gave back half of the step for a write of 1 MB, and all of it for one of over 2 MB.
 So late writes that large would never have made the window narrow. The step now includes the write's own bytes. `late_writes_show_a_saturated_link_although_each_is_answered_at_once` failed before that.
+
+**Fourth review.** The outside review's script and its two others about overload hold, and so do one run each of a storm of 60,000 retrying producers and of a late retry in a crowd.
+By reading, it takes eight late writes only if they are answered promptly. One that is given up keeps its larger step, so fewer do, and a single one of about half the window's size.

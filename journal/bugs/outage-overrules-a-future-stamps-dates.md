@@ -11,3 +11,5 @@ Fixed. Lost data. A reviewer's doubt about [an earlier fix](made-up-outage-overr
 **Cost.** None.
 
 **Tests.** `an_outage_does_not_overrule_the_dates_in_a_segment_whose_stamp_lay_in_the_future` fails without the fix.
+
+**Review.** Read, and its test was run. The earlier time can only lengthen a record's life here, and nothing was found.

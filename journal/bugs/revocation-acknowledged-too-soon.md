@@ -17,3 +17,8 @@ Such a request times out after 15 s, where it took 5 s. With logins, a broker th
 **Tests.** `nor_while_one_broker_that_is_cut_off_still_takes_it`, `nor_just_after_the_other_brokers_have_told_that_one_that_the_controllers_are_down` and
 `a_broker_that_was_paused_is_in_doubt_although_it_finds_an_old_answer_waiting` fail without the fix. `a_broker_that_has_ended_or_has_long_been_silent_holds_up_no_change_of_a_password` bounds the cost.
 `a_paused_broker_serves_nobody_who_was_shut_out_meanwhile` shows on real processes that such a change is answered. It passed without the fix too, probably because the change waited in the broker's socket.
+
+**Review.** Run on real processes with Java's admin client. Changes of ACLs and passwords took under a second with a broker that was killed, stopped or starting, 10 s after a change of controller with one dead, and 11 s just after one was paused.
+Once in each pause a call got no answer for 60 s, apparently because the client had sent it to the paused broker. The outside review's three scripts about revoked users hold, and two seeds of torture's `secure` variety pass.
+The story that wanted an answer within 5 s with one broker cut off had demanded this bug. Its successor still bounds the wait, at 13 s.
+One doubt was only read, and not reproduced: a broker whose heartbeats are answered, but whose metadata lags by over 3 s, renews a cut-off broker's lease without the controller knowing.
