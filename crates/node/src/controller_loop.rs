@@ -144,7 +144,7 @@ impl ControllerLoop {
             OpenError::Refused(reason) => {
                 self.lifecycle.fail(format!("refusing the controller's disk: {reason}"));
             }
-            OpenError::Failed(reason) => {
+            OpenError::Failed(reason) | OpenError::Full(reason) => {
                 tracing::error!(
                     "the controller's disk has failed; repair it, and then restart the node or \
                      use `hawser disk open`: {reason}"

@@ -40,7 +40,7 @@ pub struct ControllerStore {
 
 /// Why the store has stopped.
 pub enum Failure {
-    /// By a shortage, which says nothing about the disk.
+    /// By a shortage or by a lack of free space, which says nothing about the disk.
     Interrupted(OpenError),
     Lasting(OpenError),
 }
@@ -87,6 +87,9 @@ impl ControllerStore {
         threads::spawn_when_possible("store", move || {
             let files = match this.files() {
                 Ok(files) => files,
+                Err(error @ OpenError::Full(_)) => {
+                    return drop(failed.send(Failure::Interrupted(error)));
+                }
                 Err(error) => return drop(failed.send(Failure::Lasting(error))),
             };
             let outcome = process::contain_panic(|| {

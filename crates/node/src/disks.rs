@@ -4,7 +4,8 @@
 //!
 //! Only a disk's own threads ever wait for it. A disk's `Opening` event reaches the broker before
 //! its `Opened` or `Unreadable` event, and those come before any of its completions. No two sessions
-//! that have not failed are of disks with the same id.
+//! that have not failed are of disks with the same id. A disk that is too full to be opened is
+//! `Unreadable` once, so that the broker does not wait for it, and `Opening` again once it is open.
 
 pub mod folders;
 
@@ -45,11 +46,26 @@ pub struct Disks {
 struct DiskSession {
     path: PathBuf,
     phase: DiskPhase,
+    /// It was too full to be opened. It counts as failed, but its thread keeps trying.
+    awaits_space: bool,
     /// `None` until its label has been read.
     id: Option<DiskId>,
     /// The disk's I/O threads own it, so that a failed disk releases its folder once they have
     /// ended.
     disk: Weak<Disk>,
+}
+
+impl DiskSession {
+    fn is_over(&self) -> bool {
+        matches!(self.phase, DiskPhase::Failed(_)) && !self.awaits_space
+    }
+}
+
+/// A disk whose threads have not been started yet.
+struct OpenedDisk {
+    disk: Arc<Disk>,
+    found: RecoveredDisk,
+    folder: Arc<RetryingFileSystem>,
 }
 
 /// Tells whether a disk could be opened.
@@ -81,30 +97,38 @@ impl Disks {
     pub fn open(self: &Arc<Self>, path: &Path) -> Result<Outcome> {
         let mut sessions = self.sessions.lock();
         let latest = sessions.iter().rfind(|session| session.path == path);
-        let is_free = latest.is_none_or(|session| matches!(session.phase, DiskPhase::Failed(_)));
+        let awaits_space = latest.is_some_and(|session| session.awaits_space);
+        ensure!(!awaits_space, "{} is full, and opens by itself once it has space", path.display());
+        let is_free = latest.is_none_or(DiskSession::is_over);
         ensure!(is_free, "{} is open already, and has not failed", path.display());
         let is_reopening = latest.is_some();
         let slot = DiskSlot(sessions.len().try_into()?);
         sessions.push(DiskSession {
             path: path.into(),
             phase: DiskPhase::Recovering,
+            awaits_space: false,
             id: None,
             disk: Weak::new(),
         });
         drop(sessions);
 
-        let disk_session = Nonce::new(rand::random());
-        self.report(slot, DiskEvent::Opening { path: path.display().to_string(), disk_session });
+        self.announce(slot, path);
         let (disks, path, (sender, outcome)) =
             (Arc::clone(self), path.to_owned(), oneshot::channel());
         let started = threads::spawn_small(format!("open-{}", slot.0), move || {
             let released = if is_reopening { disks.folders.await_release(&path) } else { Ok(()) };
-            let opened = released.and_then(|()| disks.start(slot, &path));
+            let opened = released.and_then(|()| disks.try_to_open(slot, &path));
+            let opened = opened.map(|opened| disks.start(slot, &path, opened));
+            let is_full = matches!(opened, Err(OpenError::Full(_)));
+            disks.sessions.lock()[slot.0 as usize].awaits_space = is_full;
             if let Err(error) = &opened {
                 disks.give_up(slot, error.to_string());
             }
             // The caller may have stopped waiting for the outcome.
             let _ = sender.send(opened);
+            if is_full {
+                disks.open_once_it_has_space(slot, &path);
+            }
         });
         started.inspect_err(|error| self.give_up(slot, error.to_string())).map(|()| outcome)
     }
@@ -129,23 +153,52 @@ impl Disks {
         disks
     }
 
-    /// Recovers the disk and starts its threads.
-    fn start(self: &Arc<Self>, slot: DiskSlot, path: &Path) -> Result<(), OpenError> {
-        let (disk, found, folder) = loop {
+    fn announce(&self, slot: DiskSlot, path: &Path) {
+        let disk_session = Nonce::new(rand::random());
+        self.report(slot, DiskEvent::Opening { path: path.display().to_string(), disk_session });
+    }
+
+    fn open_once_it_has_space(self: &Arc<Self>, slot: DiskSlot, path: &Path) {
+        tracing::warn!(?path, "a disk is too full to be opened; it waits for free space");
+        let outcome = loop {
+            std::thread::sleep(shortage::REOPENING_INTERVAL);
+            match self.try_to_open(slot, path) {
+                Err(OpenError::Full(_)) => {}
+                outcome => break outcome,
+            }
+        };
+        self.announce(slot, path);
+        match outcome {
+            Ok(opened) => self.start(slot, path, opened),
+            Err(error) => {
+                self.give_up(slot, error.to_string());
+                self.sessions.lock()[slot.0 as usize].awaits_space = false;
+            }
+        }
+    }
+
+    fn try_to_open(&self, slot: DiskSlot, path: &Path) -> Result<OpenedDisk, OpenError> {
+        loop {
             let events = self.events.clone();
             let report = move || events.send(Event::Disk { slot, event: DiskEvent::Shortage });
             let folder = self.folders.for_use(path, "use a disk", report.clone())?;
             match process::contain_panic(|| self.recover(slot, &folder))? {
                 Err(error) if folder.was_interrupted() => shortage::wait_to_reopen(&error),
                 recovered => {
-                    break recovered.map(|(disk, found)| (Arc::new(disk), found, folder))?;
+                    let (disk, found) = recovered?;
+                    return Ok(OpenedDisk { disk: Arc::new(disk), found, folder });
                 }
             }
             report();
-        };
+        }
+    }
+
+    fn start(self: &Arc<Self>, slot: DiskSlot, path: &Path, opened: OpenedDisk) {
+        let OpenedDisk { disk, found, folder } = opened;
         let mut sessions = self.sessions.lock();
         let session = &mut sessions[slot.0 as usize];
         (session.phase, session.disk) = (DiskPhase::Open, Arc::downgrade(&disk));
+        session.awaits_space = false;
         drop(sessions);
         self.report(slot, DiskEvent::Opened(Box::new(found)));
         for work_queue in WorkQueue::ALL {
@@ -160,7 +213,6 @@ impl Disks {
                 }
             });
         }
-        Ok(())
     }
 
     fn recover(
@@ -184,7 +236,7 @@ impl Disks {
     fn reserve_id(&self, slot: DiskSlot, id: DiskId) -> Result<(), OpenError> {
         let mut sessions = self.sessions.lock();
         sessions[slot.0 as usize].id = None;
-        let mut live = sessions.iter().filter(|it| !matches!(it.phase, DiskPhase::Failed(_)));
+        let mut live = sessions.iter().filter(|it| !it.is_over());
         if let Some(twin) = live.find(|it| it.id == Some(id)) {
             return Err(OpenError::Refused(folders::is_a_copy_of(&twin.path)));
         }

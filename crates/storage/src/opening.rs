@@ -25,11 +25,17 @@ pub enum OpenError {
     /// The disk cannot be read or written. The node carries on without it.
     #[error("{0}")]
     Failed(String),
+    /// The disk has too little free space to be opened. A later attempt may succeed.
+    #[error("{0}")]
+    Full(String),
 }
 
 impl From<io::Error> for OpenError {
     fn from(error: io::Error) -> Self {
-        Self::Failed(error.to_string())
+        match crate::fs::is_full(&error) {
+            true => Self::Full(error.to_string()),
+            false => Self::Failed(error.to_string()),
+        }
     }
 }
 

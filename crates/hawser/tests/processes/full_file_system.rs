@@ -8,6 +8,7 @@ use hawser_harness::{
     Cluster, Mishap, PATIENCE, Refused, Sandbox, Volumes, retry_for, skip, wait_until,
 };
 
+use crate::client;
 use crate::shell::{command, feed, say};
 
 const TOPIC_BYTES: u64 = 16 << 20;
@@ -56,4 +57,27 @@ fn retention_frees_space_however_long_it_has_been_full() -> Result<()> {
 #[test]
 fn a_topic_can_be_deleted_however_long_it_has_been_full() -> Result<()> {
     once_it_is_full("topic delete scans")
+}
+
+#[test]
+fn an_empty_disk_that_was_full_at_the_start_opens_once_it_has_space() -> Result<()> {
+    Sandbox::install_tools()?;
+    hawser_harness::binary()?;
+    let folder = tempfile::tempdir()?;
+    let disk = folder.path().join("node-1/disk-1");
+    let volumes = match Sandbox::enter().and_then(|it| Volumes::mount(&it, vec![disk.clone()])) {
+        Err(error) if error.is::<Refused>() => return skip(&error.to_string()),
+        mounted => mounted?,
+    };
+    volumes.suffer(&disk, Mishap::Fill)?;
+    let cluster = crate::one_broker().dir(folder.path()).start()?;
+    client::write(cluster.bootstrap(), "parcel-17")?;
+    assert!(cluster.node(1).log_text().contains("No space left"));
+
+    volumes.make_room(&disk)?;
+
+    let are_both_online = || say(&cluster, "status").is_ok_and(|it| it.contains(" 2/2 "));
+    wait_until("the disk to be opened", are_both_online)?;
+    assert_eq!(cluster.node(1).log_text().matches("a disk has failed").count(), 1);
+    cluster.finish()
 }
