@@ -166,6 +166,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Many wide transactions that timed out together exhausted the brokers](markers-without-a-window.md)
 - [A shortage of memory for two seconds failed sound disks for good](memory-shortage-failed-disks-for-good.md)
 - [An empty disk that was full when it was first opened stayed offline](full-new-disk-stays-offline.md)
+- [The status said "Healthy" beside a failed disk that had never been opened](status-omits-a-disk-that-never-opened.md)
 - [Raised limits let the metadata outgrow one message](metadata-outgrows-a-message.md)
 - [A move to a disk that was slower than the partition's writes never ended](move-to-slower-disk-never-ends.md)
 - [One AlterReplicaLogDirs hung the controllers for minutes](moves-between-disks-hang-the-controllers.md)

@@ -21,7 +21,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use hawser_model::metadata::{self, Cluster, DiskState};
-use hawser_model::{DiskId, Instant, Nonce, Offset};
+use hawser_model::{DiskId, Instant, Offset};
 use hawser_protocol::peer::control::{DiskReport, Heartbeat, WitnessReport};
 use hawser_protocol::peer::pull::BacklogReport;
 use hawser_storage::{Command, Priority, ReadError, TimeQuery};
@@ -146,7 +146,12 @@ impl Disks {
             let found = disk.found().filter(|found| !found.is_foreign_to(&view.cluster));
             let arrival = found.map(|found| found.arrival(disk.path().to_owned(), disk.session()));
             heartbeat.opened_disks.extend(arrival);
-            if matches!(disk.stage(), Stage::Failed { was_attached: false }) {
+            let is_known =
+                |own: &metadata::Broker| own.disks.values().any(|it| it.path == disk.path());
+            if matches!(disk.stage(), Stage::Failed { was_attached: false })
+                && (disk.is_configured()
+                    || view.cluster.broker(view.config.id).is_some_and(is_known))
+            {
                 heartbeat.unreadable.push(disk.path().to_owned());
             }
         }
@@ -173,9 +178,9 @@ impl Disks {
         self.disks.values().filter_map(Disk::report).chain(failed).collect()
     }
 
-    pub fn begin_opening(&mut self, slot: DiskSlot, path: String, disk_session: Nonce) {
-        self.disks.retain(|_, old| old.path() != path || !old.has_failed());
-        self.disks.insert(slot, Disk::new(path, disk_session));
+    pub fn begin_opening(&mut self, slot: DiskSlot, disk: Disk) {
+        self.disks.retain(|_, old| old.path() != disk.path() || !old.has_failed());
+        self.disks.insert(slot, disk);
     }
 
     /// The open disks that the metadata now shows as attached. An error means that the broker must

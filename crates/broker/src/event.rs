@@ -76,6 +76,8 @@ pub enum DiskEvent {
     Opening {
         path: String,
         disk_session: Nonce,
+        /// False for a path that only an operator's request names, which may be mistyped.
+        is_configured: bool,
     },
     Opened(Box<RecoveredDisk>),
     Unreadable {

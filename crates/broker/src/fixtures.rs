@@ -117,7 +117,11 @@ pub fn manager(shared: &mut Shared) -> ReplicaManager {
         replicas: Vec::new(),
         metadata: None,
     };
-    let opening = DiskEvent::Opening { path: "disk".to_owned(), disk_session: Nonce::default() };
+    let opening = DiskEvent::Opening {
+        path: "disk".to_owned(),
+        disk_session: Nonce::default(),
+        is_configured: true,
+    };
     manager.take_disk_event(env, SLOT, opening);
     manager.take_disk_event(env, SLOT, DiskEvent::Opened(found.into()));
     assert_eq!(manager.attach_disks(env), Ok(()));

@@ -313,10 +313,10 @@ impl StateMachine {
     }
 
     pub fn status(&self, heard: &HeardControllers) -> Status {
-        let Self { pending, progress, repair, .. } = self;
+        let Self { pending, progress, repair, disks, .. } = self;
         let features = features::feature_status(pending.cluster(), heard);
-        let status =
-            StatusSources { pending, progress, repair }.status(self.clocks.status(), features);
+        let status = StatusSources { pending, progress, repair, disks }
+            .status(self.clocks.status(), features);
         Status {
             other_topic_defaults: topic_defaults::differing(pending.cluster(), heard),
             ..status

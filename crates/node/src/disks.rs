@@ -32,6 +32,7 @@ use crate::{clock, process, shortage, threads};
 
 pub struct Disks {
     owner: Owner,
+    configured: Vec<PathBuf>,
     options: Options,
     settings: Settings,
     between_fsyncs: Rest,
@@ -83,6 +84,7 @@ impl Disks {
         let (options, settings) = (config.storage.clone(), config.broker.clone());
         Arc::new(Self {
             owner,
+            configured: config.disks.clone(),
             options,
             settings,
             between_fsyncs,
@@ -155,7 +157,9 @@ impl Disks {
 
     fn announce(&self, slot: DiskSlot, path: &Path) {
         let disk_session = Nonce::new(rand::random());
-        self.report(slot, DiskEvent::Opening { path: path.display().to_string(), disk_session });
+        let is_configured = self.configured.iter().any(|it| it == path);
+        let path = path.display().to_string();
+        self.report(slot, DiskEvent::Opening { path, disk_session, is_configured });
     }
 
     fn open_once_it_has_space(self: &Arc<Self>, slot: DiskSlot, path: &Path) {

@@ -216,7 +216,11 @@ impl Machine {
                 .expect("an empty disk opens");
             let found = RecoveredDisk::new(recovered, &settings).expect("it holds nothing");
             let events = [
-                DiskEvent::Opening { path: format!("/{slot}"), disk_session: Nonce::new(1) },
+                DiskEvent::Opening {
+                    path: format!("/{slot}"),
+                    disk_session: Nonce::new(1),
+                    is_configured: true,
+                },
                 DiskEvent::Opened(Box::new(found)),
             ];
             inbox.extend(events.map(|event| Event::Disk { slot: DiskSlot(slot), event }));

@@ -34,6 +34,7 @@ const HARMLESS_UNSYNCED_BYTES: usize = 32 << 20;
 pub struct Disk {
     path: String,
     disk_session: Nonce,
+    is_configured: bool,
     /// `None` until the disk is open.
     id: Option<DiskId>,
     stage: Stage,
@@ -67,12 +68,16 @@ pub enum Stage {
 }
 
 impl Disk {
-    pub fn new(path: String, disk_session: Nonce) -> Self {
-        Self { path, disk_session, ..Self::default() }
+    pub fn new(path: String, disk_session: Nonce, is_configured: bool) -> Self {
+        Self { path, disk_session, is_configured, ..Self::default() }
     }
 
     pub fn path(&self) -> &str {
         &self.path
+    }
+
+    pub fn is_configured(&self) -> bool {
+        self.is_configured
     }
 
     pub fn session(&self) -> Nonce {

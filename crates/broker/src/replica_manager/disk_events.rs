@@ -7,6 +7,7 @@ use hawser_replication::Log;
 use hawser_storage::{Change, Completion, METADATA_COPY};
 
 use super::ReplicaManager;
+use crate::disks::Disk;
 use crate::env::Env;
 use crate::event::{DiskEvent, DiskSlot};
 use crate::metadata::Affected;
@@ -17,8 +18,8 @@ impl ReplicaManager {
     /// After `DiskEvent::Opened`, the caller must try to attach the disk.
     pub fn take_disk_event(&mut self, env: &mut Env, slot: DiskSlot, event: DiskEvent) {
         match event {
-            DiskEvent::Opening { path, disk_session } => {
-                self.disks.begin_opening(slot, path, disk_session)
+            DiskEvent::Opening { path, disk_session, is_configured } => {
+                self.disks.begin_opening(slot, Disk::new(path, disk_session, is_configured))
             }
             DiskEvent::Opened(found) => {
                 self.disks.get_mut(slot).take_opened(found);

@@ -26,6 +26,8 @@ pub struct Disks {
     positions: BTreeMap<Place, u64>,
     /// On each node with both roles, the path of the disk that has the controller's store.
     controller_disks: Map<NodeId, String>,
+    /// The paths that each broker could not open, as of its last heartbeat.
+    unreadable: Map<NodeId, Vec<String>>,
 }
 
 impl Disks {
@@ -34,6 +36,7 @@ impl Disks {
             Some(path) => self.controller_disks.insert(id, path.clone()),
             None => self.controller_disks.remove(&id),
         };
+        self.unreadable.insert(id, heartbeat.unreadable.clone());
         let known = pending.broker(id);
         let is_new = |opened: &&OpenedDisk| !is_attached(known, opened);
         let opened_disks: Vec<_> = (heartbeat.opened_disks.iter().filter(is_new))
@@ -112,6 +115,13 @@ impl Disks {
         let is_listed = cluster.controllers().iter().any(|it| it.id == place.broker);
         (is_listed && disk.state.is_in_use() && Path::new(path) == Path::new(&disk.path))
             .then_some(path)
+    }
+
+    /// The paths that the broker could not open, and at which the metadata has no disk to show it.
+    pub fn never_opened(&self, broker: &Broker) -> impl Iterator<Item = &String> {
+        let known = broker.disks.values().filter(|disk| disk.state != DiskState::Replaced);
+        let paths = self.unreadable.get(&broker.id).into_iter().flatten();
+        paths.filter(move |&path| known.clone().all(|disk| disk.path != *path))
     }
 
     pub fn note_positions(&mut self, pending: &mut PendingImage) {

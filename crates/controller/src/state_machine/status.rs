@@ -1,7 +1,7 @@
 //! Tells an operator what is wrong, and what each thing is waiting for.
 
 use hawser_model::metadata::{Broker, DiskState, Replica, ReplicaState};
-use hawser_model::{NodeId, PartitionId};
+use hawser_model::{DiskId, NodeId, PartitionId};
 use hawser_protocol::peer::admin::{
     BrokerStatus, DiskStatus, MoveStatus, UnderReplicatedPartition,
 };
@@ -10,6 +10,7 @@ use hawser_protocol::peer::admin::{
 };
 use hawser_protocol::peer::control::ReplicaReport;
 
+use super::disks::Disks;
 use super::index::place;
 use super::mover::{describe_move, staying_brokers, target_places};
 use super::offline::{awaited_for_election, awaited_rivals};
@@ -28,6 +29,7 @@ pub struct StatusSources<'a> {
     pub pending: &'a PendingImage,
     pub progress: &'a ReplicaProgress,
     pub repair: &'a Repair,
+    pub disks: &'a Disks,
 }
 
 impl StatusSources<'_> {
@@ -93,6 +95,7 @@ impl StatusSources<'_> {
         };
         let mut disks: Vec<_> = places_of(broker).map(disk_status).collect();
         disks.retain(|disk| !is_retired(disk));
+        disks.extend((0..).map(DiskId::new).zip(self.disks.never_opened(broker)).map(never_opened));
         disks.sort_by(|a, b| a.path.cmp(&b.path));
         BrokerStatus {
             id: broker.id,
@@ -222,6 +225,19 @@ impl StatusSources<'_> {
         let eta_seconds = (stalled.is_none() && bytes_per_second > 0)
             .then(|| remaining_bytes.div_ceil(bytes_per_second));
         MoveStatus { plan, done_bytes, remaining_bytes, bytes_per_second, eta_seconds, stalled }
+    }
+}
+
+fn never_opened((id, path): (DiskId, &String)) -> DiskStatus {
+    DiskStatus {
+        id,
+        path: path.clone(),
+        state: DiskState::Failed,
+        draining: false,
+        replicas: 0,
+        log_bytes: 0,
+        total_bytes: 0,
+        free_bytes: 0,
     }
 }
 

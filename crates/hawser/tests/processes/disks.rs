@@ -1,7 +1,7 @@
 //! Disks that are refused, broken, hung and repaired.
 
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use hawser_harness::{Cluster, Node, Ports, wait_until};
@@ -55,6 +55,32 @@ fn a_broker_starts_without_an_unreadable_disk_and_opens_it_once_repaired() -> Re
     cluster.hawser(&open)?;
     assert_eq!(disk_states(cluster.node(1)), ["open", "open"]);
     assert!(cluster.hawser(&open).unwrap_err().to_string().contains("open already"));
+    cluster.finish()
+}
+
+#[test]
+fn the_status_shows_a_configured_disk_that_has_never_opened_but_no_mistyped_path() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let broken = dir.path().join("node-1/disk-0");
+    fs::create_dir_all(dir.path().join("node-1"))?;
+    fs::write(&broken, "a file where a folder should be")?;
+    let cluster = one_broker().dir(dir.path()).start()?;
+    let status = || hawser().args(["status", "-b", cluster.bootstrap()]).output().unwrap();
+    let open = |path: &Path| {
+        cluster.hawser(&["disk", "open", "--http", &cluster.node(1).http, path.to_str().unwrap()])
+    };
+
+    wait_until("the status to be degraded", || status().status.code() == Some(2))?;
+    let text = String::from_utf8(status().stdout)?;
+    assert!(text.lines().any(|it| it.contains("disk-0") && it.contains("failed")), "{text}");
+
+    assert!(open(&dir.path().join("dsik")).is_err());
+    fs::remove_file(&broken)?;
+    open(&broken)?;
+    wait_until("both disks, and no third, to be online", || {
+        let status = status();
+        status.status.success() && String::from_utf8_lossy(&status.stdout).contains(" 2/2 ")
+    })?;
     cluster.finish()
 }
 

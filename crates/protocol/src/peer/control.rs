@@ -182,7 +182,8 @@ pub struct Heartbeat {
     pub opened_disks: Vec<OpenedDisk>,
     /// Every attached disk.
     pub disks: Vec<DiskReport>,
-    /// The paths that could not be opened.
+    /// The paths that could not be opened, among those that the broker's configuration or the
+    /// metadata names.
     pub unreadable: Vec<String>,
     /// One report for each replica on a disk that has failed. They are repeated until the metadata
     /// shows that disk as out of use.

@@ -174,7 +174,8 @@ impl Rig {
         let found = Box::new(
             RecoveredDisk::new(recovered, &self.setup.broker).expect("it is of this build"),
         );
-        for event in [DiskEvent::Opening { path, disk_session }, DiskEvent::Opened(found)] {
+        let opening = DiskEvent::Opening { path, disk_session, is_configured: true };
+        for event in [opening, DiskEvent::Opened(found)] {
             self.step_broker(node, Some(Event::Disk { slot: SLOT, event }));
         }
     }

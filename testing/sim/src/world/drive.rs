@@ -61,7 +61,8 @@ impl Sim {
         role.claimed.push(bay);
         role.openings += 1;
         let slot = DiskSlot(role.openings);
-        self.report(node, slot, DiskEvent::Opening { path: bay.path(), disk_session });
+        let opening = DiskEvent::Opening { path: bay.path(), disk_session, is_configured: true };
+        self.report(node, slot, opening);
         let queueing = self.dice.time(millis(1)..millis(100));
         self.in_process(node, queueing, move |sim| {
             sim.use_drive(bay, WorkQueue::Maintenance, move |sim| {

@@ -145,6 +145,7 @@ pub struct BrokerStatus {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DiskStatus {
+    /// A failed disk that has never been opened has no id, and gets a small number in its place.
     pub id: DiskId,
     pub path: String,
     pub state: DiskState,
