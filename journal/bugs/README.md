@@ -239,6 +239,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Four clients together can keep all others' large requests waiting](few-clients-take-the-request-budget.md)
 - [A user with many connections gets most turns, and can take all fetch sessions](turns-go-by-connection.md)
 - [Creating many partitions, changing many configs, and listing all topics or ACLs each hold up writes for one long step](large-changes-and-listings-take-one-step.md)
+- [A repair gets far less than its 16 MB/s on a busy machine, if journal files are small](small-journal-files-slow-a-repair.md)
 - [When every disk is slow, a follower that has a run of bad luck leaves the ISR](unlucky-follower-leaves-the-isr.md)
 - [A broker exits on late metadata of a lost history, if that history's announcement of its term is late too](late-announcement-of-a-lost-term.md)
 - [Two histories of the metadata that both changed topics cannot be joined](diverged-metadata.md)

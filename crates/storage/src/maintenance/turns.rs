@@ -64,7 +64,38 @@ mod tests {
     use std::time::Duration;
 
     use super::*;
+    use crate::Options;
     use crate::pacer::Cost;
+
+    /// The bytes that a lone task writes in a second, on a disk that seems to have nothing to spare.
+    fn least_rate_with(options: &Options) -> u64 {
+        let mut now = Instant::default();
+        let (mut pacer, mut turns) = (Pacer::saturated(now), Turns::new([()]));
+        let (end, mut written) = (now + Duration::from_secs(10), 0);
+        while now < end {
+            if let Err(turn) =
+                turns.choose(|()| Some((Urgency::Needed, Pacing::Paced)), &mut pacer, now)
+            {
+                now = turn.unwrap();
+                continue;
+            }
+            let cost = Cost::of_write(pacer.piece_bytes(options.piece_bytes()));
+            pacer.charge(cost, now);
+            turns.last_share().charge(cost, now);
+            written += cost.written_bytes;
+        }
+        written / 10
+    }
+
+    /// An open bug: `journal/bugs/small-journal-files-slow-a-repair.md`.
+    #[test]
+    #[should_panic(expected = "with small journal files a repair crawls")]
+    fn the_least_rate_of_a_repair_does_not_depend_on_the_size_of_journal_files() {
+        let usual = least_rate_with(&Options::default());
+        assert!(usual > 13_000_000, "{usual}");
+        let rate = least_rate_with(&Options { journal_file_bytes: 2 << 20, ..Options::default() });
+        assert!(rate > usual / 2, "with small journal files a repair crawls: {rate} bytes/s");
+    }
 
     #[test]
     fn late_checkpoints_without_end_leave_every_other_needed_task_its_share() {
