@@ -19,7 +19,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Of five controllers, a wait of 0.8 s stood in for a proof](five-controllers-wait-for-a-proof.md)
 - [A group's deletion whose last batch was given up erased the offsets that were committed later](given-up-deletion-erased-later-offsets.md)
 - [A bad sector lost the rest of the journal, if the disk's new key was in no checkpoint yet](journal-not-mended-just-after-an-upgrade.md)
-- [A bad sector cost the rest of a journal that the previous release wrote last](journal-without-an-outline-is-not-mended.md)
+- [A bad sector cost the rest of a journal that had no outline](journal-without-an-outline-is-not-mended.md)
 - [A disk that was mounted after its broker had started was erased](late-mount-erased-the-disk.md)
 - [A late request of transactions v1 acted on the producer's next transaction](late-request-acts-on-next-transaction.md)
 - [The loss of controllers' disks deleted or stranded records that were intact on three brokers](lost-controller-disks.md)
@@ -34,6 +34,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Requests on one connection took effect out of order](pipelined-requests-change-places.md)
 - [Batches stayed missing although their sector could be read again](readable-again-sector-stays-a-gap.md)
 - [A record's value could pass for storage's own frames](record-passes-for-frames.md)
+- [At feature level 2, recovery took a record's value for the journal behind a lost header](record-passes-for-the-journal-behind-damage.md)
 - [Under restored controllers, replicas that had been released led, and used offsets again](records-committed-on-two-branches.md)
 - [After damage to the journal, recovery removed the segments that the lost part had named](recovery-removed-unnamed-segments.md)
 - [A replica was cut back to a holder whose disk was older still](replica-cut-back-to-an-older-holder.md)
@@ -223,6 +224,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Open
 
+- [A bad sector costs the rest of a journal of feature level 2 that has no outline](journal-of-level-2-is-not-read-past-damage.md)
 - [After a salvage under clocks that are behind, offsets, producers and transactional ids expire late](salvage-under-slow-clocks-delays-expiry.md)
 - [Restored controllers use offsets again that a single absent holder had gone on to commit](one-absent-holder-may-have-gone-on.md)
 - [Replicas that have all lost uncommitted batches or journal entries do not repair one another](damaged-replicas-do-not-repair-one-another.md)

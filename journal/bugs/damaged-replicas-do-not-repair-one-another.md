@@ -6,7 +6,7 @@ Open. Lost data. What is left of [a corrupt uncommitted batch](corrupt-uncommitt
 The partition stays offline. `hawser elect-unclean` then names and gives up what the survivor lacks, although the other replicas have it. They keep it in an `*.aside` file if it follows their own damage.
 
 **Cause.** Backfill fetches only what a replica knows to be committed, and a severed batch is no part of its replica's log. An unclean election keeps one replica and replaces the others.
-Without an outline there is one more loss: batches stay in the `*.aside` files if no later entry shows the gap before them to be committed, or if their replica's creation was in the sector.
+At level 3, without an outline, there is one more loss: batches stay in the `*.aside` files if no later entry shows the gap before them to be committed, or if their replica's creation was in the sector.
 
 **Fix.** In part: the later batches are no longer lost with the damaged ones. While the partition is offline, a replica could fetch what it lacks from the others, a corrupt uncommitted batch by its header. That has not been built.
 

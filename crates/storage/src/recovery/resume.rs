@@ -2,6 +2,7 @@
 //!
 //! # Invariant
 //!
+//! It reads only keyed frames: behind a lost header nothing else tells ours from a client's bytes.
 //! It reads nothing after the last intact group commit, where a torn write may lie. All that it has
 //! read is first copied to `*.aside` files, since a sequel leaves some of it out. The disk is lossy
 //! even so: a log that has no later batch may have lost any number at its end.
@@ -35,13 +36,16 @@ struct Reader<'a> {
 }
 
 /// Moves the catalog's head, which is at the damage, to the end of the last intact group commit. It
-/// changes nothing if no log would gain by that, or there is no space for the copies.
+/// changes nothing if the damage is not keyed, no log would gain, or there is no space for the copies.
 pub fn resume(
     folder: &Folder,
     listed: &BTreeSet<Name>,
     catalog: &mut Catalog,
 ) -> Result<(), OpenError> {
     let (damage, witness) = (catalog.head(), catalog.contents.witness);
+    if !folder.salt(Name::Journal(damage.file)).scheme(damage.byte).is_keyed() {
+        return Ok(());
+    }
     let starts = listed.iter().filter_map(|name| match *name {
         Name::Journal(id) if id >= damage.file => Some(id.at(BLOCK).max(damage)),
         _ => None,

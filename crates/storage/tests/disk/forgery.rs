@@ -6,6 +6,7 @@
 use hawser_format::FeatureLevel;
 use hawser_model::Offset;
 use hawser_protocol::batch::Batch;
+use hawser_storage::fs::BLOCK_BYTES;
 use hawser_storage::{Change, Command, Options, WorkQueue};
 
 use crate::rig::{REPLICA, Rig, batch, batches, quiet};
@@ -126,5 +127,28 @@ fn a_disk_keeps_its_level_and_all_its_batches_through_a_power_loss_at_any_step_o
         if !has_died {
             return assert_ne!(rig.find(".segment", 9).0, rig.find(".segment", 10).0);
         }
+    }
+}
+
+#[test]
+fn a_record_is_never_taken_for_the_journal_behind_a_lost_header() {
+    for level in LEVELS {
+        let mut twin = twin(level);
+        twin.append(0..10);
+        for n in 10..22 {
+            twin.queue(vec![append(vec![batch(Offset::new(n), &[0], b"forged")])]);
+            while twin.work(WorkQueue::Journal) {}
+        }
+        let forged = twin.contents(&twin.files(".journal")[0]);
+        let mut rig = victim(level, &forged_value(level, ".journal", &forged));
+        // A power loss that tears the record's write leaves the same.
+        let name = rig.files(".journal").remove(0);
+        let last = rig.find(".journal", 9).1.next_multiple_of(BLOCK_BYTES as u64);
+        rig.overwrite(&name, last, &[0; 512]);
+        rig.lose_outlines();
+
+        let found = rig.restart();
+
+        assert_eq!(found.replicas[0].committed, Offset::new(10), "{level}");
     }
 }

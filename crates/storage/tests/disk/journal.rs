@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use hawser_format::FeatureLevel;
 use hawser_model::{BrokerEpoch, Offset, ReplicaId};
 use hawser_storage::fs::BLOCK_BYTES;
 use hawser_storage::{Change, Options, WorkQueue};
@@ -223,6 +224,28 @@ fn corrupted_framing_that_no_outline_has_makes_the_disk_lossy_until_the_next_wri
         let found = rig.restart();
         assert!(!found.lossy);
         assert_eq!(found.replicas[0].committed, Offset::new(13));
+    }
+}
+
+#[test]
+fn without_a_key_the_group_commits_beyond_corrupted_framing_are_never_replayed() {
+    for corrupted in 0..11 {
+        let options = Options { journal_file_bytes: 1 << 20, ..quiet() };
+        let mut rig = Rig::at_level(FeatureLevel::OLDEST, options);
+        (0..12).for_each(|n| rig.append(n..n + 1));
+        corrupt_group_commit(&rig, corrupted);
+        rig.lose_outlines();
+
+        for _ in 0..2 {
+            let found = rig.restart();
+            assert!(found.lossy && found.position > 13);
+            assert_eq!(found.replicas[0].committed, Offset::new(corrupted));
+        }
+
+        rig.append(corrupted..corrupted + 1);
+        let found = rig.restart();
+        assert!(!found.lossy);
+        assert_eq!(found.replicas[0].committed, Offset::new(corrupted + 1));
     }
 }
 

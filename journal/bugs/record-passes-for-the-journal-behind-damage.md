@@ -1,0 +1,14 @@
+# At feature level 2, recovery took a record's value for the journal behind a lost header
+
+Fixed. Security and a wrong answer. Caused by the fix for [a journal without an outline](journal-without-an-outline-is-not-mended.md), found by its reviewer, and never released.
+
+**How it showed.** A client that knew a disk's id wrote a record whose value was a row of group commits. The first sector of that write was then lost, as a power loss can do. The disk reopened with nine committed batches
+that nobody had written. They could have named any replica of the disk.
+
+**Cause.** Recovery searched behind the damage for group commits and frames, whose tags [anyone can compute](record-passes-for-frames.md) at level 2.
+
+**Fix.** Recovery reads on only if the journal is keyed at the damage, and so in all that follows it.
+
+**Cost.** Without a key, [the logs end at the damage](journal-of-level-2-is-not-read-past-damage.md) again. That loss is reported and other replicas repair it, while forged history would have been served.
+
+**Tests.** `a_record_is_never_taken_for_the_journal_behind_a_lost_header`, which fails at level 2 without the fix. The other tests in `resuming.rs` now use a keyed disk.
