@@ -17,3 +17,6 @@ One more field in a candidate's report, so this needs feature level 3. A batch t
 
 **Tests.** `a_corrupt_batch_that_the_last_replica_did_not_know_to_be_committed_costs_only_itself` fails if the leader does not append them, or the controller does not wait.
 `the_batches_after_a_corrupt_uncommitted_one_are_reported_until_the_log_goes_on` replaces the expected failure, which asked for a tail with a hole in it. `a_corrupt_uncommitted_batch_costs_nothing_while_another_replica_has_it`.
+
+**Review.** The stories, the review's cases on damage and elections, and three seeds each of power cuts, bad sectors and bit rot passed. After each power cut the partitions went on unaided.
+The wait was only read: a torn write is in no outline, so it leaves neither a damaged end nor severed batches. Nothing was found.

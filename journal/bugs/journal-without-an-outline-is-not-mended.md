@@ -20,3 +20,4 @@ It found a fault in the first form of this fix, where a log that did not go on s
 
 **Review.** A test showed that at level 2 [a record could pass for the journal](record-passes-for-the-journal-behind-damage.md), so that part was undone. The rule about epochs and the changes to the model test were only read, and no way was found for a truncated
 batch to become history. A trim behind the damage is ignored, but a replica takes its start from the metadata.
+Three seeds each of power cuts, bad sectors and bit rot passed. So did a rolling upgrade from the previous release under load, with a rollback and `kill -9`, but with no damage.
