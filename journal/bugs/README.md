@@ -106,6 +106,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A partition forgot transactional producers, once 147,456 had expired there](unarchived-producers-are-forgotten.md)
 - [`hawser group list` showed a lag of 0 that it did not know](unknown-lag-shown-as-zero.md)
 - [`hawser verify` said that all agree although a replica of a compacted topic lacked a key's latest record](verify-misses-a-lost-latest-record.md)
+- [A replica could serve an aborted record that its leader's list of aborted transactions left out](unlisted-abort-is-served.md)
 
 ## Fixed: stalls, crashes and other broken promises
 
@@ -155,6 +156,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A nearly empty coordinator refused everybody as full](idle-coordinator-says-it-is-full.md)
 - [A client could create an internal topic beyond the limits, which nobody could delete](internal-topic-escapes-the-limits.md)
 - [KafkaJS's commit failed if its coordinator left a broker and returned to it](kafkajs-commit-fails-when-coordinator-returns.md)
+- [KafkaJS could not send offsets after an abort or a change of coordinator](kafkajs-offsets-fail-after-an-abort.md)
 - [KafkaJS was refused for good after one failed send](kafkajs-refused-for-good.md)
 - [A large batch was never delivered in a busy fetch session](large-batch-starves-in-session.md)
 - [A record that its topic allowed got no answer if it was over `clients.max_request_bytes`](large-record-is-never-answered.md)

@@ -16,4 +16,8 @@ A `read_committed` fetch drops what it has read if the list was shortened meanwh
 its records from before that offset are given up with its other gaps.
 
 **Tests.** `an_aborted_transaction_is_forgotten_once_compaction_has_removed_it` was an expected failure. New: `a_disk_from_before_a_forgotten_abort_does_not_bring_its_record_back`, and four stories in
-`crates/replication/tests/stories/aborted.rs`. No test holds a fetch's read back across a purge, or aborts a batch that cannot be decoded.
+`crates/replication/tests/stories/aborted.rs`.
+
+**Review.** Two ways to an aborted record were left, and [are fixed](unlisted-abort-is-served.md). The two guards that had no test now have one each, which fails without it:
+`a_fetch_that_has_read_an_aborted_record_does_not_pass_it_for_committed_after_a_purge` and `an_aborted_batch_is_removed_although_it_cannot_be_decoded`.
+Only read, and found sound: a purge during a transfer or a coordinator's load, a crash between the purge and the save, and data from `ab53891`, whose list is complete.

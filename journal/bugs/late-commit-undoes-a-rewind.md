@@ -13,3 +13,6 @@ The first broker becomes the coordinator, and takes the late commit.
 franz-go, sarama and KafkaJS share their connections so. The consumers of Java and librdkafka open one for their coordinator.
 
 **Tests.** `a_late_commit_does_not_undo_a_rewind_at_a_broker_that_has_since_become_the_coordinator` was an expected failure.
+
+**Review.** No fault found. KafkaJS, aiokafka, kafka-python and librdkafka committed by hand before and after each of eight moves of their coordinator, and every call succeeded.
+Java, franz-go and sarama ran only their tests of a group through deaths and a move.

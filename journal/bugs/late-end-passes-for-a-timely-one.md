@@ -18,3 +18,4 @@ Refusing a first request once would only help clients that repeat it on the same
 **Tests.** `a_late_end_is_kept_out_by_a_broker_that_has_only_since_become_the_coordinator` was an expected failure. `a_late_end_is_kept_out_although_its_handshake_was_delayed_with_it` still is one.
 
 **Review.** The first case remained for versions 0 and 1, and [is fixed for them too](late-end-of-an-old-version-is-trusted.md). The argument for the second holds.
+By its source, KafkaJS is such a client where there is neither TLS nor a login: it sends ApiVersions only on its first connection.

@@ -28,6 +28,9 @@ async function produce(codec, transactionalId) {
       sender = await producer.transaction()
     } else if (line === 'commit' || line === 'abort') {
       await sender[line]()
+    } else if (line.startsWith('offset ')) {
+      const partitions = [{ partition: 0, offset: line.split(' ')[1] }]
+      await sender.sendOffsets({ consumerGroupId: transactionalId, topics: [{ topic, partitions }] })
     } else {
       const [written] = await sender.send({ topic, compression, messages: [{ key: line, value: line }] })
       console.log(written.partition, written.baseOffset, line)

@@ -48,7 +48,8 @@ pub fn resume(
         }
     };
     if let Some(hosted) = replicas.edit(replica_id) {
-        found.inspect(|found| hosted.replica.log.take_scan(found));
+        let level = env.view.cluster.feature_level();
+        found.inspect(|found| hosted.replica.log.take_scan(found, level));
         hosted.is_scanning = false;
     }
 }

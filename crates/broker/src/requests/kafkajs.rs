@@ -9,7 +9,7 @@ use super::find_coordinator::TRANSACTION_KEY;
 use crate::coordinators::coordinating_partition;
 use crate::event::ConnectionId;
 
-/// Whether a connection has been used for more than metadata.
+/// Whether a connection has been used for more than metadata and lookups, which go to any broker.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Purpose {
     Unknown,
@@ -18,9 +18,12 @@ pub enum Purpose {
 
 impl Purpose {
     pub fn note(&mut self, cx: &mut Context, connection: ConnectionId, request: &Request) {
+        use RequestBody::{ApiVersions, FindCoordinator, Metadata};
         match (*self, &request.body, request.header.version) {
-            (Self::Unknown, RequestBody::Metadata(_), 6) => cx.callers().note(connection, None),
-            (_, RequestBody::Metadata(_) | RequestBody::ApiVersions(_), _) | (Self::Shown, ..) => {}
+            (Self::Unknown, Metadata(_), 6) | (Self::Unknown, FindCoordinator(_), 2) => {
+                cx.callers().note(connection, None)
+            }
+            (_, Metadata(_) | ApiVersions(_), _) | (Self::Shown, ..) => {}
             (Self::Unknown, ..) => {
                 *self = Self::Shown;
                 cx.callers().forget(connection);

@@ -8,7 +8,7 @@ use hawser_access::Operation::{Read, Write};
 use hawser_access::{Resource, Rights};
 use hawser_coordinator::Groups;
 use hawser_coordinator::groups::{Commit, Committed, Committer};
-use hawser_coordinator::transactions::{MAY_BE_LATE, Source};
+use hawser_coordinator::transactions::{MAY_BE_LATE, Software, Source};
 use hawser_model::{LeaderEpoch, PartitionId, ProducerIdentity};
 use hawser_protocol::kafka::messages::offset_commit_response::{
     OffsetCommitResponsePartition, OffsetCommitResponseTopic,
@@ -237,7 +237,7 @@ impl OffsetCommit {
                     offsets,
                 };
                 admission
-                    .map_err(|code| refusal(code, version))
+                    .map_err(|code| refusal(code, version, source.software))
                     .and_then(|()| store(cx, &rights, commit))
             }
             (None, Outcome::Released(safety)) => safety.and(self.stored),
@@ -282,13 +282,17 @@ fn store(cx: &mut Context, rights: &Rights, commit: Commit) -> Result<(), ErrorC
     })
 }
 
-fn refusal(code: ErrorCode, version: i16) -> ErrorCode {
+fn refusal(code: ErrorCode, version: i16, software: Software) -> ErrorCode {
     match code {
         ErrorCode::ProducerFenced => ErrorCode::InvalidProducerEpoch,
         ErrorCode::InvalidTxnState if version >= ABORTABLE_VERSION => {
             ErrorCode::TransactionAbortable
         }
         ErrorCode::NotLeaderOrFollower | ErrorCode::KafkaStorageError => ErrorCode::NotCoordinator,
+        // This is the only error after which KafkaJS sends its offsets again. Other clients do too.
+        ErrorCode::CoordinatorLoadInProgress if software == Software::Unnamed => {
+            ErrorCode::UnknownTopicOrPartition
+        }
         ErrorCode::CoordinatorLoadInProgress => code,
         _ if code.is_retriable() => ErrorCode::CoordinatorNotAvailable,
         _ => code,

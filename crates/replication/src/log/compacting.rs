@@ -87,17 +87,6 @@ impl Log {
         self.producer_state.transactions.listed_from()
     }
 
-    /// Makes a gap of the records that may belong to forgotten transactions. They stay on disk until
-    /// [`Self::admit`] finds a source that can replace them all.
-    pub(super) fn withhold_unlisted(&mut self) {
-        let listed_from = self.aborted_listed_from();
-        if self.marks().clean.max(self.start) < listed_from {
-            self.gaps.add(self.start..listed_from);
-            self.forgotten = self.forgotten.max(listed_from);
-            self.compaction.invalidate_pass();
-        }
-    }
-
     /// Cuts a range short at the first gap. The disk may still hold stale records there, which must
     /// not be served.
     pub fn up_to_gap(&self, range: Range<Offset>) -> Range<Offset> {

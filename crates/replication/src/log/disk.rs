@@ -73,8 +73,21 @@ impl Log {
 
     pub fn filled(&mut self, range: Range<Offset>) {
         self.gaps.remove(range);
+        // The chunk may have been admitted before a jump.
+        self.withhold_unlisted();
         if self.gaps().is_empty() {
             self.forgotten = Offset::ZERO;
+        }
+    }
+
+    /// Makes a gap of the records that may belong to forgotten transactions. They stay on disk until
+    /// [`Self::admit`] finds a source that can replace them all.
+    pub(super) fn withhold_unlisted(&mut self) {
+        let listed_from = self.producer_state.transactions.listed_from();
+        if self.compaction.marks.clean.max(self.start) < listed_from {
+            self.gaps.add(self.start..listed_from);
+            self.forgotten = self.forgotten.max(listed_from);
+            self.compaction.invalidate_pass();
         }
     }
 }

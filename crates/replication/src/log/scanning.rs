@@ -10,11 +10,12 @@
 
 use std::ops::Range;
 
-use hawser_model::Offset;
+use hawser_model::{FeatureLevel, Offset};
 use hawser_protocol::peer::control::ProducerStateCondition;
 use hawser_storage::Headers;
 
 use super::Log;
+use crate::producer_state::FORGETS_SINCE;
 
 impl Log {
     pub fn unscanned(&self) -> Range<Offset> {
@@ -22,8 +23,10 @@ impl Log {
     }
 
     /// Applies the batch headers that the disk read from the start of [`Self::unscanned`] on.
-    pub fn take_scan(&mut self, found: &Headers) {
+    /// `level` is the cluster's.
+    pub fn take_scan(&mut self, found: &Headers, level: FeatureLevel) {
         if let Some(rebuild) = &mut self.rebuild {
+            rebuild.level = level;
             rebuild.apply(self.scanned..found.end, &found.headers, self.gaps.ranges());
         }
         self.scanned = found.end;
@@ -44,7 +47,13 @@ impl Log {
     pub(crate) fn use_rebuilt_producer_state(&mut self) {
         let Some(rebuild) = self.rebuild.take() else { return };
         assert!(self.unscanned().is_empty(), "an unclean election waits for the rebuild");
+        let level = rebuild.level;
         self.producer_state = rebuild.finish(self.start..self.committed);
+        // The scan saw no aborted record that compaction had removed, but a follower may have one.
+        if level >= FORGETS_SINCE {
+            let clean = self.marks().clean;
+            self.producer_state.transactions.set_listed_from(clean);
+        }
         self.refold_uncommitted();
         self.save();
     }

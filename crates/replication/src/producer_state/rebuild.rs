@@ -11,7 +11,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use hawser_model::{CompactionMarks, LeaderEpoch, Offset, ProducerId};
+use hawser_model::{CompactionMarks, FeatureLevel, LeaderEpoch, Offset, ProducerId};
 use hawser_protocol::batch::{BatchHeader, Kind, Stamp};
 
 use super::{Producer, ProducerState};
@@ -26,6 +26,8 @@ pub struct Rebuild {
     open_until: BTreeMap<ProducerId, Offset>,
     /// How many of the transactions that have ended so far are hidden.
     hidden: u64,
+    /// The cluster's, when the latest headers were read.
+    pub level: FeatureLevel,
 }
 
 impl Rebuild {
@@ -37,6 +39,7 @@ impl Rebuild {
             gaps,
             open_until,
             hidden: 0,
+            level: FeatureLevel::OLDEST,
         }
     }
 

@@ -144,6 +144,10 @@ impl Transactions {
         self.listed_from
     }
 
+    pub fn set_listed_from(&mut self, offset: Offset) {
+        self.listed_from = offset;
+    }
+
     /// Forgets the aborted transactions whose marker is before `offset`. False if there were none.
     pub fn forget_before(&mut self, offset: Offset) -> bool {
         let count = self.aborted.partition_point(|it| it.marker < offset);

@@ -2,6 +2,7 @@
 
 use hawser_model::CompactionMarks;
 use hawser_protocol::peer::backfill::{Chunk, Provenance};
+use hawser_storage::Headers;
 
 use super::*;
 
@@ -77,17 +78,22 @@ fn empty_chunk(from: u64) -> Chunk {
 
 /// C has a transaction's record, but not its abort marker. It jumps after A has purged both.
 fn jump_past_a_purge(level: FeatureLevel) -> Trio {
-    let (mut trio, id, epoch) = (Trio::led_by_a(), ProducerId::new(8), ProducerEpoch::new(0));
-    let stamp = Stamp { id, epoch, sequence: Some(Sequence::ZERO) };
-    trio.commit(Builder::new().transactional(stamp).record(trio.wall, None, None).finish());
-    let marker = Submitted::marker(id, epoch, Outcome::Abort, TransactionSerial::new(1), trio.wall);
-    trio.leave_c_behind([marker, scan(0)]);
+    let mut trio = abort_without_c();
     let log = &mut trio.replicas[A].log;
     assert!(log.admit(&empty_chunk(0), &purged_to(3)));
     log.filled(at(0)..at(3));
     log.compacted(None, Instant::default(), level);
     trio.let_c_jump();
     trio.sync(&[C]);
+    trio
+}
+
+fn abort_without_c() -> Trio {
+    let (mut trio, id, epoch) = (Trio::led_by_a(), ProducerId::new(8), ProducerEpoch::new(0));
+    let stamp = Stamp { id, epoch, sequence: Some(Sequence::ZERO) };
+    trio.commit(Builder::new().transactional(stamp).record(trio.wall, None, None).finish());
+    let marker = Submitted::marker(id, epoch, Outcome::Abort, TransactionSerial::new(1), trio.wall);
+    trio.leave_c_behind([marker, scan(0)]);
     trio
 }
 
@@ -139,4 +145,33 @@ fn no_abort_is_forgotten_at_a_feature_level_that_could_not_say_so() {
     let trio = jump_past_a_purge(FeatureLevel::OLDEST);
     assert_eq!(trio.log(C).gaps(), [at(1)..at(3)]);
     assert!(trio.log(C).producer_state().transactions.last_aborted().is_some());
+}
+
+#[test]
+fn a_chunk_that_was_admitted_before_a_jump_does_not_bring_a_forgotten_abort_back() {
+    let mut trio = jump_past_a_purge(FeatureLevel::NEWEST);
+    // The disk was still storing a copy of the aborted record when the jump came.
+    trio.replicas[C].log.filled(at(0)..at(1));
+    assert_eq!(trio.log(C).gaps(), [at(0)..at(3)], "the aborted record would be served");
+}
+
+#[test]
+fn a_state_that_is_rebuilt_from_a_compacted_log_does_not_bring_an_abort_back_at_a_follower() {
+    let mut trio = abort_without_c();
+    let found = RecoveredReplica {
+        state: None,
+        committed: at(3),
+        marks: CompactionMarks { clean: at(3), goal: at(3), ..Default::default() },
+        ..RecoveredReplica::empty(replica_id(A), SCANS)
+    };
+    let mut log = Log::recover(found, LIMITS).unwrap();
+    let headers = vec![scan(0).place(at(2), trio.partition.epoch, trio.wall).header];
+    log.take_scan(&Headers { headers, end: at(3) }, FeatureLevel::NEWEST);
+    trio.replicas[A] = LocalReplica::new(replica_id(A), SCANS, log);
+    trio.partition.replicas[B].state = ReplicaState::Behind;
+    trio.elect(A);
+    trio.sync(&[A, C]);
+
+    assert_eq!(trio.log(C).committed(), at(3));
+    assert_eq!(trio.log(C).gaps(), [at(0)..at(3)], "the aborted record would be served");
 }

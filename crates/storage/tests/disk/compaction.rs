@@ -151,6 +151,31 @@ fn an_aborted_record_replaces_nothing_and_a_marker_outlives_its_records() {
 }
 
 #[test]
+fn an_aborted_batch_is_removed_although_it_cannot_be_decoded() {
+    let mut rig = Rig::new();
+    for (offset, text) in (0..).zip(["*a=1", "ABORT", "*b=1", "COMMIT"]) {
+        let mut batch = parse(text).place(Offset::new(offset), LeaderEpoch::new(1), TIME);
+        if text.starts_with('*') {
+            // After the magic byte and the CRC come the attributes. These say gzip.
+            let mut body = batch.body.to_vec();
+            body[6] |= 1;
+            let crc = crc_fast::crc32_iscsi(&body[5..]);
+            body[1..5].copy_from_slice(&crc.to_be_bytes());
+            batch.body = body.into();
+            assert!(batch.is_intact() && batch.records().is_err());
+        }
+        let committed = batch.header.end();
+        rig.write(Change::Append { replica_id: REPLICA, batches: vec![batch], committed });
+    }
+    rig.save(4, b"state");
+
+    compact(&mut rig, CompactionOrder { aborted: vec![(TRUCK, offsets(0..1))], ..order(0..4, 0) });
+
+    let left = Vec::from_iter(rig.read(0..4).unwrap().iter().map(|it| it.header.base.get()));
+    assert_eq!(left, [1, 2, 3]);
+}
+
+#[test]
 fn what_recovery_must_replay_is_left_alone() {
     let (mut rig, _) = holding(&["a=1", "a=2"]);
     let later = [2, 3].map(|base| parse("a=3").place(Offset::new(base), LeaderEpoch::new(1), TIME));

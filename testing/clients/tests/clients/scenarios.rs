@@ -167,3 +167,26 @@ pub fn transactions_go_on_through_aborts_and_moves(client: Client) -> Result<()>
     retry(|| Ledger::read(&cluster, TOPIC)?.check_holds_exactly(committed.clone()))?;
     cluster.finish()
 }
+
+/// After an abort, the broker asks for the next offsets twice, in case they are late ones.
+#[test]
+fn kafkajs_commits_offsets_in_the_transaction_after_an_abort() -> Result<()> {
+    let cluster = Subject::start(3)?;
+    let admin = cluster.admin();
+    admin.create_topic(TOPIC, 1)?;
+    admin.transaction_coordinator("truck")?;
+    // KafkaJS gives up on a coordinator that is loading.
+    admin.committed_offsets("truck")?;
+
+    let mut producer = Client::KafkaJs.producer(&cluster, TOPIC, &["none", "truck"])?;
+    producer.write(&format!("begin\n{}offset 73\nabort\n", lines(0..1)))?;
+    producer.write(&format!("begin\n{}offset 101\ncommit\n", lines(1..2)))?;
+    producer.finish()?;
+
+    retry(|| {
+        let offsets = admin.committed_offsets("truck")?;
+        ensure!(offsets == [101], "the group has committed {offsets:?}");
+        Ok(())
+    })?;
+    cluster.finish()
+}

@@ -30,6 +30,8 @@ pub struct Drive {
     pub pace: Pace,
     /// Until this time, its process has no file descriptor to spare.
     pub shortage_ends: Option<Duration>,
+    /// The next turn of its reads is reported this much later, although it has read at once.
+    pub next_read_delay: Duration,
     /// Its identity when it was last opened.
     pub id: Option<DiskId>,
     /// It would not open when that was last tried, although it answered.
@@ -83,6 +85,7 @@ impl Drive {
             faults,
             pace: Pace::Normal,
             shortage_ends: None,
+            next_read_delay: Duration::ZERO,
             id: None,
             is_unreadable: false,
             lacks_metadata: false,

@@ -203,7 +203,10 @@ impl Sim {
         if !wait.is_zero() {
             self.report(node, slot, DiskEvent::Shortage);
         }
-        let delay = wait + stall + self.dice.time(micros(8)..millis(1));
+        let mut delay = wait + stall + self.dice.time(micros(8)..millis(1));
+        if work_queue == WorkQueue::Reads {
+            delay += std::mem::take(&mut self.drive(bay).next_read_delay);
+        }
         self.in_process(node, delay, move |sim| {
             sim.finish_work(bay, slot, work_queue, completions)
         });

@@ -6,10 +6,11 @@ use std::time::Duration;
 use hawser_model::metadata::Topic;
 use hawser_protocol::batch::Outcome::{Abort, Commit};
 use hawser_protocol::kafka::ErrorCode::{
-    CoordinatorLoadInProgress, NetworkException, NotEnoughReplicas,
+    NetworkException, NotEnoughReplicas, UnknownTopicOrPartition,
 };
 use hawser_protocol::kafka::messages::{
-    FindCoordinatorRequest, MetadataRequest, ProduceRequest, TxnOffsetCommitRequest,
+    FindCoordinatorRequest, HeartbeatRequest, MetadataRequest, ProduceRequest,
+    TxnOffsetCommitRequest,
 };
 use hawser_protocol::peer::transaction::Protocol;
 use hawser_sim::story::Connection;
@@ -123,11 +124,29 @@ fn a_client_that_never_repeats_an_end_commits_at_a_new_coordinator_that_it_was_c
 }
 
 #[test]
+fn a_client_that_never_repeats_an_end_commits_where_it_had_only_looked_its_group_up() {
+    for has_asked_for_metadata in [false, true] {
+        let (mut sim, truck) = under_way();
+        let heir = if sim.leader(truck.log) == Some(A) { B } else { A };
+        let kept = sim.open(heir);
+        if has_asked_for_metadata {
+            sim.request_on(&kept, &MetadataRequest::default(), 6).unwrap();
+        }
+        sim.request_on(&kept, &FindCoordinatorRequest::default(), 2).unwrap();
+        lead_elsewhere(&mut sim, truck.log, |sim| {
+            let ended = sim.request_on(&kept, &truck.end_request(Commit), KAFKAJS);
+            assert_eq!(ended.map(|it| it.error_code), Ok(0), "the only try to commit is refused");
+        });
+    }
+}
+
+#[test]
 fn a_new_coordinator_leaves_alone_the_connections_that_have_no_transactions() {
     let (mut sim, truck) = under_way();
     let heir = if sim.leader(truck.log) == Some(A) { B } else { A };
     let consumer = sim.open(heir);
     sim.request_on(&consumer, &MetadataRequest::default(), 6).unwrap();
+    sim.request_on(&consumer, &HeartbeatRequest::default(), 3).unwrap();
     sim.request_on(&consumer, &FindCoordinatorRequest::default(), 2).unwrap();
     lead_elsewhere(&mut sim, truck.log, |sim| {
         // A connection that had been opened anew would be trusted.
@@ -232,8 +251,7 @@ fn late_offsets_neither_go_back_nor_commit_with_the_next_transaction() {
             false => go_on(&mut sim),
         }
 
-        let refusal =
-            if changes_coordinator { CoordinatorLoadInProgress } else { NetworkException };
+        let refusal = if changes_coordinator { UnknownTopicOrPartition } else { NetworkException };
         assert_eq!(commit(&mut sim, &abandoned, &late), Err(refusal));
         truck.end(&mut sim, Commit).unwrap();
         sim.run_for(seconds(1));

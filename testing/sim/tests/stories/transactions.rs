@@ -14,8 +14,8 @@ use hawser_protocol::kafka::messages::write_txn_markers_request::{
     WritableTxnMarker, WritableTxnMarkerTopic,
 };
 use hawser_protocol::kafka::messages::{
-    AddOffsetsToTxnRequest, AddPartitionsToTxnRequest, EndTxnRequest, InitProducerIdRequest,
-    ProduceRequest, TxnOffsetCommitRequest, WriteTxnMarkersRequest,
+    AddOffsetsToTxnRequest, AddPartitionsToTxnRequest, EndTxnRequest, FetchRequest,
+    InitProducerIdRequest, ProduceRequest, TxnOffsetCommitRequest, WriteTxnMarkersRequest,
 };
 use hawser_protocol::peer::transaction::{self, Protocol};
 use hawser_sim::clients::requests::{self, LATEST};
@@ -529,4 +529,34 @@ fn a_disk_from_before_a_forgotten_abort_does_not_bring_its_record_back() {
     let batches = sim.consume_batches(truck.scans);
     assert!(batches.iter().all(|it| it.header.base.get() > 1), "the aborted record is back");
     sim.audit();
+}
+
+#[test]
+fn a_fetch_that_has_read_an_aborted_record_does_not_pass_it_for_committed_after_a_purge() {
+    let (mut sim, mut truck) = truck_with(Protocol::V2, &EAGER);
+    let leader = sim.leader(truck.scans).unwrap();
+    truck.write(&mut sim, "aborted").unwrap();
+    truck.end(&mut sim, Abort).unwrap();
+    sim.run_for(seconds(2));
+    // Now the record is only on disk.
+    sim.kill(leader, Crash);
+    sim.start(leader);
+    sim.run_until_settled();
+    lead_again(&mut sim, truck.scans, leader);
+
+    let bay = sim.disk_holding(truck.scans, leader);
+    sim.drive(bay).next_read_delay = seconds(8);
+    let want = requests::Want { offset: Default::default(), leader_epoch: -1, max_bytes: 1 << 20 };
+    let fetch = requests::fetch(&[(&sim.target(truck.scans), want)], millis(100));
+    let reader = sim.open(leader);
+    let pending = sim.begin_on(&reader, &fetch.with_isolation_level(1), 16);
+    sim.run_for(millis(100));
+    truck.write(&mut sim, "committed").unwrap();
+    truck.end(&mut sim, Commit).unwrap();
+
+    let answer =
+        sim.finish::<FetchRequest>(&pending).unwrap().responses.remove(0).partitions.remove(0);
+    assert_eq!(answer.error_code, 0);
+    assert_eq!(answer.aborted_transactions.unwrap_or_default(), [], "nothing was forgotten");
+    assert!(answer.records.unwrap_or_default().is_empty(), "the aborted record is served");
 }
