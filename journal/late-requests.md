@@ -26,7 +26,7 @@ one connection for these calls, so it notices only after a change of coordinator
 and for offsets also from its last TxnOffsetCommit. It needs no rule after a commit: every write of a committed transaction was acknowledged, so a late one is a duplicate.
 
 A repeat is weaker proof than a new connection, because a client may repeat a write that has timed out without closing its connection, as KafkaJS does with records. So a leader asks for a repeat in two cases only.
-One is librdkafka on a connection that is under 20 s old; it replaces an older one at once. The other is offsets from a client that gives no name, since KafkaJS does not send them again on a new connection.
+One is records from librdkafka on a connection that is under 20 s old; it replaces an older one at once. That is safe because the answer to its abort makes it take a new epoch. The other is offsets from a client that gives no name, since KafkaJS does not send them again on a new connection.
 A copy that comes within 50 ms closes the connection, and the refusal of records is held back for that long.
 
 None of this is stored, since a connection does not outlive its broker. A coordinator or leader that has just taken over cannot know what happened elsewhere,
@@ -40,5 +40,5 @@ Now a coordinator closes them when it has loaded (`coordinators/callers.rs`), an
 The broker must have accepted a connection before the client sends a request on it. That holds for a client that first waits for the answer to ApiVersions, a TLS handshake or a login.
 If a client sends EndTxn as its first bytes, and the last packet of the TCP handshake is delayed with them, the broker sees a new connection, and cannot tell.
 
-A write [can still pass for a repeat](bugs/late-copies-far-apart-pass-for-a-repeat.md) in the two cases in which a repeat is asked for, if its client sends it twice on one connection without an answer and aborts.
-librdkafka does that only if two of its settings are changed, and KafkaJS only if its application sends the offsets again.
+Offsets [can still pass for a repeat](bugs/late-copies-far-apart-pass-for-a-repeat.md), if a client that gives no name sends them twice on one connection without an answer and aborts.
+KafkaJS does that only if its application sends the offsets again.

@@ -233,7 +233,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Equal records are acknowledged and dropped if a client of Produce version 7 restarts its sequence after one batch](equal-first-batch-dropped-in-old-versions.md)
 - [A reader sees the rest of a committed transaction of which a batch was given up](given-up-batch-tears-a-transaction.md)
 - [A late EndTxn of transactions v1 can end the next transaction, if it is its connection's first request](late-end-passes-for-a-timely-one.md)
-- [An aborted transaction's write joins the next one if librdkafka is set to keep a connection after a timeout](late-copies-far-apart-pass-for-a-repeat.md)
+- [An aborted transaction's offsets join the next one if a KafkaJS application sent them twice and both copies are late](late-copies-far-apart-pass-for-a-repeat.md)
 - [After a billion archived producers, a broker's fullest partitions take no new ones](archived-producers-fill-their-budget.md)
 - [Changes of users and ACLs time out while most brokers are down, once the active controller has changed](ended-brokers-hold-up-access-changes.md)
 - [A lost commit marker counts as an abort, if its producer has since used many partitions and got a new producer id](former-ids-commit-counts-as-aborted.md)

@@ -95,7 +95,9 @@ impl Broker {
             Event::Connected { connection, client, user } => {
                 self.requests.connect(connection, client, user, env.view.now());
             }
-            Event::Software { connection, name } => self.requests.note_software(connection, &name),
+            Event::Software { connection, name, version } => {
+                self.requests.note_software(connection, &name, &version)
+            }
             Event::Request { id, request } => {
                 self.with_requests(|it, cx| it.serve(cx, id, request))
             }

@@ -39,6 +39,7 @@ pub enum Event {
     Software {
         connection: ConnectionId,
         name: String,
+        version: String,
     },
     /// A connection's requests come in order, without waiting for earlier responses.
     Request {

@@ -72,8 +72,8 @@ impl Requests {
         self.producers.connect(connection);
     }
 
-    pub fn note_software(&mut self, connection: ConnectionId, software: &str) {
-        self.connections.note_software(connection, software);
+    pub fn note_software(&mut self, connection: ConnectionId, name: &str, version: &str) {
+        self.connections.note_software(connection, name, version);
     }
 
     pub fn disconnect(&mut self, out: &mut Outbox, connection: ConnectionId) {
@@ -96,7 +96,11 @@ impl Requests {
             }
         }
         if let RequestBody::ApiVersions(it) = &request.body {
-            self.note_software(id.connection, &it.client_software_name);
+            self.note_software(
+                id.connection,
+                &it.client_software_name,
+                &it.client_software_version,
+            );
         }
         self.connections.note_use(cx, id.connection, &request);
         let reviewed = self.connections.review(id.connection, cx.view.cluster.access());
@@ -213,7 +217,8 @@ fn handle(
             respond(Response::HangUp)
         }
         Metadata(it) => {
-            let is_librdkafka = source.software == Software::Librdkafka;
+            let is_librdkafka =
+                matches!(source.software, Software::Librdkafka | Software::OldLibrdkafka);
             metadata.handle(cx, rights, is_librdkafka, version, it).map(Waiting::Metadata)
         }
         FindCoordinator(it) => {

@@ -13,7 +13,7 @@
 //! because a client that has given a connection up never reads the refusal.
 //!
 //! A repeat proves that only for a client that sends no copy while it waits for the refusal. So the
-//! connection is closed, unless its client is known to wait and closing would harm it: see
+//! connection is closed, unless closing would harm its client and a repeat can do none: see
 //! `may_repeat`. And no repeat counts that comes too soon to follow from the refusal.
 //!
 //! Nothing here is written to the log. A new leader takes its election for everybody's barrier.
@@ -78,9 +78,9 @@ enum Since {
 /// Whether a client is asked to repeat a write on its connection, which is closed otherwise.
 fn may_repeat(software: Software, connection_age: Duration, contents: Contents) -> bool {
     match (software, contents) {
-        // It closes a connection on which a request has timed out. But it waits longer before each
-        // reconnection, up to 10 s, unless its last was long ago.
-        (Software::Librdkafka, _) => connection_age < SETTLED_AGE,
+        // It is made to take a new epoch after each abort, so none of its epoch's records were aborted.
+        // And it waits longer before each reconnection, up to 10 s, unless its last was long ago.
+        (Software::Librdkafka, Contents::Records(_)) => connection_age < SETTLED_AGE,
         // KafkaJS sends its offsets again only once they are refused, and never after a closure.
         (Software::Unnamed, Contents::Offsets { .. }) => true,
         _ => false,

@@ -42,13 +42,14 @@ impl Connections {
         );
     }
 
-    /// Notes the name of the client's software, from its ApiVersions request.
-    pub fn note_software(&mut self, id: ConnectionId, software: &str) {
+    /// Notes the name and the version of the client's software, from its ApiVersions request.
+    pub fn note_software(&mut self, id: ConnectionId, name: &str, version: &str) {
         if let Some(Connection { source, .. }) = self.open.get_mut(&id) {
-            source.software = match software {
+            source.software = match name {
                 "" => source.software,
-                name if is_librdkafka(name) => Software::Librdkafka,
-                _ => Software::Other,
+                _ if !is_librdkafka(name) => Software::Other,
+                _ if major_of_librdkafka(version) >= Some(2) => Software::Librdkafka,
+                _ => Software::OldLibrdkafka,
             };
         }
     }
@@ -79,4 +80,9 @@ impl Connections {
         let rights = rights.as_ref()?.1.clone();
         Some((connection, rights))
     }
+}
+
+/// A binding gives either a version that follows the library's, or one like `0.14.0-librdkafka-2.2.0`.
+fn major_of_librdkafka(version: &str) -> Option<u32> {
+    version.rsplit("rdkafka-").next()?.split('.').next()?.parse().ok()
 }

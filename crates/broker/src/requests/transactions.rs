@@ -5,7 +5,7 @@ use hawser_access::Operation::{IdempotentWrite, Read, Write};
 use hawser_access::{Resource, Rights};
 use hawser_coordinator::Groups;
 use hawser_coordinator::Name;
-use hawser_coordinator::transactions::{Call, MAY_BE_LATE, Source};
+use hawser_coordinator::transactions::{Call, MAY_BE_LATE, Software, Source};
 use hawser_model::{PartitionId, ProducerEpoch, ProducerIdentity};
 use hawser_protocol::batch;
 use hawser_protocol::kafka::messages::add_partitions_to_txn_request::AddPartitionsToTxnTopic;
@@ -49,7 +49,10 @@ enum Asked {
     /// Waits for `__consumer_offsets` to be created, before the coordinator is called.
     AwaitingGroupsTopic(AddOffsetsToTxnRequest),
     AddOffsets,
-    End,
+    End {
+        /// Whether the producer must take a new epoch before it goes on.
+        renews: bool,
+    },
 }
 
 pub fn init_producer_id(
@@ -160,7 +163,9 @@ pub fn end(
     let producer = may_transact(rights, &request.transactional_id)
         .and(producer(*request.producer_id, request.producer_epoch));
     let end = producer.map(|producer| Call::End { producer, outcome, protocol });
-    Transaction { source, version, asked: Asked::End }.call(
+    let renews = (source.software, protocol, outcome)
+        == (Software::Librdkafka, Protocol::V1, batch::Outcome::Abort);
+    Transaction { source, version, asked: Asked::End { renews } }.call(
         cx,
         None,
         &request.transactional_id,
@@ -217,7 +222,13 @@ impl Transaction {
                 let response = InitProducerIdResponse::default().with_error_code(code);
                 respond(response.with_producer_id(id.into()).with_producer_epoch(epoch))
             }
-            Asked::End => {
+            // librdkafka then takes a new epoch, which shuts out the aborted transaction's late
+            // writes, and tells its application that the abort has succeeded.
+            Asked::End { renews: true } if result.is_ok() => {
+                let code = ErrorCode::InvalidProducerIdMapping.code();
+                respond(EndTxnResponse::default().with_error_code(code))
+            }
+            Asked::End { .. } => {
                 let response = EndTxnResponse::default().with_error_code(code);
                 respond(response.with_producer_id(id.into()).with_producer_epoch(epoch))
             }

@@ -35,7 +35,10 @@ pub struct Source {
 pub enum Software {
     /// KafkaJS, for one, gives no name.
     Unnamed,
+    /// From version 2 on.
     Librdkafka,
+    /// Of version 1, or of none that can be told.
+    OldLibrdkafka,
     Other,
 }
 

@@ -76,7 +76,7 @@ impl Connection<'_> {
         &self,
         stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
         certificate: Option<Vec<u8>>,
-    ) -> Option<(User, Option<String>)> {
+    ) -> Option<(User, Option<login::Software>)> {
         let Some(authenticator) = &self.clients.authenticator else {
             return Some((User::anonymous(), None));
         };
@@ -95,7 +95,7 @@ impl Connection<'_> {
 
     pub(super) async fn converse(
         &self,
-        (user, software): (User, Option<String>),
+        (user, software): (User, Option<login::Software>),
         input: impl AsyncRead + Unpin,
         output: impl AsyncWrite + Unpin,
     ) {
@@ -114,8 +114,8 @@ impl Connection<'_> {
             client: self.client,
             user,
         });
-        if let Some(name) = software {
-            self.clients.events.send(Event::Software { connection: self.id, name });
+        if let Some((name, version)) = software {
+            self.clients.events.send(Event::Software { connection: self.id, name, version });
         }
         // In this order, a response that is ready is written before the reading half ends the
         // connection.

@@ -44,6 +44,9 @@ pub enum Failure {
     Nameless,
 }
 
+/// The name and the version of a client's software.
+pub type Software = (String, String);
+
 /// Finds out who the client is: by its certificate if it has shown one, or else by a SASL login.
 /// Sets `software` if the client names its software meanwhile.
 pub async fn identify(
@@ -51,7 +54,7 @@ pub async fn identify(
     certificate: Option<Vec<u8>>,
     authenticator: &Arc<Authenticator>,
     client: IpAddr,
-    software: &mut Option<String>,
+    software: &mut Option<Software>,
 ) -> Result<User, Failure> {
     if let Some(certificate) = certificate {
         return authenticator.certified(&certificate).ok_or(Failure::Nameless);
@@ -64,7 +67,7 @@ struct Login<'a, S> {
     stream: &'a mut S,
     authenticator: &'a Arc<Authenticator>,
     client: IpAddr,
-    software: &'a mut Option<String>,
+    software: &'a mut Option<Software>,
     /// After a SaslHandshake of version 0, messages have a length and no header.
     is_bare: bool,
 }
@@ -105,7 +108,8 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Login<'_, S> {
             let asked = match body {
                 RequestBody::SaslHandshake(asked) => asked,
                 RequestBody::ApiVersions(asked) => {
-                    *self.software = Some(asked.client_software_name.to_string());
+                    let name = asked.client_software_name.to_string();
+                    *self.software = Some((name, asked.client_software_version.to_string()));
                     api_versions_left =
                         api_versions_left.checked_sub(1).ok_or(Failure::OutOfTurn)?;
                     self.respond(&header, api_versions(header.version)).await?;

@@ -22,9 +22,9 @@ use hawser_protocol::kafka::messages::offset_for_leader_epoch_request::{
 };
 use hawser_protocol::kafka::messages::produce_request::{PartitionProduceData, TopicProduceData};
 use hawser_protocol::kafka::messages::{
-    BrokerId, DeleteRecordsRequest, FetchRequest, InitProducerIdRequest, ListOffsetsRequest,
-    OffsetCommitRequest, OffsetFetchRequest, OffsetFetchResponse, OffsetForLeaderEpochRequest,
-    ProduceRequest, TopicName,
+    ApiVersionsRequest, BrokerId, DeleteRecordsRequest, FetchRequest, InitProducerIdRequest,
+    ListOffsetsRequest, OffsetCommitRequest, OffsetFetchRequest, OffsetFetchResponse,
+    OffsetForLeaderEpochRequest, ProduceRequest, TopicName,
 };
 use uuid::Uuid;
 
@@ -103,6 +103,15 @@ pub fn fetch(wants: &[(&Target, Want)], max_wait: Duration) -> FetchRequest {
         .with_min_bytes(1)
         .with_topics(topics.collect())
 }
+
+/// `software` is a name, and after a space a version if there is one.
+pub fn hello(software: &'static str) -> ApiVersionsRequest {
+    let (name, version) = software.split_once(' ').unwrap_or((software, ""));
+    let request = ApiVersionsRequest::default().with_client_software_name(name.into());
+    request.with_client_software_version(version.into())
+}
+
+pub const LIBRDKAFKA: &str = "librdkafka 2.16.0";
 
 pub fn list_offset(target: &Target, timestamp: i64) -> ListOffsetsRequest {
     let partition = ListOffsetsPartition::default()

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use hawser_model::{NodeId, PartitionId};
 use hawser_protocol::kafka::client::Call;
-use hawser_protocol::kafka::messages::{ApiVersionsRequest, FindCoordinatorRequest};
+use hawser_protocol::kafka::messages::FindCoordinatorRequest;
 use hawser_protocol::kafka::{ErrorCode, StrBytes};
 
 use super::{Client, Port, Target};
@@ -51,7 +51,7 @@ pub struct Actor {
     /// The chance that a request is delayed until after the actor has given its connection up. If
     /// this is set, the actor also begins each connection with ApiVersions, as stock clients do.
     pub lateness: Option<f64>,
-    /// The name that it gives in that ApiVersions. Empty if it gives none.
+    /// The name and the version that it gives in that ApiVersions. Empty if it gives none.
     pub software: &'static str,
     /// Believed until a request fails.
     routes: BTreeMap<Role, NodeId>,
@@ -237,8 +237,7 @@ impl Actor {
     async fn connect(&mut self, node: NodeId) -> Option<()> {
         if !self.with(move |port| port.sim.is_connected((port.id, node))).await {
             self.routes.retain(|_, believed| *believed != node);
-            let hello =
-                ApiVersionsRequest::default().with_client_software_name(self.software.into());
+            let hello = super::requests::hello(self.software);
             let version = if self.software.is_empty() { 0 } else { 3 };
             self.call(node, hello, version, self.timeout).await?;
         }

@@ -75,7 +75,7 @@ pub fn transactor(name: &str, claim: Claim, dice: &mut Dice) -> Script {
         let timeout = actor.dice.time(seconds(1)..seconds(10));
         let (identity, sequences, open_since, reused) = Default::default();
         actor.lateness = Some(actor.dice.one_of([0.0, 0.03, 0.15]));
-        actor.software = actor.dice.one_of(["", "librdkafka", "sarama"]);
+        actor.software = actor.dice.one_of(["", requests::LIBRDKAFKA, "sarama"]);
         let is_contested = claim != Claim::Sole;
         let transactor = Transactor {
             actor,
@@ -394,11 +394,15 @@ impl Transactor {
             .with_committed(outcome == Outcome::Commit);
         let (role, version) = (self.coordinator(), self.version(0, 5));
         let sent_at = self.actor.now();
-        let ended = self
-            .actor
-            .insist(&role, &request, version, |it| it.error_code)
-            .await
-            .map_err(stopped_by)?;
+        let ended = self.actor.insist(&role, &request, version, |it| it.error_code).await;
+        if (self.actor.software, outcome) == (requests::LIBRDKAFKA, Outcome::Abort)
+            && matches!(ended, Err(ErrorCode::InvalidProducerIdMapping))
+        {
+            self.actor.with(move |port| port.sim.checks.transaction_ended(id, outcome)).await;
+            self.identity = self.init(Some(producer)).await.ok();
+            return Ok(outcome);
+        }
+        let ended = ended.map_err(stopped_by)?;
         self.actor.with(move |port| port.sim.checks.transaction_ended(id, outcome)).await;
         self.note_use(producer, sent_at).await;
         if self.protocol == Protocol::V2 {

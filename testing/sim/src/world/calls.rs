@@ -159,11 +159,10 @@ impl Sim {
         connection
     }
 
-    /// Connects like [`Self::open`], as a client that names its software.
+    /// Connects like [`Self::open`], as a client that names its software, like `librdkafka 2.16.0`.
     pub fn open_as(&mut self, node: NodeId, software: &'static str) -> Connection {
         let connection = self.new_connection(node);
-        let hello = ApiVersionsRequest::default().with_client_software_name(software.into());
-        self.request_on(&connection, &hello, 3).expect("an answer");
+        self.request_on(&connection, &requests::hello(software), 3).expect("an answer");
         connection
     }
 

@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use hawser_model::ProducerIdentity;
 use hawser_model::metadata::Topic;
 use hawser_protocol::batch::Outcome::{Abort, Commit};
 use hawser_protocol::kafka::ErrorCode::{
@@ -13,6 +14,7 @@ use hawser_protocol::kafka::messages::{
     TxnOffsetCommitRequest,
 };
 use hawser_protocol::peer::transaction::Protocol;
+use hawser_sim::clients::requests::LIBRDKAFKA;
 use hawser_sim::story::Connection;
 
 use crate::groups::{coordinate, fetch_offset};
@@ -34,7 +36,7 @@ fn connect_to(sim: &mut Sim, node: NodeId) -> Connection {
 }
 
 fn connect_librdkafka(sim: &mut Sim, partition: PartitionId) -> Connection {
-    sim.open_as(sim.leader(partition).unwrap(), "librdkafka")
+    sim.open_as(sim.leader(partition).unwrap(), LIBRDKAFKA)
 }
 
 fn write(sim: &mut Sim, on: &Connection, request: &ProduceRequest) -> Result<u64, ErrorCode> {
@@ -301,30 +303,40 @@ fn a_late_end_is_kept_out_although_its_handshake_was_delayed_with_it() {
 
 #[test]
 fn a_late_write_is_kept_out_although_it_was_sent_twice_on_its_connection() {
-    for software in ["", "librdkafka"] {
+    for software in ["", LIBRDKAFKA] {
         write_late_twice(software, Duration::ZERO);
     }
 }
 
 #[test]
 fn a_late_write_is_kept_out_although_its_two_copies_arrive_far_apart() {
-    for software in ["", "sarama"] {
+    for software in ["", "sarama", "librdkafka 1.9.2", "rdkafka-ruby 2.0.0-librdkafka-1.8.2"] {
         write_late_twice(software, millis(200));
     }
 }
 
-// A known bug: journal/bugs/late-copies-far-apart-pass-for-a-repeat.md
 #[test]
-#[should_panic(expected = "the aborted write is in the next transaction")]
 fn a_late_write_is_kept_out_although_librdkafka_was_set_to_keep_its_connection_after_a_timeout() {
-    write_late_twice("librdkafka", millis(200));
+    for software in [LIBRDKAFKA, "rdkafka-ruby 0.14.0-librdkafka-2.2.0"] {
+        write_late_twice(software, millis(200));
+    }
 }
 
 fn write_late_twice(software: &'static str, apart: Duration) {
     let (mut sim, mut truck) = under_way();
     let abandoned = sim.open_as(sim.leader(truck.scans).unwrap(), software);
     let late = Truck { ..truck }.write_request(&sim, "aborted");
-    truck.end(&mut sim, Abort).unwrap();
+    let control = sim.open_as(sim.leader(truck.log).unwrap(), software);
+    let ended = sim.request_on(&control, &truck.end_request(Abort), 1).unwrap();
+    if ended.error_code != 0 {
+        assert_eq!(result(ended.error_code), Err(ErrorCode::InvalidProducerIdMapping));
+        let renewal = Truck::init_request("truck")
+            .with_producer_id(truck.identity.id.to_wire().into())
+            .with_producer_epoch(truck.identity.epoch.to_wire());
+        let granted = sim.request_on(&control, &renewal, 4).unwrap();
+        truck.identity =
+            ProducerIdentity::from_wire(*granted.producer_id, granted.producer_epoch).unwrap();
+    }
     truck.begin(&mut sim);
 
     sim.begin_on(&abandoned, &late, 9);
@@ -354,6 +366,17 @@ fn a_connection_that_is_old_enough_to_have_timed_out_is_closed_and_not_asked_to_
 
 #[test]
 fn late_offsets_are_kept_out_although_they_were_sent_twice_on_their_connection() {
+    commit_late_twice(Duration::ZERO);
+}
+
+// A known bug: journal/bugs/late-copies-far-apart-pass-for-a-repeat.md
+#[test]
+#[should_panic(expected = "the aborted offset is committed")]
+fn late_offsets_are_kept_out_although_their_two_copies_arrive_far_apart() {
+    commit_late_twice(millis(200));
+}
+
+fn commit_late_twice(apart: Duration) {
     let (mut sim, mut truck) = under_way();
     let offsets = coordinate(&mut sim, Topic::GROUPS);
     let (abandoned, late) = (connect(&mut sim, offsets), truck.offset_request(&sim, 73));
@@ -366,15 +389,16 @@ fn late_offsets_are_kept_out_although_they_were_sent_twice_on_their_connection()
         outcome.into_iter().for_each(|it| truck.end(&mut sim, it).unwrap());
     }
 
-    for _ in 0..2 {
-        sim.begin_on(&abandoned, &late, 3);
-    }
+    sim.begin_on(&abandoned, &late, 3);
+    sim.run_for(apart);
+    sim.begin_on(&abandoned, &late, 3);
     sim.run_for(seconds(1));
     truck.end(&mut sim, Commit).unwrap();
     sim.run_for(seconds(1));
 
     let coordinator = sim.leader(offsets).unwrap();
-    assert_eq!(fetch_offset(&mut sim, coordinator, truck.scans), Ok(-1));
+    let offset = fetch_offset(&mut sim, coordinator, truck.scans);
+    assert_eq!(offset, Ok(-1), "the aborted offset is committed");
 }
 
 #[test]
