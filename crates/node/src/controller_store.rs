@@ -121,11 +121,7 @@ impl ControllerStore {
         let (found, unreadable) = self.search();
         match (&found[..], unreadable) {
             ([folder], _) if self.broker.is_some() && self.disks.contains(folder) => {
-                Err(OpenError::Refused(format!(
-                    "a node that is a broker too keeps the controller's files in {}; move the \
-                     `metadata.*` files there",
-                    folder.join(CONTROLLER_FOLDER).display()
-                )))
+                Err(misplaced(folder))
             }
             ([folder], _) => Ok(folder.clone()),
             ([], Some(error)) => Err(error),
@@ -172,6 +168,15 @@ impl ControllerStore {
             }
         }
     }
+}
+
+/// The refusal of a store that lies among a broker's files.
+pub fn misplaced(disk: &Path) -> OpenError {
+    OpenError::Refused(format!(
+        "a node that is a broker too keeps the controller's files in {}; move the `metadata.*` \
+         files there",
+        disk.join(CONTROLLER_FOLDER).display()
+    ))
 }
 
 fn persist(

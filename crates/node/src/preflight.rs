@@ -4,19 +4,20 @@
 //!
 //! It takes none of the node's ports, and neither locks nor writes a disk, so the node may be running.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::Result;
 use hawser_controller::Store;
 use hawser_model::metadata::Address;
-use hawser_storage::fs::{OverlayFileSystem, RealFileSystem};
-use hawser_storage::{OpenError, Owner, peek_at_owner};
+use hawser_storage::fs::{FileSystem, OverlayFileSystem, RealFileSystem};
+use hawser_storage::{Owner, peek_at_owner};
 
 use crate::authenticator::Authenticator;
 use crate::config::{Config, Role};
-use crate::disks::folders::{CONTROLLER_FOLDER, refusal};
+use crate::controller_store::misplaced;
+use crate::disks::folders::{CONTROLLER_FOLDER, Verdict, judge_labels};
 use crate::socket::Port;
 use crate::tls::Tls;
 use crate::{secrets, threads};
@@ -35,35 +36,34 @@ pub fn check(config: &Config) -> Result<()> {
 }
 
 fn check_disks(config: &Config) -> Result<()> {
-    let is_broker = config.has_role(Role::Broker);
-    let mut folders = Vec::new();
-    for disk in &config.disks {
-        let store = if is_broker { disk.join(CONTROLLER_FOLDER) } else { disk.clone() };
-        folders.extend(is_broker.then(|| (Role::Broker, disk.clone())));
-        folders.extend(config.has_role(Role::Controller).then_some((Role::Controller, store)));
-    }
     let (sender, verdicts) = mpsc::channel();
-    for (role, path) in folders {
-        let (sender, owner) =
-            (sender.clone(), Owner { cluster: config.cluster.clone(), node: config.id });
+    for disk in config.disks.clone() {
+        let (sender, config) = (sender.clone(), config.clone());
         threads::spawn_small("check".to_owned(), move || {
-            let _ = sender.send((read(role, &path, &owner), path));
+            let owner = Owner { cluster: config.cluster.clone(), node: config.id };
+            let _ = sender.send((disk.clone(), peek_at_owner(&files(&disk), &owner)));
+            if config.has_role(Role::Controller) {
+                let (folder, verdict) = peek_at_store(disk, &owner, config.has_role(Role::Broker));
+                let _ = sender.send((folder, verdict.map(|()| None)));
+            }
         })?;
     }
     drop(sender);
-    let deadline = Instant::now() + DISK_TIMEOUT;
-    while let Ok(verdict) = verdicts.recv_timeout(deadline.duration_since(Instant::now())) {
-        if let (Err(OpenError::Refused(reason)), path) = verdict {
-            bail!(refusal(&path, &reason));
-        }
-    }
-    Ok(())
+    judge_labels(&verdicts, DISK_TIMEOUT)
 }
 
-fn read(role: Role, path: &Path, owner: &Owner) -> Result<(), OpenError> {
-    let files = OverlayFileSystem::new(Arc::new(RealFileSystem::read_only(path)));
-    match role {
-        Role::Broker => peek_at_owner(&files, owner),
-        Role::Controller => Store::peek(&files, owner),
+fn peek_at_store(disk: PathBuf, owner: &Owner, is_broker: bool) -> Verdict<()> {
+    let has_store = |folder| files(folder).list().is_ok_and(|names| Store::is_among(&names));
+    if is_broker && has_store(&disk) {
+        let verdict = Err(misplaced(&disk));
+        return (disk, verdict);
     }
+    let inner = disk.join(CONTROLLER_FOLDER);
+    let folder = if is_broker || has_store(&inner) { inner } else { disk };
+    let verdict = Store::peek(&files(&folder), owner);
+    (folder, verdict)
+}
+
+fn files(folder: &Path) -> OverlayFileSystem {
+    OverlayFileSystem::new(Arc::new(RealFileSystem::read_only(folder)))
 }

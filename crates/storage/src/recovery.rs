@@ -51,12 +51,12 @@ pub struct Opened {
 /// disk's id, unless it is new.
 pub fn check_owner(fs: Arc<dyn FileSystem>, owner: &Owner) -> Result<Option<DiskId>, OpenError> {
     let _claim = claim(&*fs)?;
-    Ok(load(&*BadSectorFileSystem::over(fs), owner)?.map(|loaded| loaded.label.disk))
+    peek_at_owner(&*BadSectorFileSystem::over(fs), owner)
 }
 
-/// Like [`check_owner`], but the disk may be in use. Only a refusal means anything then.
-pub fn peek_at_owner(fs: &dyn FileSystem, owner: &Owner) -> Result<(), OpenError> {
-    load(fs, owner).map(drop)
+/// Like [`check_owner`], but the disk may be in use. A failure means nothing then.
+pub fn peek_at_owner(fs: &dyn FileSystem, owner: &Owner) -> Result<Option<DiskId>, OpenError> {
+    Ok(load(fs, owner)?.map(|loaded| loaded.label.disk))
 }
 
 pub fn claim(fs: &dyn FileSystem) -> Result<Claim, OpenError> {

@@ -72,6 +72,8 @@ fn the_check_of_a_running_nodes_configuration_refuses_addresses_and_disks_of_oth
 {
     let cluster = one_broker().start()?;
     let same_port = format!("listen.kafka={}", cluster.node(1).peer);
+    let port = cluster.node(1).peer.to_string().rsplit(':').next().unwrap().to_owned();
+    let wildcard = format!("listen.http=0.0.0.0:{port}");
     for (id, settings, complaint) in [
         // A multicast address of one link is no machine's own.
         (
@@ -80,6 +82,7 @@ fn the_check_of_a_running_nodes_configuration_refuses_addresses_and_disks_of_oth
             "cannot listen",
         ),
         (1, &[&same_port], "address of its own"),
+        (1, &[&wildcard, "security.allow_unauthenticated=true"], "address of its own"),
         (1, &["id=2"], "belongs to node 1"),
         (1001, &["cluster=other"], "refusing the disk"),
     ] {
@@ -89,6 +92,37 @@ fn the_check_of_a_running_nodes_configuration_refuses_addresses_and_disks_of_oth
         check.args(settings.iter().flat_map(|setting| ["--set", setting]));
         assert!(complaint_of(&mut check).contains(complaint), "{settings:?}");
     }
+    cluster.finish()
+}
+
+#[test]
+fn the_check_finds_the_store_and_a_copied_disk_as_a_start_does() -> Result<()> {
+    let mut cluster = one_broker().start()?;
+    cluster.down()?;
+    let check = |id, settings: &[&str]| {
+        let mut check = hawser();
+        check.args(&cluster.node(id).command[1..]).arg("--check");
+        check.args(settings.iter().flat_map(|setting| ["--set", setting]));
+        check
+    };
+    let (disk, alias) = (&cluster.node(1).disks[0], cluster.dir().join("alias"));
+    std::os::unix::fs::symlink(disk, &alias)?;
+    let twice = format!("disks={},{}", disk.display(), alias.display());
+    assert!(complaint_of(&mut check(1, &[&twice])).contains("a copy of the other"));
+    let both = "roles=broker,controller";
+    assert!(complaint_of(&mut check(1001, &[both])).contains("move the `metadata.*` files"));
+
+    // A node that had both roles, and is now only a controller.
+    let alone = format!("controllers=1@{}", cluster.node(1).peer);
+    let one_disk = format!("disks={}", disk.display());
+    let mut demoted = check(1, &["roles=controller", &alone, &one_disk]);
+    assert!(complaint_of(&mut demoted).contains("holds a broker's data"));
+    cluster.wipe(1)?;
+    cluster.spawn_with(1, |command| {
+        command.args(["--set", both, "--set", &alone]);
+    })?;
+    cluster.wait_until_ready(1)?;
+    assert!(demoted.status()?.success());
     cluster.finish()
 }
 

@@ -53,7 +53,7 @@ fn identity(config: &Config) -> Checked {
 
 fn addresses(config: &Config) -> Checked {
     for (place, (setting, address)) in config.listeners().enumerate() {
-        let is_taken = config.listeners().take(place).any(|(_, earlier)| earlier == address);
+        let is_taken = config.listeners().take(place).any(|(_, earlier)| overlap(earlier, address));
         require(
             !is_taken || address.port == 0,
             setting,
@@ -66,6 +66,15 @@ fn addresses(config: &Config) -> Checked {
     require(is_reachable(config.advertised_peer()), "advertise.peer", advice)?;
     let is_broker = config.has_role(Role::Broker);
     require(!is_broker || is_reachable(config.advertised_kafka()), "advertise.kafka", advice)
+}
+
+/// Whether two listeners are sure to collide, whatever the machine.
+fn overlap(one: &Address, other: &Address) -> bool {
+    let ips = one.host.parse::<IpAddr>().ok().zip(other.host.parse::<IpAddr>().ok());
+    let has_wildcard = ips.is_some_and(|(one, other)| {
+        one.is_ipv4() == other.is_ipv4() && (one.is_unspecified() || other.is_unspecified())
+    });
+    one.port == other.port && (one.host == other.host || has_wildcard)
 }
 
 fn tls(TlsFiles { certificate, key, client_ca, peer_ca }: &TlsFiles) -> Checked {

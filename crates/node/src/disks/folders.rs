@@ -7,6 +7,7 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use hawser_model::DiskId;
 use hawser_storage::fs::{Fault, FaultyFileSystem, FileSystem, MemoryFileSystem};
 use hawser_storage::fs::{RealFileSystem, RetryingFileSystem, is_shortage};
 use hawser_storage::{OpenError, Owner, check_owner};
@@ -118,19 +119,7 @@ impl Folders {
             })?;
         }
         drop(sender);
-        let (deadline, mut paths) = (Instant::now() + VETTING_TIMEOUT, BTreeMap::new());
-        while let Ok(verdict) = verdicts.recv_timeout(deadline.duration_since(Instant::now())) {
-            match verdict {
-                (path, Err(OpenError::Refused(reason))) => bail!(refusal(&path, &reason)),
-                (path, Ok(Some(id))) => {
-                    if let Some(twin) = paths.insert(id, path.clone()) {
-                        bail!(refusal(&path, &is_a_copy_of(&twin)));
-                    }
-                }
-                _ => {}
-            }
-        }
-        Ok(())
+        judge_labels(&verdicts, VETTING_TIMEOUT)
     }
 
     /// Injects a fault, and may block. `disk` is an index into the configured disks, and `None`
@@ -151,6 +140,29 @@ impl Folders {
         };
         Ok(Vec::from_iter(chosen.filter_map(inject)).into_iter().collect::<io::Result<()>>()?)
     }
+}
+
+/// What reading a folder's label came to.
+pub type Verdict<T> = (PathBuf, Result<T, OpenError>);
+
+/// Fails if a folder is refused, or is a copy of another, as far as that is known in time.
+pub fn judge_labels(
+    verdicts: &mpsc::Receiver<Verdict<Option<DiskId>>>,
+    timeout: Duration,
+) -> Result<()> {
+    let (deadline, mut paths) = (Instant::now() + timeout, BTreeMap::new());
+    while let Ok(verdict) = verdicts.recv_timeout(deadline.duration_since(Instant::now())) {
+        match verdict {
+            (path, Err(OpenError::Refused(reason))) => bail!(refusal(&path, &reason)),
+            (path, Ok(Some(id))) => {
+                if let Some(twin) = paths.insert(id, path.clone()) {
+                    bail!(refusal(&path, &is_a_copy_of(&twin)));
+                }
+            }
+            _ => {}
+        }
+    }
+    Ok(())
 }
 
 pub fn refusal(path: &Path, reason: &str) -> String {
