@@ -105,6 +105,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [An unclean election counted skipped offsets as records](skipped-offsets-counted-as-records.md)
 - [A partition forgot transactional producers, once 147,456 had expired there](unarchived-producers-are-forgotten.md)
 - [`hawser group list` showed a lag of 0 that it did not know](unknown-lag-shown-as-zero.md)
+- [`hawser verify` said that replicas differed which had only compacted while it read them](verify-blames-compaction.md)
 - [`hawser verify` said that all agree although a replica of a compacted topic lacked a key's latest record](verify-misses-a-lost-latest-record.md)
 - [A replica could serve an aborted record that its leader's list of aborted transactions left out](unlisted-abort-is-served.md)
 
@@ -203,6 +204,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Requests that stalled halfway stopped all large writes](stalled-requests-stop-large-writes.md)
 - [A topic that was slow to compact held up the compaction of all others](slow-topic-delays-compaction.md)
 - [The status offered a loss where removing a broker would have lost nothing](status-offers-a-needless-loss.md)
+- [A command that was stopped and continued failed](stopped-command-fails.md)
 - [A stranger without a password stopped a broker's writes](stranger-stops-writes.md)
 - [Torture stopped a cluster in the middle of a move, and called the unfinished replicas broken](torture-stops-a-cluster-that-is-moving.md)
 - [After an outage, a transaction outlived its timeout for as long as its coordinator kept moving](transaction-outlives-timeout.md)

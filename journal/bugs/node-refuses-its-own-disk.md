@@ -12,3 +12,6 @@ shared its descriptor, and so kept the folder locked until it had ended.
 **Cost.** None.
 
 **Tests.** `a_listing_that_is_under_way_does_not_keep_a_folder_locked` failed before the fix. After it, none of 417 such starts was refused.
+
+**Review.** None of 389 more such starts was refused, at a load average of about 70. Read only: a claim that is refused unlocks nothing, since it has a descriptor of its own, and a claim that ends forgets the folder before it unlocks it,
+so it cannot undo the next one.

@@ -108,6 +108,7 @@ impl Connection {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {
                     bail!("it was silent for {ANSWER_TIMEOUT:?}")
                 }
+                Err(error) if error.kind() == ErrorKind::Interrupted => continue,
                 read => read?,
             };
             ensure!(length > 0, "it closed the connection");
@@ -118,4 +119,39 @@ impl Connection {
 
 fn host_of(address: &str) -> &str {
     address.rsplit_once(':').map_or(address, |(host, _)| host).trim_matches(['[', ']'])
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io;
+
+    use super::*;
+
+    /// Fails its first read as Linux does when a stopped process is continued.
+    struct Continued(bool);
+
+    impl Read for Continued {
+        fn read(&mut self, _: &mut [u8]) -> io::Result<usize> {
+            if std::mem::take(&mut self.0) { Err(ErrorKind::Interrupted.into()) } else { Ok(0) }
+        }
+    }
+
+    impl Write for Continued {
+        fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+            Ok(bytes.len())
+        }
+
+        fn flush(&mut self) -> io::Result<()> {
+            Ok(())
+        }
+    }
+
+    #[test]
+    fn a_read_that_a_signal_interrupts_is_made_again() {
+        let socket = Box::new(Continued(true));
+        let mut connection = Connection { address: String::new(), socket, has_answered: false };
+        let ended =
+            connection.exchange(&DescribeConfigsRequest::default(), DESCRIBE_CONFIGS_VERSION);
+        assert_eq!(ended.unwrap_err().to_string(), "it closed the connection");
+    }
 }

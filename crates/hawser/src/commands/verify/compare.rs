@@ -10,7 +10,6 @@ use anyhow::{Context, Result};
 use hawser_model::Offset;
 use hawser_protocol::batch::Batch;
 use hawser_protocol::kafka::messages::fetch_request::{FetchPartition, FetchTopic};
-use hawser_protocol::kafka::messages::fetch_response::PartitionData;
 use hawser_protocol::kafka::messages::metadata_response::MetadataResponsePartition;
 use hawser_protocol::kafka::messages::{BrokerId, FetchRequest, TopicName};
 
@@ -55,6 +54,9 @@ pub fn compare(
     }
     let since = range.end..brokers.bounds(topic, index)?.end;
     let later = compare_range(brokers, topic, partition, since, Some(&mut latest))?;
+    latest.drop_compacted(|replica, offset| {
+        has_record(brokers.connection(replicas[replica])?, topic, index, offset)
+    })?;
     Ok(latest.first_missing().map_or(later.unless_agreed(finding), |(offset, lacking)| {
         let brokers = show::list(lacking.into_iter().map(|replica| replicas[replica].0));
         Finding::Differ(format!(
@@ -77,14 +79,14 @@ fn compare_range(
     Range { start, end }: Range<Offset>,
     mut latest: Option<&mut LatestRecords>,
 ) -> Result<Finding> {
-    let (name, index) = (TopicName(topic.to_owned().into()), partition.partition_index);
+    let index = partition.partition_index;
     let cursor = |&broker| Cursor { broker, next: start, batches: VecDeque::new() };
     let mut cursors: Vec<_> = partition.isr_nodes.iter().map(cursor).collect();
     let mut bytes = 0;
     loop {
         for cursor in cursors.iter_mut().filter(|it| it.batches.is_empty() && it.next < end) {
-            let fetched = fetch(brokers.connection(cursor.broker)?, &name, index, cursor.next)?;
-            cursor.batches = Batch::parse_all(fetched.records.unwrap_or_default())?.into();
+            let broker = brokers.connection(cursor.broker)?;
+            cursor.batches = fetch(broker, topic, index, cursor.next, FETCH_BYTES)?.into();
             let last = cursor.batches.back().context("a replica lags")?;
             cursor.next = last.header.end();
             cursor.batches.retain(|batch| batch.header.base < end);
@@ -116,14 +118,15 @@ fn difference(
     replicas: usize,
     compacted: bool,
 ) -> Result<Option<String>> {
-    let (first_broker, first) = &found[0];
     if !compacted && found.len() < replicas {
         let holders = show::list(found.iter().map(|(broker, _)| broker.0));
         return Ok(Some(format!("only these brokers have a batch: {holders}")));
     }
-    for (broker, batch) in &found[1..] {
-        if batch != first && !(compacted && agree_where_both_kept(first, batch)?) {
-            return Ok(Some(format!("brokers {} and {} differ", first_broker.0, broker.0)));
+    for (place, (broker, batch)) in found.iter().enumerate() {
+        for (other_broker, other) in &found[..place] {
+            if batch != other && !(compacted && agree_where_both_kept(other, batch)?) {
+                return Ok(Some(format!("brokers {} and {} differ", other_broker.0, broker.0)));
+            }
         }
     }
     Ok(None)
@@ -135,17 +138,25 @@ fn agree_where_both_kept(one: &Batch, other: &Batch) -> Result<bool> {
     Ok(other.iter().all(|it| kept.get(&it.offset).is_none_or(|same| *same == it)))
 }
 
+fn has_record(broker: &mut Connection, topic: &str, index: i32, offset: Offset) -> Result<bool> {
+    let batches = fetch(broker, topic, index, offset, 1)?;
+    let records = batches.first().context("a replica lags")?.records()?;
+    Ok(records.iter().any(|it| it.offset == offset))
+}
+
 fn fetch(
     broker: &mut Connection,
-    topic: &TopicName,
+    topic: &str,
     index: i32,
     from: Offset,
-) -> Result<PartitionData> {
+    max_bytes: i32,
+) -> Result<Vec<Batch>> {
     let wanted = FetchPartition::default()
         .with_partition(index)
         .with_fetch_offset(from.to_wire())
-        .with_partition_max_bytes(FETCH_BYTES);
-    let topic = FetchTopic::default().with_topic(topic.clone()).with_partitions(vec![wanted]);
+        .with_partition_max_bytes(max_bytes);
+    let name = TopicName(topic.to_owned().into());
+    let topic = FetchTopic::default().with_topic(name).with_partitions(vec![wanted]);
     let request = FetchRequest::default()
         .with_replica_id(DEBUGGING_CONSUMER_ID)
         .with_min_bytes(1)
@@ -155,7 +166,7 @@ fn fetch(
     let row =
         answer.responses.into_iter().flat_map(|it| it.partitions).next().context("no answer")?;
     remote::check(row.error_code)?;
-    Ok(row)
+    Ok(Batch::parse_all(row.records.unwrap_or_default())?)
 }
 
 #[cfg(test)]
@@ -190,6 +201,13 @@ mod tests {
         for other in [with(0, "b"), with(1, "a")] {
             assert!(difference(&[with(0, "a"), other], 2, true).unwrap().is_some());
         }
+    }
+
+    #[test]
+    fn two_replicas_differ_even_if_the_first_has_dropped_the_record() {
+        let emptied = (BrokerId(1), on(1, "a").1.retain(|_| false).unwrap());
+        assert_eq!(difference(&[emptied.clone(), on(2, "a"), on(3, "a")], 3, true).unwrap(), None);
+        assert!(difference(&[emptied, on(2, "a"), on(3, "b")], 3, true).unwrap().is_some());
     }
 
     #[test]

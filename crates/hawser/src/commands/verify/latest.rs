@@ -75,6 +75,28 @@ impl LatestRecords {
         self.only_suspects = true;
     }
 
+    /// Drops suspects, in the order of [`Self::first_missing`], until it comes to one whose latest
+    /// value is still where it was read. What replaced the others was compacted before it could be
+    /// read, and a replica that does that removes the value too.
+    pub fn drop_compacted(
+        &mut self,
+        mut still_has: impl FnMut(usize, Offset) -> Result<bool>,
+    ) -> Result<()> {
+        let mut suspects = Vec::from_iter(self.keys.iter().map(|(&key, it)| (key, it.clone())));
+        suspects.sort_by_key(|(_, latest)| latest.iter().copied().max());
+        for (key, latest) in suspects {
+            let held =
+                latest.iter().enumerate().filter_map(|(replica, it)| Some(((*it)?, replica)));
+            if let Some((value, replica)) = held.filter(|(it, _)| !it.is_tombstone).max()
+                && still_has(replica, value.offset)?
+            {
+                break;
+            }
+            self.keys.remove(&key);
+        }
+        Ok(())
+    }
+
     /// The first offset that is a suspect key's latest, and the replicas that lack it.
     pub fn first_missing(&self) -> Option<(Offset, Vec<usize>)> {
         let missing = self.keys.values().filter_map(|latest| {
@@ -149,6 +171,18 @@ mod tests {
             let written = builder.record(TIME, Some(b"key"), Some(b"value")).finish();
             let marker = Submitted::marker(id, epoch, outcome, Default::default(), TIME);
             assert_eq!(missing(vec![(written, &[0]), (marker, BOTH)]), expected);
+        }
+    }
+
+    #[test]
+    fn a_value_that_its_holder_has_since_compacted_is_not_missed() {
+        let value = || record(Some("value"));
+        for log in [vec![(value(), &[1][..])], vec![(value(), &[1]), (record(None), &[0])]] {
+            let mut latest = suspects(log);
+            latest.drop_compacted(|replica, at| Ok((replica, at) == (1, Offset::ZERO))).unwrap();
+            assert!(latest.first_missing().is_some());
+            latest.drop_compacted(|_, _| Ok(false)).unwrap();
+            assert!(latest.first_missing().is_none());
         }
     }
 
