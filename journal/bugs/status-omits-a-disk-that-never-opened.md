@@ -11,3 +11,7 @@ Fixed. A broken promise, found by the check of the promises (P48).
 **Cost.** The list is not in the metadata, so a new active controller shows such a disk only from the broker's next heartbeat. A new disk whose first opening hangs has not failed, and shows only in its node's `/health`, as recovering. During an upgrade, an older broker still reports mistyped paths.
 
 **Tests.** `the_status_shows_a_configured_disk_that_has_never_opened_but_no_mistyped_path`, which times out without the fix.
+
+**Review.** With real processes, the status stayed degraded in every answer while the active controller was killed and restarted, and was healthy once the disk was taken out of `disks`. But `hawser drain --disk`, which the runbook gives for a failed disk,
+and `hawser remove-disk` answered "broker 2 has no disk 0000000000000000". They now say what to do, and a further assertion in that test failed before that.
+Read only: a new disk that fails at the path of one that was drained and is gone counts as that one, and is not shown.

@@ -214,6 +214,12 @@ fn find_disk(target: &Target, broker: NodeId, path: &str) -> Result<DiskId> {
         .iter()
         .filter(|disk| disk.state != DiskState::Replaced && Path::new(&disk.path).ends_with(path));
     match (matching.next(), matching.next()) {
+        // Real ids are random, and the status numbers the disks that have none from 0.
+        (Some(disk), None) if disk.id < DiskId::new(disks.len() as u64) => bail!(
+            "{} has never been opened, so it holds nothing. To do without it, take it out of broker \
+             {broker}'s `disks`, and restart that broker",
+            disk.path
+        ),
         (Some(disk), None) => Ok(disk.id),
         _ => bail!(
             "name one of broker {broker}'s disks: {}",

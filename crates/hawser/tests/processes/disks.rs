@@ -74,6 +74,10 @@ fn the_status_shows_a_configured_disk_that_has_never_opened_but_no_mistyped_path
     let text = String::from_utf8(status().stdout)?;
     assert!(text.lines().any(|it| it.contains("disk-0") && it.contains("failed")), "{text}");
 
+    let drained = cluster.hawser(&["drain", "1", "--disk", "disk-0", "-b", cluster.bootstrap()]);
+    let complaint = format!("{:#}", drained.unwrap_err());
+    assert!(complaint.contains("has never been opened"), "{complaint}");
+
     assert!(open(&dir.path().join("dsik")).is_err());
     fs::remove_file(&broken)?;
     open(&broken)?;
