@@ -12,3 +12,6 @@ Fixed. A wrong answer, and lost data. Found by a reviewer of [the first fix](com
 A witness that is gone before any holder has reported is still forgotten, like one that is away from the start.
 
 **Tests.** `nor_is_it_forgotten_while_the_comparison_waits_for_one_holder` failed before the fix. `a_sound_holder_that_comes_late_leads_unaided_although_another_was_shown_to_be_old` passes with and without it.
+
+**Review.** In a story, a holder with a corrupt uncommitted batch started 20 s before or after the others, in four orders, with and without one of their disks emptied. The partition always went on unaided, with every record.
+That a sound holder is never short was only read. So was the cost: it falls on every doubtful replica of the short holder's disk, also if that holder is short through corruption and not through age.

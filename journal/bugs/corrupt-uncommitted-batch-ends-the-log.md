@@ -20,3 +20,5 @@ One more field in a candidate's report, so this needs feature level 3. A batch t
 
 **Review.** The stories, the review's cases on damage and elections, and three seeds each of power cuts, bad sectors and bit rot passed. After each power cut the partitions went on unaided.
 The wait was only read: a torn write is in no outline, so it leaves neither a damaged end nor severed batches. Nothing was found.
+
+**Second review.** In a story, the new leader lost power at each of its first eight disk operations after the unclean election. Every intact batch was kept, but after the earliest cuts it took a second unclean election.

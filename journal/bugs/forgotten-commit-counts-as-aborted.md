@@ -17,3 +17,6 @@ So a producer that has aborted in thousands of partitions makes all its later tr
 
 **Tests.** `a_skipped_marker_keeps_its_outcome_though_its_producer_has_used_many_partitions_since` and `a_skipped_marker_is_sent_again_though_its_producer_has_left_for_many_other_partitions` fail without the fix.
 `a_stand_in_ends_no_transaction_that_was_open_at_a_skip` is their control.
+
+**Review.** Run for both protocols and each pair of outcomes, with aborts in half of 70 other partitions, a crash of the coordinator, and the partition forgotten once or twice. Every outcome was kept.
+That a late answer's stand-in ends no live transaction was only read. A record with thousands of aborted partitions was not tried. The changed stories are as strict as before, and `begin_with` is stricter.

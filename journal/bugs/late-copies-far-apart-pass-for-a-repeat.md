@@ -22,5 +22,8 @@ It is known by its `client.software.name` and `client.software.version`. So vers
 **Tests.** `a_late_write_is_kept_out_although_its_two_copies_arrive_far_apart` and `a_late_write_is_kept_out_although_librdkafka_was_set_to_keep_its_connection_after_a_timeout` were expected failures.
 `late_offsets_are_kept_out_although_their_two_copies_arrive_far_apart` is one now. The stories of a repeat on one connection now give librdkafka's name, and so does one in three of the simulator's transactional producers.
 
-**Review.** At first librdkafka was left exposed if `socket.max.fails` had been changed. The new epoch came with the review, and has had none of its own. Versions 2.0.2 and 2.16.0 were seen to take that answer without an error, the former only from librdkafka's mock broker.
+**Review.** At first librdkafka was left exposed if `socket.max.fails` had been changed. The new epoch came with the review. Versions 2.0.2 and 2.16.0 were seen to take that answer without an error, the former only from librdkafka's mock broker.
 The exception for offsets [did not work for KafkaJS](kafkajs-offsets-fail-after-an-abort.md). The argument that it cannot be made safe was read, and holds.
+
+**Second review.** `late_copies_of_an_abort_and_of_its_renewal_leave_the_next_transaction_alone` is new, and passes. Other clients' late writes were also kept out after a change of leader. The changed stories are as strict as before.
+By reading, librdkafka takes no new epoch while its coordinator runs the previous release, and version 1 is taken for a later one if an application sets `client.software.version` to 2 or more. No real client was run for this review.

@@ -12,3 +12,5 @@ that nobody had written. They could have named any replica of the disk.
 **Cost.** Without a key, [the logs end at the damage](journal-of-level-2-is-not-read-past-damage.md) again. That loss is reported and other replicas repair it, while forged history would have been served.
 
 **Tests.** `a_record_is_never_taken_for_the_journal_behind_a_lost_header`, which fails at level 2 without the fix. The other tests in `resuming.rs` now use a keyed disk.
+
+**Review.** The fix and the changed tests were read: the expected failure and the unkeyed case are back as strict as they were. `two_bad_sectors_cost_only_the_batches_in_them` is new, and passes for every pair in a keyed journal.

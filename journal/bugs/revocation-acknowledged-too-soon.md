@@ -22,3 +22,5 @@ Such a request times out after 15 s, where it took 5 s. With logins, a broker th
 Once in each pause a call got no answer for 60 s, apparently because the client had sent it to the paused broker. The outside review's three scripts about revoked users hold, and two seeds of torture's `secure` variety pass.
 The story that wanted an answer within 5 s with one broker cut off had demanded this bug. Its successor still bounds the wait, at 13 s.
 One doubt was only read, and not reproduced: a broker whose heartbeats are answered, but whose metadata lags by over 3 s, renews a cut-off broker's lease without the controller knowing.
+
+**Second review.** It does not hold if [other brokers' old reports arrive late](old-reports-renew-the-access-lease.md). On real processes, a broker that was paused during an outage of the controller, and woke alone after a revocation, did not serve the user.

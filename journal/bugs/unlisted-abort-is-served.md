@@ -12,3 +12,6 @@ In the other, the leader had rebuilt its producer state for an unclean election.
 **Cost.** After such an election, replicas that are less compacted than the leader fetch that part of the log again, and cannot fill the leader's gaps in it. Those gaps are among the losses that the operator has accepted.
 
 **Tests.** `a_chunk_that_was_admitted_before_a_jump_does_not_bring_a_forgotten_abort_back` and `a_state_that_is_rebuilt_from_a_compacted_log_does_not_bring_an_abort_back_at_a_follower`.
+
+**Review.** In a story, one or both followers came back from disk images with the aborted record, and one lost power with the leader down, at nine moments of its return. The record never came back.
+By reading, withholding after each chunk cannot go on for ever, since the first chunk that is admitted below the list's start raises the replica's marks to it.

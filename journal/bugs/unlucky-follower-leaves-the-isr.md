@@ -13,3 +13,5 @@ That looks just like one broker whose disk is failing. With seed 736 the leader 
 
 **Review.** The first such test searched up to 4,000 seeds, at over a second each, whenever another change had moved the three that it knew. The present one draws no random numbers.
 It does not cover a follower that is slower than both other brokers. `every_disk_crawls` can still fail by chance after about one change in 400.
+
+**Second review.** Read only. The unit test shows less than the search did: it would pass once the leader's own disks count, and the seeds 226 and 438 might still fail. So sweep `every_disk_crawls` before this entry is closed.

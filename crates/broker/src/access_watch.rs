@@ -179,4 +179,22 @@ mod tests {
         watch.review(&view, &mut out);
         assert!(!watch.is_in_doubt());
     }
+
+    // A known bug: journal/bugs/old-reports-renew-the-access-lease.md
+    #[test]
+    #[should_panic(expected = "it serves by its old rights")]
+    fn it_stays_in_doubt_although_it_finds_another_brokers_old_report_waiting() {
+        let mut rig = Rig::new();
+        let Rig(Shared { view, out, .. }, watch) = &mut rig;
+        let instant = view.clock.with_pauses() + 6 * ACCESS_LEASE;
+        view.clock.advance(Now { instant, wall: Timestamp::new(0) });
+        watch.review(view, out);
+        assert!(watch.is_in_doubt());
+
+        watch.take_report(view, out, NodeId::new(2), AccessVersion::default());
+        view.clock.advance(Now { instant: instant + REPORT_INTERVAL, wall: Timestamp::new(0) });
+        watch.review(view, out);
+
+        assert!(watch.is_in_doubt(), "it serves by its old rights");
+    }
 }

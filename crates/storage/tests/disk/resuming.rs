@@ -198,3 +198,25 @@ fn a_power_loss_at_any_step_of_recovery_costs_no_more() {
         }
     }
 }
+
+#[test]
+fn two_bad_sectors_cost_only_the_batches_in_them() {
+    let mut rig = keyed_disk();
+    append_singly(&mut rig, 0..30);
+    write(&mut rig, vec![append(Vec::new(), 30)]);
+    rig.files(".journal").iter().for_each(|name| rig.overwrite(name, 0, &[]));
+    rig.lose_outlines();
+    let image = rig.memory.image();
+    for hits in (0..29).flat_map(|second| (0..second).map(move |first| [first, second])) {
+        rig.memory.restore(&image);
+        for (name, at) in hits.map(|hit| rig.find(".journal", hit)) {
+            rig.overwrite(&name, at - at % BLOCK, &[0; SECTOR]);
+        }
+
+        assert!(rig.restart().lossy);
+
+        for n in (0..30).filter(|n| !hits.contains(n)) {
+            assert_eq!(rig.read(n..n + 1), Ok(batches(n..n + 1)), "{hits:?}");
+        }
+    }
+}

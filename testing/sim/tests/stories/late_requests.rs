@@ -412,3 +412,37 @@ fn a_client_that_never_repeats_an_end_commits_at_a_coordinator_that_has_returned
     let ended = sim.request_on(&kept, &truck.end_request(Commit), KAFKAJS);
     assert_eq!(ended.map(|it| it.error_code), Ok(0), "the only try to commit is refused");
 }
+
+#[test]
+fn late_copies_of_an_abort_and_of_its_renewal_leave_the_next_transaction_alone() {
+    for steps_before in 0..4 {
+        let (mut sim, mut truck) = under_way();
+        let [first, second, control] = [(); 3].map(|()| connect_librdkafka(&mut sim, truck.log));
+        let abort = truck.end_request(Abort);
+        let renewal = Truck::init_request("truck")
+            .with_producer_id(truck.identity.id.to_wire().into())
+            .with_producer_epoch(truck.identity.epoch.to_wire());
+        let ended = sim.request_on(&control, &abort, 1).unwrap();
+        assert_eq!(result(ended.error_code), Err(ErrorCode::InvalidProducerIdMapping));
+        let granted = sim.request_on(&control, &renewal, 4).unwrap();
+        truck.identity =
+            ProducerIdentity::from_wire(*granted.producer_id, granted.producer_epoch).unwrap();
+        truck.sequence = Default::default();
+
+        for step in 0..4 {
+            if step == steps_before {
+                _ = sim.request_on(&first, &abort, 1);
+                _ = sim.request_on(&second, &renewal, 4);
+            }
+            match step {
+                0 => truck.begin(&mut sim),
+                1 => assert_eq!(truck.write(&mut sim, "second"), Ok(2)),
+                2 => truck.end(&mut sim, Commit).unwrap(),
+                _ => sim.run_for(seconds(1)),
+            }
+        }
+
+        assert_eq!(truck.bounds(&mut sim), [4, 4]);
+        truck.begin(&mut sim);
+    }
+}
