@@ -26,4 +26,4 @@ It is known by its `client.software.name` and `client.software.version`. So vers
 The exception for offsets [did not work for KafkaJS](kafkajs-offsets-fail-after-an-abort.md). The argument that it cannot be made safe was read, and holds.
 
 **Second review.** `late_copies_of_an_abort_and_of_its_renewal_leave_the_next_transaction_alone` is new, and passes. Other clients' late writes were also kept out after a change of leader. The changed stories are as strict as before.
-By reading, librdkafka takes no new epoch while its coordinator runs the previous release, and version 1 is taken for a later one if an application sets `client.software.version` to 2 or more. No real client was run for this review.
+By reading, librdkafka takes no new epoch while its coordinator runs the previous release, and version 1 is taken for a later one if an application sets `client.software.version` to 2 or more. The tests of confluent-kafka and KafkaJS through aborts and moves were run again, and pass.

@@ -12,3 +12,5 @@ Fixed. A wrong answer. Found by a reviewer of [the comparison of latest records]
 
 **Tests.** `a_value_that_its_holder_has_since_compacted_is_not_missed` fails without it. The delayed runs were repeated, with tombstones kept for a day, a second and no time, and raised no alarm.
 A build that hid one replica's record from itself still reported it.
+
+**Review.** Read only. A key is excused only if its value's holder has dropped that value, or no replica has one. So a lost latest record that another replica still has is still reported.
