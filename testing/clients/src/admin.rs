@@ -14,6 +14,9 @@ use hawser_protocol::kafka::{ErrorCode, StrBytes};
 
 use crate::{Connection, retry};
 
+const READ_UNCOMMITTED: i8 = 0;
+const READ_COMMITTED: i8 = 1;
+
 /// Any of the protocol's kinds of name.
 pub fn name<T: From<StrBytes>>(text: &str) -> T {
     StrBytes::from_string(text.to_owned()).into()
@@ -97,13 +100,28 @@ impl Admin {
     }
 
     pub fn end_offsets(&self, topic: &str) -> Result<Vec<i64>> {
+        self.latest_offsets(topic, READ_UNCOMMITTED)
+    }
+
+    /// A commit is answered before its markers are written, as in Kafka.
+    pub fn wait_until_no_transaction_is_open(&self, topic: &str) -> Result<()> {
+        retry(|| {
+            let stable = self.latest_offsets(topic, READ_COMMITTED)?;
+            ensure!(stable == self.end_offsets(topic)?, "{topic} is stable only to {stable:?}");
+            Ok(())
+        })
+    }
+
+    fn latest_offsets(&self, topic: &str, isolation_level: i8) -> Result<Vec<i64>> {
         const LATEST: i64 = -1;
         let end_offset = |partition: &MetadataResponsePartition| {
             let query = ListOffsetsPartition::default().with_timestamp(LATEST);
             let query = ListOffsetsTopic::default()
                 .with_name(name(topic))
                 .with_partitions(vec![query.with_partition_index(partition.partition_index)]);
-            let request = ListOffsetsRequest::default().with_replica_id(BrokerId(-1));
+            let request = ListOffsetsRequest::default()
+                .with_replica_id(BrokerId(-1))
+                .with_isolation_level(isolation_level);
             let mut leader = self.connect(partition.leader_id.0.try_into()?)?;
             let response = leader.call(5, &request.with_topics(vec![query]))?;
             let answer = &response.topics[0].partitions[0];

@@ -182,6 +182,7 @@ fn through_expiries(client: Client, options: &[&str], wrap: fn(String) -> String
     }
     producer.write(&wrap(lines(next..next + 100)))?;
     producer.finish()?;
+    admin.wait_until_no_transaction_is_open(TOPIC)?;
     Ledger::read(&cluster, TOPIC)?.check_holds_exactly(0..next + 100)?;
     cluster.finish()
 }
