@@ -241,6 +241,10 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A broker that is cut off can serve a revoked user for 10 s, if other brokers' old reports reach it late](old-reports-renew-the-access-lease.md)
 - [Changes of users and ACLs time out while most brokers are down, once the active controller has changed](ended-brokers-hold-up-access-changes.md)
 - [A lost commit marker counts as an abort, if its producer has since used many partitions and got a new producer id](former-ids-commit-counts-as-aborted.md)
+- [In data of feature level 2, a record can pass for the frames behind its own corrupt header](record-of-level-2-passes-for-frames-behind-damage.md)
+- [A lost commit marker counts as an abort, if its producer has since used many partitions and its coordinator has skipped offsets too](commit-counts-as-aborted-after-two-skips.md)
+- [A bad sector that holds a disk's new key passes for a torn write, if the power fails just after the rise to level 3](lost-key-passes-for-a-torn-write.md)
+- [`hawser verify` can miss a replica's deleted value, if the others purge its tombstone during the run](verify-asks-only-the-newest-holder.md)
 - [A broker's death can still hang a librdkafka client that asks for all topics](dead-broker-leaves-a-listing-of-all-topics.md)
 - [Deleting a topic does not free a full disk whose journal files hold uncommitted batches](emergency-file-runs-out.md)
 - [A holder that is cut off keeps the lead, if the others crashed with a batch of an epoch that it lacks](cut-off-holder-keeps-the-lead.md)

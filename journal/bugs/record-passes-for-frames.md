@@ -10,7 +10,7 @@ seek cost 95 ms of processor time.
 
 **Fix.** At feature level 3 a disk draws a secret key. Frames get a 64-bit SipHash tag, and a marker that comes from the key. What was written at level 2 cannot be made secret, so
 it is no longer trusted in that way: such a segment's file is followed from frame to frame and never bisected, and a disk without a key reuses no journal file. Both attacks therefore
-fail before the level is raised, too. Level 2's frames are still searched for behind a corrupt frame header, and a journal file that the previous release has reused stays as it is until it is sealed.
+fail before the level is raised, too. Level 2's frames are [still searched for](record-of-level-2-passes-for-frames-behind-damage.md) behind a corrupt frame header, and a journal file that the previous release has reused stays as it is until it is sealed.
 
 **Cost.** A new frame layout at level 3, with 9 more bytes and one SipHash for each batch. The first seek into a segment's file of level 2 reads that file up to the place,
 once for each start of the broker, until the segment expires. At level 2 each journal file is new, which on ext4 takes more operations for each fsync.

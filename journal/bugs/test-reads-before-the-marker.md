@@ -10,3 +10,7 @@ Beside large fsyncs the first read missed the transaction in 42 of 56, and each 
 **Fix.** The test waits until the last stable offset has reached the end, and then reads once, as before. Without transactions that is no wait.
 
 **Cost.** None.
+
+**Review.** Read only. The test was wrong: an answered commit promises no marker yet. Its successor makes the same single, exact read, so it still fails for a record that is lost, doubled or aborted, and for a marker that never comes.
+It no longer fails for a marker that is merely late, within the patience that its first two transactions already had. The stable offset is asked for before the end, so an open transaction cannot pass for none.
+No other test of the stock clients or of real processes was found with this race. They retry, wait for a consumer or for the coordinator's state, or read only after the producer's next transaction has written, which follows the markers.

@@ -9,7 +9,7 @@ use hawser_protocol::batch::Batch;
 use hawser_storage::fs::BLOCK_BYTES;
 use hawser_storage::{Change, Command, Options, WorkQueue};
 
-use crate::rig::{REPLICA, Rig, batch, batches, quiet};
+use crate::rig::{REPLICA, Rig, batch, batches, quiet, value};
 
 const LEVELS: [FeatureLevel; 2] = [FeatureLevel::OLDEST, FeatureLevel::NEWEST];
 const VALUE_BYTES: usize = 40_000;
@@ -130,17 +130,21 @@ fn a_disk_keeps_its_level_and_all_its_batches_through_a_power_loss_at_any_step_o
     }
 }
 
+/// A value for the record at offset 10, with the group commits that could follow in its place.
+fn forged_group_commits(level: FeatureLevel) -> Vec<u8> {
+    let mut twin = twin(level);
+    twin.append(0..10);
+    for n in 10..22 {
+        twin.queue(vec![append(vec![batch(Offset::new(n), &[0], b"forged")])]);
+        while twin.work(WorkQueue::Journal) {}
+    }
+    forged_value(level, ".journal", &twin.contents(&twin.files(".journal")[0]))
+}
+
 #[test]
 fn a_record_is_never_taken_for_the_journal_behind_a_lost_header() {
     for level in LEVELS {
-        let mut twin = twin(level);
-        twin.append(0..10);
-        for n in 10..22 {
-            twin.queue(vec![append(vec![batch(Offset::new(n), &[0], b"forged")])]);
-            while twin.work(WorkQueue::Journal) {}
-        }
-        let forged = twin.contents(&twin.files(".journal")[0]);
-        let mut rig = victim(level, &forged_value(level, ".journal", &forged));
+        let mut rig = victim(level, &forged_group_commits(level));
         // A power loss that tears the record's write leaves the same.
         let name = rig.files(".journal").remove(0);
         let last = rig.find(".journal", 9).1.next_multiple_of(BLOCK_BYTES as u64);
@@ -151,4 +155,64 @@ fn a_record_is_never_taken_for_the_journal_behind_a_lost_header() {
 
         assert_eq!(found.replicas[0].committed, Offset::new(10), "{level}");
     }
+}
+
+/// Reads the batches after a forger's, once that one's frame header is corrupt in the segment's file.
+fn read_behind_a_corrupt_header(level: FeatureLevel) -> Vec<Batch> {
+    let mut twin = twin(level);
+    twin.append(0..10);
+    let forged = (10..15).map(|n| batch(Offset::new(n), &[n as i64], &[b'F'; 200]));
+    twin.write(append(forged.collect()));
+    twin.checkpoint();
+    let forged = twin.contents(&twin.files(".segment")[0]);
+    let mut rig = victim(level, &forged_value(level, ".segment", &forged));
+    rig.append(11..15);
+    rig.checkpoint();
+    let (name, at) = rig.find(".segment", 9);
+    rig.overwrite(&name, at + value(9).len() as u64 + 1, &[0; 8]);
+    rig.restart();
+
+    assert!(rig.read(10..11).is_err());
+    rig.read(11..15).unwrap()
+}
+
+#[test]
+fn a_record_is_never_taken_for_the_frames_behind_a_corrupt_header() {
+    assert_eq!(read_behind_a_corrupt_header(FeatureLevel::NEWEST), batches(11..15));
+}
+
+// A known bug: journal/bugs/record-of-level-2-passes-for-frames-behind-damage.md
+#[test]
+#[should_panic(expected = "forged batches are served")]
+fn a_record_of_level_2_is_never_taken_for_the_frames_behind_a_corrupt_header() {
+    let read = read_behind_a_corrupt_header(FeatureLevel::OLDEST);
+    let is_forged =
+        |it: &Batch| it.records().unwrap().iter().any(|it| it.value == Some(&[b'F'; 200]));
+    assert!(!read.iter().any(is_forged), "forged batches are served");
+}
+
+// A known bug: journal/bugs/record-of-level-2-passes-for-frames-behind-damage.md
+#[test]
+#[should_panic(expected = "forged batches are served")]
+fn a_record_of_level_2_is_never_taken_for_frames_when_an_index_is_rebuilt() {
+    let level = FeatureLevel::OLDEST;
+    let sort_delay = std::time::Duration::from_secs(24 * 3600);
+    let mut rig = Rig::at_level(level, Options { sort_delay, ..disk(level).options });
+    rig.append(0..10);
+    rig.write(append(vec![batch(Offset::new(10), &[10], &forged_group_commits(level))]));
+    rig.append(11..22);
+    rig.seal();
+    let (name, at) = rig.find(".journal", 9);
+    rig.overwrite(&name, at.next_multiple_of(BLOCK_BYTES as u64), &[0; 512]);
+    rig.lose_outlines();
+    let is_forged = |rig: &mut Rig| {
+        rig.restart();
+        let forged = |n| Ok(vec![batch(Offset::new(n), &[0], b"forged")]);
+        (11..22).any(|n| rig.read(n..n + 1) == forged(n))
+    };
+    assert!(!is_forged(&mut rig));
+
+    rig.files(".index").iter().for_each(|name| rig.remove(name));
+
+    assert!(!is_forged(&mut rig), "forged batches are served");
 }

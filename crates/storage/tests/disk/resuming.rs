@@ -7,7 +7,7 @@ use hawser_format::FeatureLevel;
 use hawser_model::{LeaderEpoch, Offset, ReplicaId};
 use hawser_protocol::batch::Batch;
 use hawser_storage::fs::BLOCK_BYTES;
-use hawser_storage::{Change, RecoveredReplica, SavedState, WorkQueue};
+use hawser_storage::{Change, Command, RecoveredReplica, SavedState, WorkQueue};
 
 use crate::rig::{REPLICA, Rig, batch, batches, offsets, partition, quiet};
 
@@ -62,6 +62,24 @@ fn a_bad_sector_in_a_journal_of_the_previous_release_costs_only_the_batch_in_it(
         "the batches after the bad sector are not served"
     );
     assert_eq!(rig.read(4..8), Ok(batches(4..8)));
+}
+
+// A known bug: journal/bugs/lost-key-passes-for-a-torn-write.md
+#[test]
+#[should_panic(expected = "the disk reports no loss")]
+fn a_bad_sector_in_the_group_commit_with_the_key_does_not_pass_for_a_torn_write() {
+    let mut rig = Rig::at_level(FeatureLevel::OLDEST, quiet());
+    append_singly(&mut rig, 0..3);
+    rig.submit(Command::SetLevel(FeatureLevel::NEWEST));
+    append_singly(&mut rig, 3..7);
+    let (name, at) = rig.find(".journal", 3);
+    rig.overwrite(&name, at / BLOCK * BLOCK - BLOCK, &[0; SECTOR]);
+    rig.lose_outlines();
+
+    let found = rig.restart();
+
+    let is_whole = found.replicas[0].committed == Offset::new(6);
+    assert!(is_whole || found.lossy || found.damaged_end, "the disk reports no loss");
 }
 
 #[test]

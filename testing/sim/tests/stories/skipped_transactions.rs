@@ -346,6 +346,36 @@ fn a_skipped_marker_is_sent_again_though_its_producer_has_left_for_many_other_pa
     }
 }
 
+/// A partition loses a commit marker. Before it can ask for that, its producer uses so many other
+/// partitions, and the coordinator's log skips offsets too, though it has lost nothing.
+fn outcome_after_both_have_skipped(other_partitions: usize) -> Vec<Option<Outcome>> {
+    let (mut sim, mut truck) = truck_on(SPARED, HARMED);
+    begin_with(&mut sim, &mut truck, "committed");
+    lose_tail(&mut sim, truck.scans, |sim| truck.end(sim, Commit).unwrap());
+    use_other_partitions(&mut sim, &mut truck, other_partitions, 0);
+    reassign(&mut sim, truck.log, HARMED);
+    sim.run_until_settled();
+    sim.run_for(seconds(1));
+    lose_tail(&mut sim, truck.log, |_| {});
+    sim.clear_all();
+
+    sim.run_for(seconds(60));
+
+    outcomes(&mut sim, &truck)
+}
+
+#[test]
+fn a_skipped_commit_is_sent_again_though_its_coordinator_has_skipped_too() {
+    assert_eq!(outcome_after_both_have_skipped(30), [Some(Commit)]);
+}
+
+// A known bug: journal/bugs/commit-counts-as-aborted-after-two-skips.md
+#[test]
+#[should_panic(expected = "the commit counts as an abort")]
+fn a_skipped_commit_is_sent_again_after_many_partitions_and_a_skip_of_its_coordinator() {
+    assert_ne!(outcome_after_both_have_skipped(40), [Some(Abort)], "the commit counts as an abort");
+}
+
 #[test]
 fn a_stand_in_ends_no_transaction_that_was_open_at_a_skip() {
     for outcome in [Abort, Commit] {

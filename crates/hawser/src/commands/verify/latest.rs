@@ -186,6 +186,16 @@ mod tests {
         }
     }
 
+    // A known bug: journal/bugs/verify-asks-only-the-newest-holder.md
+    #[test]
+    #[should_panic(expected = "the deleted value goes unreported")]
+    fn a_deleted_value_is_reported_though_the_newer_one_has_since_been_compacted() {
+        // Replica 1 has lost the new value and its tombstone. Replica 0 then removes all three.
+        let mut latest = suspects(vec![(record(Some("old")), BOTH), (record(Some("new")), &[0])]);
+        latest.drop_compacted(|replica, at| Ok((replica, at) == (1, Offset::ZERO))).unwrap();
+        assert!(latest.first_missing().is_some(), "the deleted value goes unreported");
+    }
+
     #[test]
     fn a_record_that_was_replaced_during_the_comparison_is_not_missed() {
         let mut latest = suspects(vec![(record(Some("old")), &[0])]);
