@@ -6,8 +6,10 @@ Fixed. A refusal for good, which came with [the cure for late requests](../late-
 
 **Cause.** The broker asked for a repeat with `COORDINATOR_LOAD_IN_PROGRESS`. KafkaJS 2.2.4 lists that name among the errors that it retries, but knows the code by another name, so it never does. No test had it send offsets.
 
-**Fix.** A client that gives no name gets `UNKNOWN_TOPIC_OR_PARTITION` instead. KafkaJS repeats its offsets after that, and so does aiokafka.
+**Fix.** A client that gives no name, and sends version 0 or 1, gets `UNKNOWN_TOPIC_OR_PARTITION` instead. KafkaJS repeats its offsets after that, and so does aiokafka.
 
 **Cost.** A misleading error in such a client's debug log.
 
-**Tests.** `kafkajs_commits_offsets_in_the_transaction_after_an_abort`, with the stock client. `late_offsets_neither_go_back_nor_commit_with_the_next_transaction` expects the new code.
+**Tests.** `kafkajs_commits_offsets_in_the_transaction_after_an_abort`, with the stock client.
+
+**Review.** The first form of this fix [broke franz-go](franz-go-taken-for-kafkajs.md).

@@ -37,6 +37,8 @@ const TOPIC_ID_VERSION: i16 = 10;
 /// to the broker to add the partition to the transaction.
 const ABORTABLE_VERSION: i16 = 4;
 const TRANSACTIONS_V2_VERSION: i16 = 5;
+/// The newest version of TxnOffsetCommit that KafkaJS sends.
+const KAFKAJS_VERSION: i16 = 1;
 
 /// A request that waits for its offsets to be committed.
 #[derive(Debug)]
@@ -289,8 +291,11 @@ fn refusal(code: ErrorCode, version: i16, software: Software) -> ErrorCode {
             ErrorCode::TransactionAbortable
         }
         ErrorCode::NotLeaderOrFollower | ErrorCode::KafkaStorageError => ErrorCode::NotCoordinator,
-        // This is the only error after which KafkaJS sends its offsets again. Other clients do too.
-        ErrorCode::CoordinatorLoadInProgress if software == Software::Unnamed => {
+        // This is the only error after which KafkaJS sends its offsets again. franz-go, which may
+        // be unnamed too, gives up after it.
+        ErrorCode::CoordinatorLoadInProgress
+            if software == Software::Unnamed && version <= KAFKAJS_VERSION =>
+        {
             ErrorCode::UnknownTopicOrPartition
         }
         ErrorCode::CoordinatorLoadInProgress => code,

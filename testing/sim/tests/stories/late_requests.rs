@@ -7,7 +7,7 @@ use hawser_model::ProducerIdentity;
 use hawser_model::metadata::Topic;
 use hawser_protocol::batch::Outcome::{Abort, Commit};
 use hawser_protocol::kafka::ErrorCode::{
-    NetworkException, NotEnoughReplicas, UnknownTopicOrPartition,
+    CoordinatorLoadInProgress, NetworkException, NotEnoughReplicas,
 };
 use hawser_protocol::kafka::messages::{
     FindCoordinatorRequest, HeartbeatRequest, MetadataRequest, ProduceRequest,
@@ -253,7 +253,8 @@ fn late_offsets_neither_go_back_nor_commit_with_the_next_transaction() {
             false => go_on(&mut sim),
         }
 
-        let refusal = if changes_coordinator { UnknownTopicOrPartition } else { NetworkException };
+        let refusal =
+            if changes_coordinator { CoordinatorLoadInProgress } else { NetworkException };
         assert_eq!(commit(&mut sim, &abandoned, &late), Err(refusal));
         truck.end(&mut sim, Commit).unwrap();
         sim.run_for(seconds(1));

@@ -1,0 +1,14 @@
+# franz-go was taken for KafkaJS, and its transactions failed
+
+Fixed. A refusal of a correct client. It came with [another fix](kafkajs-offsets-fail-after-an-abort.md), and was never released.
+
+**How it showed.** Four cases of `TestTxnEtl`, in franz-go's own suite, could not commit their offsets: `UNKNOWN_TOPIC_OR_PARTITION`.
+
+**Cause.** Every client that had given no name was asked for a repeat with that error, for KafkaJS's sake. But franz-go first sends a version of ApiVersions that is not served.
+The refusal lists every API, so it does not ask again, and its name is never read on that connection. It does not retry that error.
+
+**Fix.** Only versions 0 and 1 of TxnOffsetCommit, the two that KafkaJS has, get that error.
+
+**Cost.** None.
+
+**Tests.** `late_offsets_neither_go_back_nor_commit_with_the_next_transaction` expects `COORDINATOR_LOAD_IN_PROGRESS` again for an unnamed client of version 3, and fails without the fix. franz-go's suite.
