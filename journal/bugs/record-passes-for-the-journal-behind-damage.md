@@ -18,3 +18,5 @@ that nobody had written. They could have named any replica of the disk.
 **Second review.** A journal of level 2 with such a record was damaged at each of 120 sectors, for 512 bytes and for 8 KiB: open or sealed, with or without its outline and index, and with or without a rise to level 3 after the record.
 Recovery replayed no forged batch in those 1,920 runs. But [a rebuilt index served some](record-of-level-2-passes-for-frames-behind-damage.md), and [damage to the key passed for a torn write](lost-key-passes-for-a-torn-write.md). Neither comes from this fix.
 Read only: the key applies from one place on, so all that follows keyed damage is keyed.
+
+**Third review.** The set-up of `a_record_is_never_taken_for_the_journal_behind_a_lost_header` has moved into a helper. By reading, its steps and assertions are the same. It was run, and passes.

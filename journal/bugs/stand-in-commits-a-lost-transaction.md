@@ -11,3 +11,6 @@ Fixed. A wrong answer. Caused by [the stand-in](lost-marker-of-a-forgotten-parti
 **Cost.** A former id's lost marker [is not made good](former-ids-commit-counts-as-aborted.md) in a forgotten partition.
 
 **Tests.** `a_stand_in_commits_no_transaction_whose_record_an_unclean_election_lost` fails without the fix.
+
+**Review.** Its story was run again, and with 0, 1, 32, 33 and 40 other partitions, with and without earlier aborts. The lost transaction stayed open in all ten.
+With 40 its partition gets a stand-in of the new producer id, which ends nothing. The test was not run without the fix.

@@ -11,3 +11,5 @@ Fixed. A stop. Found by pausing `hawser verify`.
 **Cost.** None.
 
 **Tests.** `a_read_that_a_signal_interrupts_is_made_again` failed before the fix.
+
+**Review.** `verify`, `status` and `topic list` were each run 20 times against one idle broker, while being stopped and continued without pause. Before the fix 47 of the 60 runs failed, and with it none. TLS was not tried.
