@@ -230,6 +230,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Open
 
+- [kafka-python 2.2 and 2.3 hang when they send offsets after an abort](kafka-python-2-hangs-after-an-abort.md)
 - [A bad sector costs the rest of a journal of feature level 2 that has no outline](journal-of-level-2-is-not-read-past-damage.md)
 - [After a salvage under clocks that are behind, offsets, producers and transactional ids expire late](salvage-under-slow-clocks-delays-expiry.md)
 - [Restored controllers use offsets again that a single absent holder had gone on to commit](one-absent-holder-may-have-gone-on.md)

@@ -16,5 +16,4 @@ The refusal lists every API, so it does not ask again, and its name is never rea
 **Review.** Run: franz-go's suite four times, and the 32 tests of KafkaJS, sarama and kafka-python. All passed.
 Read only: sarama 1.62, kafka-python 3.0.12 and aiokafka retry `UNKNOWN_TOPIC_OR_PARTITION`. franz-go still gives up if `MaxVersions` holds it to Kafka 2.0 or older, since it then sends KafkaJS's versions.
 The other rules for unnamed clients do franz-go no harm: it retries after a closure, and its default back-off is longer than the pause before a repeat.
-Also run: kafka-python 2.2.21 and 2.3.3 hang at the first offsets after an aborted transaction that had some, with no fault. That comes from [the cure for late requests](../late-requests.md), not from this fix.
-Their handler raises an `AttributeError` at any error code. A closure is no cure, since 2.3.3 hung after that too.
+The same review found that [kafka-python 2 hangs after an abort](kafka-python-2-hangs-after-an-abort.md), which this fix did not cause.

@@ -263,6 +263,28 @@ fn late_offsets_neither_go_back_nor_commit_with_the_next_transaction() {
     }
 }
 
+// A known bug: journal/bugs/kafka-python-2-hangs-after-an-abort.md
+#[test]
+#[should_panic(expected = "the only try to send offsets after an abort is refused")]
+fn a_client_that_never_repeats_its_offsets_sends_them_after_an_abort() {
+    let (mut sim, mut truck) = under_way();
+    let offsets = coordinate(&mut sim, Topic::GROUPS);
+    let [control, group] = [truck.log, offsets].map(|it| connect(&mut sim, it));
+    let send = |sim: &mut Sim, truck: &Truck, offset| {
+        let added = sim.request_on(&control, &truck.add_offsets_request(), 3);
+        assert_eq!(added.unwrap().error_code, 0);
+        let request = truck.offset_request(sim, offset);
+        commit(sim, &group, &request)
+    };
+    send(&mut sim, &truck, 73).unwrap();
+    assert_eq!(sim.request_on(&control, &truck.end_request(Abort), 3).unwrap().error_code, 0);
+    sim.run_for(seconds(1));
+
+    let sent = send(&mut sim, &truck, 101);
+
+    assert_eq!(sent, Ok(()), "the only try to send offsets after an abort is refused");
+}
+
 #[test]
 fn a_late_end_is_kept_out_by_a_broker_that_has_only_since_become_the_coordinator() {
     end_late_at_the_next_coordinator(3);
