@@ -257,6 +257,10 @@ impl State {
         match (protocol, &self.phase) {
             (Protocol::V1, Phase::Open { .. }) => self.close(outcome, producer),
             (Protocol::V1, _) if is_repeat => return Ok(Verdict::Unchanged),
+            // The request that would have opened this epoch's first transaction may have been lost.
+            (Protocol::V1, Phase::Idle { last: None }) if outcome == Outcome::Abort => {
+                return Ok(Verdict::Unchanged);
+            }
             (Protocol::V2, Phase::Open { .. }) => {
                 self.close_and_bump_epoch(context, outcome, Some(producer));
             }

@@ -263,11 +263,24 @@ fn late_offsets_neither_go_back_nor_commit_with_the_next_transaction() {
     }
 }
 
+#[test]
+fn librdkafka_may_abort_a_transaction_of_which_its_new_epoch_has_heard_nothing() {
+    let (mut sim, truck) = truck(Protocol::V1);
+    let control = connect_librdkafka(&mut sim, truck.log);
+    let mut end = |outcome| {
+        result(sim.request_on(&control, &truck.end_request(outcome), 1).unwrap().error_code)
+    };
+
+    assert_eq!(end(Commit), Err(ErrorCode::InvalidTxnState));
+    // After this error it takes a new epoch, and tells its application that the abort succeeded.
+    assert_eq!(end(Abort), Err(ErrorCode::InvalidProducerIdMapping));
+}
+
 // A known bug: journal/bugs/kafka-python-2-hangs-after-an-abort.md
 #[test]
 #[should_panic(expected = "the only try to send offsets after an abort is refused")]
 fn a_client_that_never_repeats_its_offsets_sends_them_after_an_abort() {
-    let (mut sim, mut truck) = under_way();
+    let (mut sim, truck) = under_way();
     let offsets = coordinate(&mut sim, Topic::GROUPS);
     let [control, group] = [truck.log, offsets].map(|it| connect(&mut sim, it));
     let send = |sim: &mut Sim, truck: &Truck, offset| {
