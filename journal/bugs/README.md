@@ -214,7 +214,6 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A broker with emptied disks let restored controllers commit a change that had been replaced](emptied-broker-ends-the-wait-for-a-witness.md)
 - [An uncommitted change in a controller's backup passed for a second history](uncommitted-change-in-a-backup.md)
 - [Batches were stored that stock consumers cannot read](unreadable-batches-are-stored.md)
-- [An abort after a lost AddPartitionsToTxn was fatal to librdkafka](empty-abort-kills-librdkafka.md)
 - [franz-go was taken for KafkaJS, and its transactions failed](franz-go-taken-for-kafkajs.md)
 - [A test read a transaction before its marker was written](test-reads-before-the-marker.md)
 - [A coordinator that met a record which it could not read stopped for good](unreadable-record-stopped-a-coordinator.md)
@@ -231,6 +230,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Open
 
+- [An abort after a lost AddPartitionsToTxn is fatal to librdkafka, if its last transaction was committed](empty-abort-kills-librdkafka.md)
 - [kafka-python 2.2 and 2.3 hang when they send offsets after an abort](kafka-python-2-hangs-after-an-abort.md)
 - [A bad sector costs the rest of a journal of feature level 2 that has no outline](journal-of-level-2-is-not-read-past-damage.md)
 - [After a salvage under clocks that are behind, offsets, producers and transactional ids expire late](salvage-under-slow-clocks-delays-expiry.md)

@@ -1,13 +1,16 @@
-# An abort after a lost AddPartitionsToTxn was fatal to librdkafka
+# An abort after a lost AddPartitionsToTxn is fatal to librdkafka, if its last transaction was committed
 
-Fixed. A refusal of a correct client. It came with [the new epoch after each abort](late-copies-far-apart-pass-for-a-repeat.md), and was never released.
+Open. A refusal of a correct client. [The new epoch after each abort](late-copies-far-apart-pass-for-a-repeat.md) had widened it, and that part is fixed.
 
-**How it showed.** In the check from outside, 5 of 12 transactional producers died with `INVALID_TXN_STATE` after their requests had been held up. Nothing was lost, and nothing aborted was read.
+**How it showed.** In the check from outside, 5 or 6 of 12 transactional producers died with `INVALID_TXN_STATE` after their requests had been held up. Nothing was lost, and nothing aborted was read.
 
-**Cause.** If its AddPartitionsToTxn is lost and its application aborts, librdkafka sends only the EndTxn. After an earlier abort that used to pass for a repeat. But each abort now begins a new epoch, which has no earlier outcome.
+**Cause.** If its AddPartitionsToTxn is lost and its application aborts, librdkafka sends only the EndTxn, and no transaction is open. After an earlier abort that used to pass for a repeat. But each abort now begins a new epoch, which has no earlier outcome.
 
-**Fix.** An abort succeeds in an epoch that has had no transaction. After a commit it is still refused, as by Kafka, since it may be meant for the transaction that was committed. That is fatal to librdkafka.
+**Fix.** In part. An abort succeeds in an epoch that has had no transaction, unless the coordinator's log has skipped and may have lost one.
+After a commit it is still refused, as by Kafka, since it may be meant for the transaction that was committed. The application must then create a new producer. No cure for that has been tried.
 
-**Cost.** Kafka refuses the first case too, so the answers differ there.
+**Cost.** None.
 
-**Tests.** `librdkafka_may_abort_a_transaction_of_which_its_new_epoch_has_heard_nothing` failed before the fix. The script that showed it with the stock client now passes.
+**Tests.** `librdkafka_may_abort_a_transaction_of_which_its_new_epoch_has_heard_nothing` failed before the fix. `librdkafka_may_abort_a_transaction_of_which_nothing_was_heard_since_a_commit` is expected to fail.
+
+**Review.** In the same workload 4 of 12 producers still died, each after a commit. The exception for a skipped log came from this review, by reading, and has no test.

@@ -258,7 +258,9 @@ impl State {
             (Protocol::V1, Phase::Open { .. }) => self.close(outcome, producer),
             (Protocol::V1, _) if is_repeat => return Ok(Verdict::Unchanged),
             // The request that would have opened this epoch's first transaction may have been lost.
-            (Protocol::V1, Phase::Idle { last: None }) if outcome == Outcome::Abort => {
+            (Protocol::V1, Phase::Idle { last: None })
+                if outcome == Outcome::Abort && !self.markers.may_lack_transactions =>
+            {
                 return Ok(Verdict::Unchanged);
             }
             (Protocol::V2, Phase::Open { .. }) => {

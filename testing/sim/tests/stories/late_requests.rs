@@ -276,6 +276,20 @@ fn librdkafka_may_abort_a_transaction_of_which_its_new_epoch_has_heard_nothing()
     assert_eq!(end(Abort), Err(ErrorCode::InvalidProducerIdMapping));
 }
 
+// A known bug: journal/bugs/empty-abort-kills-librdkafka.md
+#[test]
+#[should_panic(expected = "the abort is fatal")]
+fn librdkafka_may_abort_a_transaction_of_which_nothing_was_heard_since_a_commit() {
+    let (mut sim, mut truck) = under_way();
+    truck.end(&mut sim, Commit).unwrap();
+    sim.run_for(seconds(1));
+    let control = connect_librdkafka(&mut sim, truck.log);
+
+    let ended = sim.request_on(&control, &truck.end_request(Abort), 1).unwrap();
+
+    assert_ne!(result(ended.error_code), Err(ErrorCode::InvalidTxnState), "the abort is fatal");
+}
+
 // A known bug: journal/bugs/kafka-python-2-hangs-after-an-abort.md
 #[test]
 #[should_panic(expected = "the only try to send offsets after an abort is refused")]
