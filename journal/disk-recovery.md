@@ -16,7 +16,7 @@ open turns it into a lost disk. And recovery must not grow with the log.
 are synced one after another, so a later round's header is proof enough. That leaves the last round, which an empty
 round covers once the disk has idled for a tick. On a busy disk that crashes, only peers can tell.
 
-*Superseded in part.* That second write is now made, without an fsync of its own: see [the outline](bugs/bad-sector-loses-the-rest-of-the-journal.md). It also holds the framing a second time.
+*Superseded in part.* That second write is now made, and [fsynced](bugs/damage-on-every-holder-reuses-an-offset.md): see [the outline](bugs/bad-sector-loses-the-rest-of-the-journal.md). It also holds the framing a second time.
 
 **One checksum for a round, or many?** With one, any flipped bit would lose all that follows, for every copy. With 1 KiB
 batches, framing is well under a tenth of a round, so most rot now costs one batch. Writing the framing twice would

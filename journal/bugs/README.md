@@ -20,6 +20,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A group's deletion whose last batch was given up erased the offsets that were committed later](given-up-deletion-erased-later-offsets.md)
 - [A bad sector lost the rest of the journal, if the disk's new key was in no checkpoint yet](journal-not-mended-just-after-an-upgrade.md)
 - [A bad sector cost the rest of a journal that had no outline](journal-without-an-outline-is-not-mended.md)
+- [A bad sector that held a disk's new key passed for a torn write, if the power failed just after the rise to level 3](lost-key-passes-for-a-torn-write.md)
 - [A disk that was mounted after its broker had started was erased](late-mount-erased-the-disk.md)
 - [A late request of transactions v1 acted on the producer's next transaction](late-request-acts-on-next-transaction.md)
 - [The loss of controllers' disks deleted or stranded records that were intact on three brokers](lost-controller-disks.md)
@@ -72,6 +73,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A topic config read back changed](config-reads-back-changed.md)
 - [`flush.ms=banana` was accepted](config-without-effect-takes-any-text.md)
 - [Damage to the last writes before a power loss let an only replica use their offsets again](damage-after-a-power-loss-reuses-an-offset.md)
+- [Damage to the last write on every holder, after a power loss, let its offset be used again](damage-on-every-holder-reuses-an-offset.md)
 - [A damaged or blanked end of the journal passed for a torn write](damaged-end-passes-for-a-torn-write.md)
 - [A dead broker stayed listed under an address that a live one had taken over](dead-broker-listed-beside-its-successor.md)
 - [A deleted offset came back after a change of coordinator](deleted-offset-returns-after-failover.md)
@@ -246,7 +248,6 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A lost commit marker counts as an abort, if its producer has since used many partitions and got a new producer id](former-ids-commit-counts-as-aborted.md)
 - [In data of feature level 2, a record can pass for the frames behind its own corrupt header](record-of-level-2-passes-for-frames-behind-damage.md)
 - [A lost commit marker counts as an abort, if its producer has since used many partitions and its coordinator has skipped offsets too](commit-counts-as-aborted-after-two-skips.md)
-- [A bad sector that holds a disk's new key passes for a torn write, if the power fails just after the rise to level 3](lost-key-passes-for-a-torn-write.md)
 - [`hawser verify` can miss a replica's deleted value, if the others purge its tombstone during the run](verify-asks-only-the-newest-holder.md)
 - [A broker's death can still hang a librdkafka client that asks for all topics](dead-broker-leaves-a-listing-of-all-topics.md)
 - [Deleting a topic does not free a full disk whose journal files hold uncommitted batches](emergency-file-runs-out.md)

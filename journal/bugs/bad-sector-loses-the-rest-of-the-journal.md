@@ -11,7 +11,7 @@ Recovery had also cut the journal off before anybody accepted that, and a disk t
 batch with a known header. That is a gap, the replica stays a holder, and backfill repairs it. Repeating entries in the next group commit was the other choice, but two neighbouring blocks
 often fail together, and it would have meant searching among clients' bytes. What recovery still cannot follow goes to `*.aside` files. A full disk goes on in its standby file.
 
-An outline may lack the last tick before a power loss. Damage there makes the disk lossy, and [may cost](journal-without-an-outline-is-not-mended.md) what follows it, which is at most that tick's writes. Closing this would take a second fsync for each group commit.
+At first an outline could lack the last tick before a power loss. [A second fsync for each group commit](damage-on-every-holder-reuses-an-offset.md) has closed that.
 
 **Cost.** For each group commit one more write to the page cache, and one more fsync each second on a disk that is written to. About 90 bytes for each batch and all saved producer state are written twice.
 The previous release ignores outlines, so they are written at level 2 too; after a rollback a few are left behind.

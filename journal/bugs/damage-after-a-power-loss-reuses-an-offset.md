@@ -10,7 +10,7 @@ shorter and reported nothing, and the next record got the same offset.
 **Fix.** A group commit that has batches of a partition's only holder is reported durable only once its outline is fsynced too. Recovery then sees the damage, and the replica skips offsets.
 
 **Cost.** A second fsync for each such group commit, which the other partitions on that disk wait for too. That is every write on a standalone node. Its effect on latency has not been measured.
-A disk that holds no only holder pays nothing, so the same damage on every one of several holders still passes for torn writes. So does damage on a disk that was too full to extend its outline.
+[Every disk now pays that](damage-on-every-holder-reuses-an-offset.md), whatever it holds.
 
 **Tests.** `damage_to_the_last_write_before_a_power_loss_gives_its_offset_to_no_other_record`, which failed before the fix.
 

@@ -11,11 +11,11 @@ that consumers had read were given to other records.
 with a blank first block, has a damaged end. Recovery reports that until the disk is next written to, and keeps the damaged bytes aside. A crash alone never causes it. Below feature level 3 the
 disk is reported as lossy instead. The simulator's injection now confesses to anything when its zeros were not fsynced, since those may spare any sector.
 
-After a power loss the outline may lack the last tick. Damage to the very last writes then still looks like a torn write, to any store that does not fsync twice.
+After a power loss that takes [a second fsync](damage-on-every-holder-reuses-an-offset.md).
 
 **Cost.** That of the outline, and a field in the checkpoint at level 3.
 
-**Tests.** `damage_at_the_end_of_the_journal_is_reported_until_the_next_write` and `an_outline_outlasts_a_power_loss_after_one_tick` fail when recovery is given no outlines, and
+**Tests.** `damage_at_the_end_of_the_journal_is_reported_until_the_next_write` and `an_outline_outlasts_a_power_loss_at_once` fail when recovery is given no outlines, and
 `a_journal_that_is_blank_but_for_its_second_block_does_not_reopen_as_a_new_disk` without the rule on the first block. The simulator and the model test now excuse a silent loss only where the outline may be short.
 
 **Review.** A power loss in place of the crash did let an only replica use an offset again. That is [fixed](damage-after-a-power-loss-reuses-an-offset.md).

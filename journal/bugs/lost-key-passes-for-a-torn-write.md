@@ -1,12 +1,15 @@
-# A bad sector that holds a disk's new key passes for a torn write, if the power fails just after the rise to level 3
+# A bad sector that held a disk's new key passed for a torn write, if the power failed just after the rise to level 3
 
-Open. Lost data that the disk does not report. Found by a reviewer of [another fix](record-passes-for-the-journal-behind-damage.md).
+Fixed. Lost data that the disk did not report. Found by a reviewer of [another fix](record-passes-for-the-journal-behind-damage.md).
 
-**How it shows.** A disk reaches feature level 3 and makes further writes durable. The power fails before the outline's next fsync, at most a tick later, and the sector with the key is destroyed.
-The disk reopens without those writes, and reports neither that it is lossy nor a damaged end. Its replicas are only doubtful, as after any crash.
+**How it showed.** A disk reached feature level 3 and made further writes durable. The power failed before the outline's next fsync, and the sector with the key was destroyed.
+The disk reopened without those writes, and reported neither that it was lossy nor a damaged end.
 
-**Cause.** Only a later group commit proves that a bad one was durable. All later ones are keyed, and the key was in the bad one alone, so recovery recognises none of them.
+**Cause.** Only a later group commit proved that a bad one was durable. All later ones are keyed, and the key was in the bad one alone, so recovery recognised none of them.
 
-**Fix.** None yet. An fsync of the outline before the first keyed write should close it, at the price of one fsync in a disk's life.
+**Fix.** [Every group commit's outline is fsynced](damage-on-every-holder-reuses-an-offset.md) before the next begins, so the key is on the disk twice before it is used. If both are destroyed, recovery
+still knows a keyed header by its layout and its body's checksum, and reports the disk as lossy.
 
-**Tests.** `a_bad_sector_in_the_group_commit_with_the_key_does_not_pass_for_a_torn_write` is expected to fail.
+**Cost.** None of its own. Without a key a record can pass for such a header, which only turns a torn write into a reported loss. A record could do that before.
+
+**Tests.** `a_bad_sector_with_the_key_in_it_costs_nothing_just_after_a_power_loss`, and `a_bad_sector_in_the_group_commit_with_the_key_does_not_pass_for_a_torn_write`, which was expected to fail.

@@ -31,8 +31,6 @@ pub struct Hosted {
     pub compacting: Compacting,
     pub retention: Option<Retention>,
     pub leader_gaps: LeaderGaps,
-    /// Whether its disk has been told that the partition has no other holder.
-    pub is_only_holder: bool,
     /// The log's bounds and committed weight when the replica was last settled. A change wakes the
     /// waiting fetches, and is charged to the tail budget.
     pub settled_bounds: Bounds,
@@ -92,7 +90,6 @@ impl Hosted {
             compacting: Compacting::default(),
             retention: None,
             leader_gaps: LeaderGaps::default(),
-            is_only_holder: false,
             settled_bounds: replica.log.bounds(),
             settled_weight: weight,
             is_scanning: false,

@@ -75,10 +75,6 @@ pub enum Command {
         /// Set if the replica is to be compacted.
         compaction: Option<Compaction>,
     },
-    /// Says whether a replica is its partition's only holder, which is not remembered across a
-    /// restart. Such a replica's batches are reported durable only once damage to them can be told
-    /// from a torn write, which takes a second fsync.
-    SetOnlyHolder { replica_id: ReplicaId, is_only: bool },
     /// Writes batches in Kafka's format to a file that only an operator removes, before any later
     /// write is carried out. They are dropped if the disk has no space for them.
     SetAside { replica_id: ReplicaId, batches: Vec<Batch> },

@@ -14,14 +14,14 @@ mod aside;
 mod brake;
 mod request;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::io;
 use std::mem::take;
 use std::time::Duration;
 
 use bytes::BytesMut;
 use hawser_format::FeatureLevel;
-use hawser_model::{Instant, ReplicaId};
+use hawser_model::Instant;
 
 use self::brake::Brake;
 pub use self::request::{Answer, Request, Serial};
@@ -32,7 +32,6 @@ use crate::emergency;
 use crate::files::Files;
 use crate::fs::is_full;
 use crate::journal::group_commit::{self, Layout};
-use crate::journal::outline::Outline;
 use crate::journal::{BLOCK, OpenFile, keep_standby};
 use crate::name::{JournalId, JournalPosition, Name};
 use crate::pacer::Pacer;
@@ -63,10 +62,6 @@ pub struct Commits {
     space: Space,
     /// Whether the open file holds anything that makes it worth sealing.
     has_changes: bool,
-    /// Whether the open file's outline has grown since maintenance last fsynced it.
-    pub has_unsynced_outline: bool,
-    /// The replicas whose partitions have no other holder to show that acknowledged batches are lost.
-    only_holders: BTreeSet<ReplicaId>,
     /// Whether the disk is full, and much of its journal is no longer needed.
     must_free_space: bool,
     pub brake: Brake,
@@ -100,7 +95,6 @@ pub struct Job {
     emergency_bytes: u64,
     /// What such a job has left free.
     pub free_bytes: Option<u64>,
-    syncs_outline: bool,
 }
 
 enum Kind {
@@ -138,8 +132,6 @@ impl Commits {
             applied: Serial::default(),
             space: Space::Enough,
             has_changes: catalog.head().byte > BLOCK,
-            has_unsynced_outline: false,
-            only_holders: BTreeSet::new(),
             must_free_space: false,
             brake: Brake::default(),
             ticks_to_end_marker: None,
@@ -151,13 +143,6 @@ impl Commits {
 
     pub fn raise_to(&mut self, level: FeatureLevel) {
         self.level = self.level.max(level);
-    }
-
-    pub fn set_only_holder(&mut self, replica_id: ReplicaId, is_only: bool) {
-        match is_only {
-            true => self.only_holders.insert(replica_id),
-            false => self.only_holders.remove(&replica_id),
-        };
     }
 
     pub fn submit(&mut self, mut request: Request) {
@@ -192,8 +177,8 @@ impl Commits {
         catalog.head().byte >= catalog.options.journal_file_bytes && !self.may_seal(catalog)
     }
 
-    /// Lets what failed for lack of space be tried again. Corruption in the last group commit looks
-    /// like a torn write, so a journal that has been idle for a tick is ended with an empty one.
+    /// Lets what failed for lack of space be tried again. Without its outline, corruption in the last
+    /// group commit looks like a torn write, so a journal that is idle for a tick gets an empty one.
     pub fn tick(&mut self, must_free_space: bool) {
         (self.space, self.must_free_space) = (Space::Enough, must_free_space);
         if self.ticks_to_end_marker == Some(0) && self.has_applied(self.submitted) {
@@ -213,23 +198,8 @@ impl Commits {
             Kind::Reserve(_) | Kind::Seal { .. } => self.emergency_bytes(catalog),
             Kind::Commit(_) | Kind::Raise(_) => 0,
         };
-        let has_only_holder = |record: &Record| match record.entry {
-            Entry::Appended(replica_id, ..) => self.only_holders.contains(&replica_id),
-            _ => false,
-        };
-        let syncs_outline = !self.only_holders.is_empty()
-            && matches!(&kind, Kind::Commit(group) if group.records.iter().any(has_only_holder));
         let layout = Layout::default();
-        Some(Job {
-            open,
-            head,
-            layout,
-            buffer,
-            kind,
-            emergency_bytes,
-            free_bytes: None,
-            syncs_outline,
-        })
+        Some(Job { open, head, layout, buffer, kind, emergency_bytes, free_bytes: None })
     }
 
     /// A new leader serves no end offset until it has adopted its epoch, and starts no deletion.
@@ -322,7 +292,6 @@ impl Commits {
         out: &mut Vec<Completion>,
     ) {
         (self.open, self.buffer) = (job.open, job.buffer);
-        self.has_unsynced_outline |= matches!(job.kind, Kind::Commit(_) | Kind::Raise(_));
         if !matches!(job.kind, Kind::Commit(_)) && !self.waiting.is_empty() {
             out.push(Completion::Prepared);
         }
@@ -371,8 +340,7 @@ fn group_commit_bytes(record_bytes: u64) -> u64 {
 
 impl Job {
     pub fn run(&mut self, files: &Files) -> io::Result<()> {
-        let Self { open, head, layout, buffer, kind, emergency_bytes, free_bytes, syncs_outline } =
-            self;
+        let Self { open, head, layout, buffer, kind, emergency_bytes, free_bytes } = self;
         let takes_space = matches!(kind, Kind::Reserve(_) | Kind::Seal { .. });
         let mut write = |open: &mut OpenFile, records: &[Record]| {
             open.commit(&files.folder, *head, records, buffer)
@@ -392,9 +360,6 @@ impl Job {
                 }
                 group.arrange();
                 *layout = write(open, &group.records)?;
-                if *syncs_outline {
-                    open.outline.sync_open()?;
-                }
                 files.indexes.add(head.file, &group.records, &layout.frames);
             }
             Kind::Seal { next, spare, headroom_bytes, may_use_standby } => {
@@ -413,7 +378,6 @@ impl Job {
                 *layout = write(open, &[Record::bare(Entry::Continue(*next))])?;
                 files.indexes.add(*next, &[], &[]);
                 OpenFile::seal(&*std::mem::replace(open, new).file, layout.end)?;
-                Outline::sync(&files.folder, head.file)?;
                 keep_standby(&files.folder, &files.options)?;
             }
         }

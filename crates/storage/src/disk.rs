@@ -76,10 +76,7 @@ impl Disk {
             | Command::FindTime { .. } => Some(WorkQueue::Reads),
             Command::Fill { .. } | Command::Compact { .. } => Some(WorkQueue::Maintenance),
             Command::SetAside { .. } => Some(WorkQueue::Journal),
-            Command::SetTime(_)
-            | Command::SetLeaderGaps { .. }
-            | Command::Retain { .. }
-            | Command::SetOnlyHolder { .. } => None,
+            Command::SetTime(_) | Command::SetLeaderGaps { .. } | Command::Retain { .. } => None,
         };
         if !self.has_failed.load(Ordering::Acquire) {
             self.inbox.lock().push(command);

@@ -62,7 +62,7 @@ impl OpenFile {
         if let Some(spare) = spare {
             if_found(folder.fs.rename(&spare.to_string(), &name.to_string()))?;
         }
-        let (file, outline) = (folder.open_or_create(name)?, Outline::open(folder, id, 0)?);
+        let (file, outline) = (folder.open_or_create(name)?, Outline::open(folder, id, 0..0)?);
         let mut new = Self { file, reserved_bytes: 0, outline };
         let begun = new.reserve(BLOCK + headroom_bytes).and_then(|()| {
             group_commit::write(folder, &*new.file, id.at(0), &[], &mut BytesMut::new())
@@ -112,7 +112,7 @@ impl OpenFile {
         Ok(())
     }
 
-    /// Writes, fsyncs and outlines one group commit.
+    /// Writes and fsyncs one group commit, and then its outline.
     pub fn commit(
         &mut self,
         folder: &Folder,
@@ -123,6 +123,7 @@ impl OpenFile {
         let layout = group_commit::write(folder, &*self.file, at, records, buffer)?;
         self.restore_if_deleted(folder, at.file.at(layout.end))?;
         self.outline.add(folder, &outline::describe(folder, at, buffer, records, &layout))?;
+        self.outline.sync()?;
         Ok(layout)
     }
 }

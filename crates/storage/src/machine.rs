@@ -80,9 +80,6 @@ impl Machine {
                 let topic = self.catalog.logs().get(&replica_id).map(|log| log.partition.topic);
                 self.maintenance.compactor.add(replica_id, topic, order, after)
             }
-            Command::SetOnlyHolder { replica_id, is_only } => {
-                self.commits.set_only_holder(replica_id, is_only)
-            }
             Command::SetAside { replica_id, batches } => {
                 self.commits.submit(Request::setting_aside(replica_id, batches))
             }
@@ -140,7 +137,6 @@ impl Machine {
         if let Change::Delete { replica_id } = change {
             self.catalog.policies.remove(replica_id);
             self.maintenance.retainer.forget(*replica_id);
-            self.commits.set_only_holder(*replica_id, false);
         }
     }
 

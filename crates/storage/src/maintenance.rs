@@ -44,8 +44,7 @@ use crate::emergency;
 use crate::files::Files;
 use crate::folder::Label;
 use crate::fs::Space;
-use crate::journal::outline::Outline;
-use crate::name::{JournalId, Name};
+use crate::name::Name;
 use crate::pacer::{Cost, Pacer, Urgency};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -95,8 +94,6 @@ enum Work {
     Tick {
         space: Space,
         has_index: bool,
-        /// The journal file whose outline is to be fsynced.
-        outline: Option<JournalId>,
         /// The size to give the emergency file, unless it is known to have that.
         emergency_bytes: Option<u64>,
     },
@@ -175,12 +172,10 @@ impl Maintenance {
             (!is_tick_due || self.was_tick_last).then(|| self.next_in_turn(pacer, cx)).flatten();
         self.was_tick_last = job.is_none() && is_tick_due;
         let tick = || {
-            let outline =
-                take(&mut cx.commits.has_unsynced_outline).then(|| cx.catalog.head().file);
             let whole_bytes = emergency::whole_bytes(cx.catalog, cx.catalog.head().byte);
             let has_changed = self.emergency_bytes.replace(whole_bytes) != Some(whole_bytes);
             let emergency_bytes = (has_changed || cx.is_full).then_some(whole_bytes);
-            let work = Work::Tick { space: self.space, has_index: false, outline, emergency_bytes };
+            let work = Work::Tick { space: self.space, has_index: false, emergency_bytes };
             Job { work, uses_share: false, cost: Cost::default() }
         };
         job.or_else(|| is_tick_due.then(tick))
@@ -347,8 +342,7 @@ impl Maintenance {
 impl Job {
     pub fn run(&mut self, files: &Files) -> io::Result<()> {
         self.cost = match &mut self.work {
-            Work::Tick { space, has_index, outline, emergency_bytes } => {
-                outline.map_or(Ok(()), |id| Outline::sync(&files.folder, id))?;
+            Work::Tick { space, has_index, emergency_bytes } => {
                 let is_whole =
                     emergency_bytes.map_or(Ok(true), |it| emergency::fit(&files.folder, it))?;
                 (*space, *has_index) = (files.folder.inspect()?, files.indexes.has_any_to_store());

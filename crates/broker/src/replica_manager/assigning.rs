@@ -137,10 +137,6 @@ impl ReplicaManager {
             (hosted.retention, hosted.compacting.settings) = (Some(retention), compaction);
             self.disks.command(hosted.slot, Command::Retain { replica_id, retention, compaction });
         }
-        let is_only = partition.holders().map(|it| it.id).eq([replica_id]);
-        if std::mem::replace(&mut hosted.is_only_holder, is_only) != is_only {
-            self.disks.command_first(hosted.slot, Command::SetOnlyHolder { replica_id, is_only });
-        }
 
         if hosted.replica.leader().is_none_or(|leader| leader.epoch() != partition.epoch) {
             hosted.leading_since = view.now();

@@ -99,6 +99,18 @@ pub fn begins_at(scanner: &mut Scanner, position: u64) -> Result<bool, OpenError
     Ok(read_header(scanner, position)?.is_some())
 }
 
+/// Whether a keyed header lies where no key is known to apply, so that the entry with the key is lost.
+pub fn begins_under_lost_key(scanner: &mut Scanner, position: u64) -> io::Result<bool> {
+    if scanner.salt.scheme(position).is_keyed() {
+        return Ok(false);
+    }
+    let bytes = scanner.bytes(position..position + MOST_HEADER_BYTES as u64)?;
+    let is_keyed = |size| size > header_bytes(scanner.salt, position);
+    Ok(
+        matches!(frame::decode_untagged(&bytes), Some((Entry::GroupCommit, _, size)) if is_keyed(size)),
+    )
+}
+
 /// `None` if no group commit begins at this position.
 pub fn read(scanner: &mut Scanner, position: u64) -> Result<Option<Found>, OpenError> {
     let Some((mut found, size, checksum)) = read_header(scanner, position)? else {

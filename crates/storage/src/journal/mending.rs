@@ -48,8 +48,8 @@ pub fn mend(
         for outlined in outline.iter().take_while(|it| end.is_none_or(|end| it.bytes.end <= end)) {
             let Some(survivors) = compare(&mut scanner, id, outlined, &mut patches)? else { break };
             certain = certain.max(survivors);
-            let (journal_bytes, outline_bytes) = (outlined.bytes.end, outlined.frame.end);
-            reaches.insert(id, Reach { journal_bytes, outline_bytes });
+            let (journal_bytes, frame) = (outlined.bytes.end, outlined.frame.clone());
+            reaches.insert(id, Reach { journal_bytes, frame });
         }
         if end.is_some() {
             certain = patches.len();

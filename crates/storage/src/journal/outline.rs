@@ -8,10 +8,9 @@
 //!
 //! # Invariant
 //!
-//! A group commit is outlined only once it is durable, and before it is reported so. The outline is
-//! fsynced once a tick, and only the batches of a partition's only holder wait for an fsync of it.
-//! So after a power loss, or on a full disk, it may lack group commits, but it never has one that
-//! the journal has not had.
+//! A group commit is outlined only once it is durable, and is reported so only once its outline is
+//! fsynced too. So an outline never has one that the journal has not had, and lacks one that was
+//! reported only if it is damaged itself, or the disk had no space for it.
 
 use std::io;
 use std::ops::Range;
@@ -50,22 +49,29 @@ pub struct Outlined {
 }
 
 /// How far a file's outline can be used.
-#[derive(Clone, Copy, Default)]
 pub struct Reach {
     /// The journal file was durable up to here.
     pub journal_bytes: u64,
-    pub outline_bytes: u64,
+    /// Where the frame that says so lies in the outline.
+    pub frame: Range<u64>,
 }
 
 impl Outline {
-    /// Goes on after the first `bytes`, and drops the rest. The caller makes a new name durable.
-    pub fn open(folder: &Folder, id: JournalId, bytes: u64) -> io::Result<Self> {
+    /// Goes on after its `last` frame, and drops the rest. That frame is written again, since its
+    /// fsync may have failed. The caller makes a new name durable.
+    pub fn open(folder: &Folder, id: JournalId, last: Range<u64>) -> io::Result<Self> {
+        let bytes = last.end;
         let file = match folder.open_or_create(Name::Outline(id)) {
             Err(error) if is_full(&error) => return Ok(Self { id, file: None, bytes }),
             file => file?,
         };
         if file.size()? > bytes {
             unless_full(file.resize(bytes).and_then(|()| file.sync()))?;
+        }
+        if !last.is_empty() {
+            let mut frame = vec![0; (last.end - last.start) as usize];
+            file.read_at(last.start, &mut frame)?;
+            unless_full(file.write_at(last.start, &frame).and_then(|()| file.sync()))?;
         }
         Ok(Self { id, file: Some(file), bytes })
     }
@@ -78,13 +84,8 @@ impl Outline {
         unless_full(file.write_at(self.bytes, &frame).map(|()| self.bytes = end))
     }
 
-    pub fn sync_open(&self) -> io::Result<()> {
+    pub fn sync(&self) -> io::Result<()> {
         self.file.as_ref().map_or(Ok(()), |file| unless_full(file.sync()))
-    }
-
-    pub fn sync(folder: &Folder, id: JournalId) -> io::Result<()> {
-        let file = folder.open(Name::Outline(id), Access::Buffered)?;
-        file.map_or(Ok(()), |file| unless_full(file.sync()))
     }
 
     /// All the group commits whose frames are intact.

@@ -163,10 +163,10 @@ impl<'a> Replay<'a> {
             }
         }
         let complete = |id, descriptions: &[Vec<u8>]| {
-            let bytes = self.outlines.get(&id).map_or(0, |reach| reach.outline_bytes);
-            let mut outline = Outline::open(self.folder, id, bytes)?;
+            let last = self.outlines.get(&id).map_or(0..0, |reach| reach.frame.clone());
+            let mut outline = Outline::open(self.folder, id, last)?;
             descriptions.iter().try_for_each(|it| outline.add(self.folder, it))?;
-            Outline::sync(self.folder, id).map(|()| outline)
+            outline.sync().map(|()| outline)
         };
         let last = self.to_outline.remove(&self.file).unwrap_or_default();
         self.to_outline.iter().try_for_each(|(&id, it)| complete(id, it).map(drop))?;
@@ -206,7 +206,9 @@ fn has_group_commit(scanner: &mut Scanner, from: u64) -> Result<bool, OpenError>
     for position in (from..scanner.end).step_by(BLOCK_BYTES) {
         // The very next group commit is usually there.
         scanner.read_ahead_bytes = (position - from).min(READ_AHEAD_BYTES);
-        if group_commit::begins_at(scanner, position)? {
+        if group_commit::begins_at(scanner, position)?
+            || group_commit::begins_under_lost_key(scanner, position)?
+        {
             return Ok(true);
         }
     }

@@ -17,7 +17,7 @@ fn corrupt_group_commit(rig: &Rig, offset: u64) {
 }
 
 #[test]
-fn all_that_has_arrived_takes_one_write_and_one_fsync() {
+fn all_that_has_arrived_takes_one_group_commit() {
     let mut rig = Rig::with(Options::default());
     for replica_id in (100..500).map(ReplicaId::new) {
         rig.queue(vec![Change::Create { replica_id, partition: partition(replica_id) }]);
@@ -31,8 +31,8 @@ fn all_that_has_arrived_takes_one_write_and_one_fsync() {
     assert!(rig.is_all_durable());
     assert_eq!(
         rig.memory.operations() - before,
-        5,
-        "a write with its size, an fsync, and the outline's write"
+        6,
+        "a write with its size and an fsync, and the outline's write and fsync"
     );
     assert_eq!(rig.restart().replicas.len(), 391);
     assert_eq!(

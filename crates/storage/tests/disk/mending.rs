@@ -148,10 +148,9 @@ fn damage_at_the_end_of_the_journal_is_reported_until_the_next_write() {
 }
 
 #[test]
-fn an_outline_outlasts_a_power_loss_after_one_tick() {
+fn an_outline_outlasts_a_power_loss_at_once() {
     let mut rig = Rig::with(one_large_file());
     append_singly(&mut rig, 0..20);
-    rig.pass(rig.options.tick);
     rig.memory.restore(&rig.memory.image());
     blank(&rig, 19, u64::MAX);
 
@@ -332,4 +331,20 @@ fn a_journal_is_mended_although_no_checkpoint_has_its_key_yet() {
         assert!(!found.lossy && !found.damaged_end, "{name} at {at}");
         assert_eq!(found.replicas[0].committed, Offset::new(25), "{name} at {at}");
     }
+}
+
+#[test]
+fn a_bad_sector_with_the_key_in_it_costs_nothing_just_after_a_power_loss() {
+    let mut rig = Rig::at_level(FeatureLevel::OLDEST, one_large_file());
+    append_singly(&mut rig, 0..3);
+    rig.submit(Command::SetLevel(FeatureLevel::NEWEST));
+    append_singly(&mut rig, 3..7);
+    rig.memory.restore(&rig.memory.image());
+    let (name, at) = rig.find(".journal", 3);
+    rig.overwrite(&name, at / BLOCK * BLOCK - BLOCK, &[0; SECTOR as usize]);
+
+    let found = rig.restart();
+
+    assert!(!found.lossy && !found.damaged_end);
+    assert_eq!(rig.read(0..7), Ok(batches(0..7)));
 }

@@ -64,9 +64,7 @@ fn a_bad_sector_in_a_journal_of_the_previous_release_costs_only_the_batch_in_it(
     assert_eq!(rig.read(4..8), Ok(batches(4..8)));
 }
 
-// A known bug: journal/bugs/lost-key-passes-for-a-torn-write.md
 #[test]
-#[should_panic(expected = "the disk reports no loss")]
 fn a_bad_sector_in_the_group_commit_with_the_key_does_not_pass_for_a_torn_write() {
     let mut rig = Rig::at_level(FeatureLevel::OLDEST, quiet());
     append_singly(&mut rig, 0..3);

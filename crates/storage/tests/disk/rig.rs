@@ -137,7 +137,7 @@ impl Rig {
         Disk::open(fs, &owner(), DiskId::new(1), self.options.clone(), self.now).is_err()
     }
 
-    /// As if the power had failed before any outline was fsynced.
+    /// As if the disk had had no space for any outline, or the previous release had written it.
     pub fn lose_outlines(&self) {
         self.files(".outline").iter().for_each(|name| self.shorten(name, 0));
     }

@@ -3,8 +3,8 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use hawser_model::Offset;
 use hawser_model::metadata::Topic;
+use hawser_model::{NodeId, Offset};
 use hawser_protocol::batch::Outcome::{Abort, Commit};
 use hawser_protocol::peer::control::FromBroker;
 use hawser_protocol::peer::transaction::Protocol;
@@ -352,21 +352,26 @@ fn an_unclean_election_aborts_what_is_open_though_its_leader_crashes_and_skips_a
 #[test]
 fn damage_to_the_last_write_before_a_power_loss_gives_its_offset_to_no_other_record() {
     // What the power loss spares of the writes that were not fsynced is a matter of chance.
-    (0..8).for_each(|number| damage_the_last_write(Sim::story_seed() + number));
+    (0..8).for_each(|number| damage_the_last_write(Sim::story_seed() + number, [A]));
 }
 
-fn damage_the_last_write(seed: u64) {
+#[test]
+fn nor_does_the_same_damage_on_every_holder() {
+    (0..8).for_each(|number| damage_the_last_write(Sim::story_seed() + number, [A, B, C]));
+}
+
+fn damage_the_last_write<const N: usize>(seed: u64, holders: [NodeId; N]) {
     let mut sim = Sim::with_seed(never_sorting(Setup::default()), seed);
-    let scans = sim.create_partition([A]);
-    let disk = sim.disk_holding(scans, A);
+    let scans = sim.create_partition(holders);
+    let disks = holders.map(|node| sim.disk_holding(scans, node));
     sim.write(&Parcel::plain(scans, "kept"));
     sim.run_for(seconds(3));
     let used = sim.write(&Parcel::plain(scans, "damaged"));
-    sim.kill(A, PowerLoss);
+    holders.into_iter().for_each(|node| sim.kill(node, PowerLoss));
 
-    sim.corrupt_within(disk, ".journal", b"damaged");
+    disks.into_iter().for_each(|disk| sim.corrupt_within(disk, ".journal", b"damaged"));
     sim.checks.expect_loss_from(scans, Offset::new(used));
-    sim.start(A);
+    holders.into_iter().for_each(|node| sim.start(node));
 
     assert!(sim.write(&Parcel::plain(scans, "new")) > used, "an offset was used twice");
 }

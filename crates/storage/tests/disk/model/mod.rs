@@ -139,7 +139,7 @@ struct World {
     /// The ranges that the disk has reported missing, by replica instance.
     admitted: Vec<(u64, Range<Offset>)>,
     has_journal_corrupted: bool,
-    /// Whether the power has failed or an outline was damaged since the disk was last opened.
+    /// Whether an outline has been damaged since the disk was last opened.
     may_lack_outline: bool,
     /// When the disk is next given the newest feature level. Until then it writes at the oldest.
     writes_until_raised: usize,
@@ -190,9 +190,7 @@ impl World {
             self.fs.mark_clean();
             return self.fs.crash();
         }
-        let is_power_loss = self.random.random_bool(0.7);
-        self.may_lack_outline |= is_power_loss;
-        match is_power_loss {
+        match self.random.random_bool(0.7) {
             true => self.fs.power_loss(self.random.random()),
             false => self.fs.crash(),
         }
