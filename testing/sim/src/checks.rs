@@ -21,6 +21,7 @@ mod producers;
 mod retention;
 mod shadow_log;
 mod time;
+mod traces;
 mod transactions;
 
 use std::collections::BTreeMap;
@@ -33,11 +34,12 @@ use hawser_protocol::peer::control::{FromBroker, FromController};
 use hawser_protocol::peer::pull::{Feed, Step};
 
 pub use self::answers::Question;
-pub use self::disks::Tampering;
+pub use self::disks::ShadowImage;
 pub use self::entry::{Entry, Fingerprint};
 pub use self::history::History;
 pub(crate) use self::metadata::describe;
 pub use self::time::{RIGHT_CLOCK_ERROR_MILLIS, TrueTime};
+pub use self::traces::Written;
 pub use self::transactions::{TransactionId, Transactions};
 use crate::agenda::Time;
 use crate::coverage::Coverage;

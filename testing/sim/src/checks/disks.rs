@@ -2,11 +2,14 @@
 //!
 //! # Invariant
 //!
-//! A disk reopens with all that it had called durable, followed by a prefix of the rest. If
-//! corruption has cost it any of that, it says so, and while its outline is whole that is no more
-//! than gaps and the uncommitted batches that are corrupt. It serves exactly the committed history.
+//! A disk reopens with all that it had called durable, followed by a prefix of the rest, and a restored
+//! image as the disk would have when that was taken. Corruption costs it no more than gaps and the
+//! uncommitted batches that are corrupt, unless a group commit is harmed in the journal and lacking
+//! in the outline too. Then it says so, if any bytes are left that could tell it. It serves exactly
+//! the committed history.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 
 use hawser_model::metadata::Position;
 use hawser_model::{DiskId, LeaderEpoch, NodeId, Nonce, Offset, PartitionId, ReplicaId};
@@ -14,6 +17,7 @@ use hawser_protocol::peer::backfill::Chunk;
 use hawser_storage::{Change, Command, Completion, ReadId, Recovered, RecoveredReplica, Ticket};
 
 use super::shadow_log::{Log, apply, replica_of};
+use super::traces::{Traces, Written};
 use super::{Checks, Entry};
 
 #[derive(Default)]
@@ -34,11 +38,20 @@ pub struct Shadow {
     decided_on: Position,
     /// The latest of which it was given a copy, since it was last full or tampered with.
     copied: Position,
-    tampering: Tampering,
-    /// Whether an outline may lack the last group commits: after a power loss, a failed fsync, a
-    /// lack of space, or damage to the outline itself. Only then can damage pass for a torn write.
-    may_lack_outline: bool,
-    was_ever_full: bool,
+    is_tampered_with: bool,
+    traces: Traces,
+    /// What has been restored since the disk was last opened.
+    restored: Option<ShadowImage>,
+}
+
+/// What the checks knew of a disk's contents when an image of it was taken.
+#[derive(Clone)]
+pub struct ShadowImage {
+    durable: BTreeMap<ReplicaId, Log>,
+    last_round: (BTreeMap<ReplicaId, Log>, Vec<Change>),
+    writing: VecDeque<(Ticket, Position, Vec<Change>)>,
+    is_tampered_with: bool,
+    traces: Traces,
 }
 
 impl Shadow {
@@ -46,23 +59,6 @@ impl Shadow {
     pub(super) fn metadata_followed_by(&self, replica_id: ReplicaId) -> Option<Position> {
         self.given.contains_key(&replica_id).then_some(self.decided_on)
     }
-}
-
-/// What has been done to a disk behind its back, mildest first.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Tampering {
-    #[default]
-    None,
-    /// It may lose data, but must say so.
-    Corrupt,
-    /// The same, and it may have lost what would have shown up corruption in its journal.
-    JournalLoss,
-    /// The same. Without an outline, corruption in its last round looks like a torn write.
-    JournalCorruption,
-    /// The same, and one flaw may hide the round that would have shown up another.
-    JournalFlaws,
-    /// It may hold less than it said, and not know.
-    Anything,
 }
 
 /// How far a replica has ever come, whatever has befallen it since.
@@ -76,10 +72,6 @@ pub struct Reach {
 }
 
 impl Shadow {
-    fn has_whole_outline(&self) -> bool {
-        !self.may_lack_outline && !self.was_ever_full && self.tampering != Tampering::Anything
-    }
-
     /// A replica that has lost its tail or its producer state still has all that was committed.
     fn check_hurt_replicas(&self, found: &BTreeMap<ReplicaId, Log>, hurt: &[ReplicaId]) {
         for (replica_id, was) in self.durable.iter().filter(|it| hurt.contains(it.0)) {
@@ -92,12 +84,11 @@ impl Shadow {
     }
 
     fn check_reopening(&self, found: &BTreeMap<ReplicaId, Log>, recovered: &Recovered) {
-        let (mut logs, last_round) = match self.tampering {
-            Tampering::Anything => return,
-            _ if self.has_whole_outline() => (self.durable.clone(), Vec::new()),
-            Tampering::JournalFlaws => return,
-            Tampering::JournalCorruption => self.last_round.clone(),
-            _ => (self.durable.clone(), Vec::new()),
+        let (mut logs, last_round) = match self.traces.count_like_torn_writes() {
+            0 => (self.durable.clone(), Vec::new()),
+            1 if !self.last_round.1.is_empty() => self.last_round.clone(),
+            // The shadow goes no further back.
+            _ => return,
         };
         let cut = |id: &ReplicaId| {
             recovered.replicas.iter().find(|it| it.lost_tail && it.replica_id == *id)
@@ -128,20 +119,41 @@ impl Shadow {
 }
 
 impl Checks {
-    pub fn tampered(&mut self, disk: DiskId, tampering: Tampering) {
-        self.disks.entry(disk).or_default().copied = Position::default();
-        let so_far = &mut self.disks.entry(disk).or_default().tampering;
-        let again = tampering.min(*so_far) >= Tampering::JournalLoss
-            && tampering.max(*so_far) == Tampering::JournalCorruption;
-        *so_far = if again { Tampering::JournalFlaws } else { tampering.max(*so_far) };
+    /// These bytes of a file have been harmed behind the disk's back.
+    pub fn tampered(&mut self, disk: DiskId, name: &str, reach: &Range<u64>) {
+        let shadow = self.disks.entry(disk).or_default();
+        (shadow.copied, shadow.is_tampered_with) = (Position::default(), true);
+        shadow.traces.harm(name, reach);
     }
 
-    pub fn outline_may_be_short(&mut self, disk: DiskId) {
-        self.disks.entry(disk).or_default().may_lack_outline = true;
+    pub fn image_of(&self, disk: DiskId) -> Option<ShadowImage> {
+        let shadow = self.disks.get(&disk)?;
+        let (is_tampered_with, traces) = (shadow.is_tampered_with, shadow.traces.clone());
+        Some(match shadow.restored.clone() {
+            Some(restored) => ShadowImage { is_tampered_with, traces, ..restored },
+            None => ShadowImage {
+                durable: shadow.durable.clone(),
+                last_round: shadow.last_round.clone(),
+                writing: shadow.writing.clone(),
+                is_tampered_with,
+                traces,
+            },
+        })
     }
 
-    pub fn disk_filled(&mut self, disk: DiskId) {
-        self.disks.entry(disk).or_default().was_ever_full = true;
+    pub fn image_restored(&mut self, disk: DiskId, image: &ShadowImage) {
+        let shadow = self.disks.entry(disk).or_default();
+        (shadow.copied, shadow.is_tampered_with) = (Position::default(), image.is_tampered_with);
+        (shadow.traces, shadow.restored) = (image.traces.clone(), Some(image.clone()));
+    }
+
+    pub(crate) fn journal_written(&mut self, disk: DiskId, written: &[Written]) {
+        written.iter().for_each(|it| self.disks.entry(disk).or_default().traces.note(it));
+    }
+
+    /// Recovery adds no group commit, but completes the outlines.
+    pub(crate) fn recovery_wrote(&mut self, disk: DiskId, written: &[Written]) {
+        written.iter().for_each(|it| self.disks.entry(disk).or_default().traces.note_outline(it));
     }
 
     /// Whether some disk of this broker has noted the latest metadata.
@@ -200,6 +212,10 @@ impl Checks {
             recovered.replicas.iter().map(|replica| (replica.replica_id, Log::recovered(replica)));
         let found: BTreeMap<ReplicaId, Log> = found.collect();
         let shadow = self.disks.entry(recovered.disk).or_default();
+        if let Some(ShadowImage { durable, last_round, writing, .. }) = shadow.restored.take() {
+            (shadow.durable, shadow.last_round, shadow.writing) = (durable, last_round, writing);
+            self.coverage.count("disk: compared with its older image");
+        }
         // A full disk removes a deleted replica's files before it can note the deletion.
         let is_hurt = |replica: &&RecoveredReplica| {
             replica.lost_tail
@@ -209,19 +225,16 @@ impl Checks {
             Vec::from_iter(recovered.replicas.iter().filter(is_hurt).map(|it| it.replica_id));
         let has_lost_end = recovered.lossy || recovered.damaged_end;
         let hurt = has_lost_end || !hurt_replicas.is_empty();
-        assert!(!hurt || shadow.tampering > Tampering::None, "a crash alone corrupt {recovered:?}");
-        if !has_lost_end || shadow.has_whole_outline() {
+        assert!(!hurt || shadow.is_tampered_with, "a crash alone corrupt {recovered:?}");
+        if !has_lost_end || !shadow.traces.any_is_lost() {
             shadow.check_reopening(&found, recovered);
             self.coverage.count_if(has_lost_end, "disk: replayed a damaged end from its outline");
         }
-        if shadow.has_whole_outline() {
+        if !shadow.traces.any_is_lost() {
             shadow.check_hurt_replicas(&found, &hurt_replicas);
-        }
-        // Recovery has completed the outline.
-        shadow.may_lack_outline = false;
-        // What was found may again be the journal's last round.
-        if shadow.tampering == Tampering::JournalCorruption {
-            shadow.tampering = Tampering::JournalFlaws;
+        } else if has_lost_end {
+            // It has gone on in a new file, after a checkpoint.
+            shadow.traces = Traces::default();
         }
         shadow.last_round = (found.clone(), Vec::new());
         shadow.witnessed = recovered.witness.map(|it| it.position).unwrap_or_default();
@@ -341,7 +354,7 @@ impl Checks {
             }
             Completion::Corrupt { replica_id, range } => {
                 assert!(
-                    shadow.tampering > Tampering::None,
+                    shadow.is_tampered_with,
                     "{range:?} of replica {replica_id} is corrupt without cause"
                 );
                 self.coverage.count("disk: found corruption");

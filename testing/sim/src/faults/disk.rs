@@ -34,7 +34,6 @@ pub fn fill(sim: &mut Sim, bay: Bay, lasts: Duration) {
     info!("{bay:?} has {room} bytes of room for {lasts:?}");
     let files = sim.drive(bay).files.clone();
     files.set_capacity(Some(files.used_bytes() + room));
-    sim.drive(bay).id.into_iter().for_each(|disk| sim.checks.disk_filled(disk));
     sim.after(lasts, move |sim| {
         files.set_capacity(None);
         sim.reopen(bay);

@@ -100,6 +100,8 @@ impl Sim {
         let (result, _) = self.amid_shortage(bay, |_| {
             Disk::open(watcher.clone(), &owner(node), fresh_id, options, now)
         });
+        let written = watcher.take_written(&self.drive(bay).files);
+        self.drive(bay).id.into_iter().for_each(|id| self.checks.recovery_wrote(id, &written));
         if self.met_its_doom(bay) {
             return self.coverage().count("node: died during recovery");
         }
@@ -190,6 +192,10 @@ impl Sim {
         let operations = self.drive(bay).files.operations() - operations;
         self.count_steps(operations);
         watcher.end_piece(work_queue, self.coverage());
+        let written = watcher.take_written(&self.drive(bay).files);
+        if work_queue == WorkQueue::Journal {
+            self.checks.journal_written(id, &written);
+        }
         if !has_worked && completions.is_empty() {
             return self.rest(node, slot, work_queue);
         }

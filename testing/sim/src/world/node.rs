@@ -113,20 +113,12 @@ impl Sim {
         }
     }
 
-    /// Tells the checks that the disk may have lost what it had not fsynced.
-    pub(super) fn shorten_outline(&mut self, bay: Bay) {
-        if let Some(disk) = self.drive(bay).id {
-            self.checks.outline_may_be_short(disk);
-        }
-    }
-
     fn cut_power(&mut self, id: NodeId) {
         info!("node {id} loses power");
         self.bury(id);
         let node = self.nodes.get_mut(&id).expect("a known node");
         node.powered = false;
         node.all_drives().for_each(|drive| drive.files.power_loss(self.dice.seed()));
-        self.bays(id).for_each(|bay| self.shorten_outline(bay));
     }
 
     /// False if nothing was running.

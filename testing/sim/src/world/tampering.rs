@@ -1,5 +1,6 @@
 //! What can be done to a disk from outside its process.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use hawser_model::{DiskId, NodeId, PartitionId};
@@ -7,13 +8,14 @@ use hawser_storage::fs::{Access, BLOCK_BYTES, Damage, Fault, FileSystem, Image};
 use tracing::info;
 
 use super::{Bay, Death, Sim};
-use crate::checks::Tampering;
+use crate::checks::ShadowImage;
 
 /// What was durable on a disk at some moment.
 #[derive(Clone)]
 pub struct Backup {
     pub id: Option<DiskId>,
     image: Image,
+    shadow: Option<ShadowImage>,
 }
 
 impl Sim {
@@ -45,7 +47,6 @@ impl Sim {
         self.break_disk(bay, Fault::Heal);
         if matches!(bay, Bay::Data(..)) && !self.is_in_use(bay) {
             self.drive(bay).files.mark_clean();
-            self.shorten_outline(bay);
         }
     }
 
@@ -57,8 +58,8 @@ impl Sim {
 
     pub fn back_up(&mut self, bay: Bay) -> Backup {
         info!("back up {bay:?}");
-        let drive = self.drive(bay);
-        Backup { id: drive.id, image: drive.files.image() }
+        let (id, image) = (self.drive(bay).id, self.drive(bay).files.image());
+        Backup { id, image, shadow: id.and_then(|disk| self.checks.image_of(disk)) }
     }
 
     /// Puts a disk back to work, if its process has given up on it.
@@ -87,7 +88,9 @@ impl Sim {
         let drive = self.drive(bay);
         drive.files.restore(&backup.image);
         drive.id = backup.id;
-        self.confess(bay, Tampering::Anything);
+        if let Some((disk, shadow)) = backup.id.zip(backup.shadow.as_ref()) {
+            self.checks.image_restored(disk, shadow);
+        }
     }
 
     /// Corrupts a byte of some file whose name contains `kind`. False if there is none.
@@ -111,7 +114,7 @@ impl Sim {
         let is_deleted = self.dice.chance(0.5);
         info!("{} {name} on {bay:?}", if is_deleted { "delete" } else { "blank" });
         // A device that is about to lose its power may refuse any part of this.
-        let outcome = match is_deleted {
+        _ = match is_deleted {
             true => files.remove(&name).and_then(|()| files.sync_folder()),
             false => files.open(&name, Access::Buffered).and_then(|file| {
                 file.write_at(0, &vec![0; size as usize])?;
@@ -120,12 +123,7 @@ impl Sim {
         };
         if kind == ".journal" {
             self.coverage().count("fault: journal file lost");
-            // Zeros that were not fsynced may reach any sectors, which no store can always notice.
-            let is_partial = outcome.is_err() && !is_deleted;
-            self.confess(
-                bay,
-                if is_partial { Tampering::Anything } else { Tampering::JournalLoss },
-            );
+            self.confess(bay, &name, 0..size);
         } else {
             self.coverage().count("fault: index lost");
         }
@@ -193,7 +191,7 @@ impl Sim {
         for bit in first..first + count {
             self.drive(bay).files.flip_bit(name, position as u64 * 8 + bit % 8);
         }
-        self.confess_damage(bay, name);
+        self.confess(bay, name, Damage::FlippedBit.reach(position as u64));
     }
 
     /// Harms some written part of some file, in any way.
@@ -214,26 +212,12 @@ impl Sim {
             Damage::Deletion => "damage: file deleted",
         });
         self.drive(bay).files.damage(name, position, damage);
-        self.confess_damage(bay, name);
+        self.confess(bay, name, damage.reach(position));
     }
 
-    fn confess_damage(&mut self, bay: Bay, name: &str) {
-        if name.ends_with(".outline") {
-            self.shorten_outline(bay);
-        }
-        self.confess(
-            bay,
-            if name.ends_with(".journal") {
-                Tampering::JournalCorruption
-            } else {
-                Tampering::Corrupt
-            },
-        );
-    }
-
-    fn confess(&mut self, bay: Bay, tampering: Tampering) {
+    fn confess(&mut self, bay: Bay, name: &str, reach: Range<u64>) {
         if let Some(disk) = self.drive(bay).id {
-            self.checks.tampered(disk, tampering);
+            self.checks.tampered(disk, name, &reach);
         }
     }
 }

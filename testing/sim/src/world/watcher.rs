@@ -1,5 +1,5 @@
 //! Sits between a broker's disk and its device. It makes the device seem to stall, and tells from
-//! the files that a piece of work has touched what the disk was doing.
+//! the files that a piece of work has touched what the disk was doing, and where its group commits lie.
 
 use std::io;
 use std::mem::take;
@@ -7,13 +7,25 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use hawser_storage::WorkQueue;
-use hawser_storage::fs::{Access, Claim, File, FileSystem, Space};
+use hawser_storage::fs::{Access, Claim, File, FileSystem, MemoryFileSystem, Space};
 
+use crate::checks::Written;
 use crate::coverage::Coverage;
+
+/// Enough for the header of an outline's frame, and the place of its group commit.
+const FRONT_BYTES: usize = 48;
 
 pub struct Watcher {
     inner: Arc<dyn FileSystem>,
     state: Mutex<State>,
+    written: Arc<Mutex<Vec<Written>>>,
+}
+
+/// A journal file or an outline.
+struct WatchedFile {
+    inner: Arc<dyn File>,
+    name: String,
+    written: Arc<Mutex<Vec<Written>>>,
 }
 
 #[derive(Default)]
@@ -34,7 +46,7 @@ struct Piece {
 
 impl Watcher {
     pub fn new(inner: Arc<dyn FileSystem>) -> Arc<Self> {
-        Arc::new(Self { inner, state: Mutex::default() })
+        Arc::new(Self { inner, state: Mutex::default(), written: Arc::default() })
     }
 
     /// The disk will measure `stall` between any two readings of its stopwatch.
@@ -68,9 +80,29 @@ impl Watcher {
         }
     }
 
-    fn state(&self) -> MutexGuard<'_, State> {
-        self.state.lock().expect("a panic ends the run")
+    /// The writes to journal files and outlines since this was last asked.
+    pub fn take_written(&self, files: &MemoryFileSystem) -> Vec<Written> {
+        let mut written = take(&mut *lock(&self.written));
+        // An outline that has been deleted can still be written to.
+        let is_gone = |name: &str| name.ends_with(".outline") && files.peek(name, 0..1).is_empty();
+        written.retain(|it| !is_gone(&it.name));
+        written
     }
+
+    fn watch(&self, name: &str, inner: Arc<dyn File>) -> Arc<dyn File> {
+        if !name.contains("journal") && !name.ends_with(".outline") {
+            return inner;
+        }
+        Arc::new(WatchedFile { inner, name: name.to_owned(), written: self.written.clone() })
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        lock(&self.state)
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("a panic ends the run")
 }
 
 impl FileSystem for Watcher {
@@ -79,13 +111,13 @@ impl FileSystem for Watcher {
     }
 
     fn create(&self, name: &str, access: Access) -> io::Result<Arc<dyn File>> {
-        self.inner.create(name, access)
+        Ok(self.watch(name, self.inner.create(name, access)?))
     }
 
     /// The disk tries this before it creates a file.
     fn open(&self, name: &str, access: Access) -> io::Result<Arc<dyn File>> {
         self.state().piece.opened.push(name.to_owned());
-        self.inner.open(name, access)
+        Ok(self.watch(name, self.inner.open(name, access)?))
     }
 
     fn list(&self) -> io::Result<Vec<String>> {
@@ -115,5 +147,41 @@ impl FileSystem for Watcher {
         let state = &mut *self.state();
         state.stopwatch += state.piece.stall;
         state.stopwatch
+    }
+}
+
+impl File for WatchedFile {
+    fn read_at(&self, position: u64, buffer: &mut [u8]) -> io::Result<usize> {
+        self.inner.read_at(position, buffer)
+    }
+
+    fn write_at(&self, position: u64, bytes: &[u8]) -> io::Result<()> {
+        self.inner.write_at(position, bytes)?;
+        let (name, front) = (self.name.clone(), bytes[..bytes.len().min(FRONT_BYTES)].to_vec());
+        let bytes = position..position + bytes.len() as u64;
+        lock(&self.written).push(Written { name, bytes, front, is_fsynced: false });
+        Ok(())
+    }
+
+    fn size(&self) -> io::Result<u64> {
+        self.inner.size()
+    }
+
+    fn resize(&self, size: u64) -> io::Result<()> {
+        self.inner.resize(size)
+    }
+
+    fn allocate(&self, size: u64) -> io::Result<()> {
+        self.inner.allocate(size)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.inner.sync()?;
+        lock(&self.written).iter_mut().for_each(|it| it.is_fsynced |= it.name == self.name);
+        Ok(())
+    }
+
+    fn is_deleted(&self) -> io::Result<bool> {
+        self.inner.is_deleted()
     }
 }

@@ -1,0 +1,96 @@
+//! Where each group commit lies on a disk, in the journal and in its outline, and which of those
+//! bytes have been harmed since. So a disk is excused only for what its bytes can no longer show.
+
+use std::ops::Range;
+
+use hawser_storage::fs::BLOCK_BYTES;
+
+/// A group commit's header is no longer than this.
+const HEADER_BYTES: u64 = 41;
+
+/// A write to a journal file or to an outline.
+pub struct Written {
+    pub name: String,
+    pub bytes: Range<u64>,
+    /// Its first bytes. In an outline they say which group commit it describes.
+    pub front: Vec<u8>,
+    pub is_fsynced: bool,
+}
+
+/// Oldest first.
+#[derive(Clone, Default)]
+pub struct Traces(Vec<Trace>);
+
+#[derive(Clone)]
+struct Trace {
+    /// The journal file's name without its ending, which is its outline's too.
+    file: String,
+    bytes: Range<u64>,
+    is_fsynced: bool,
+    is_harmed: bool,
+    has_header: bool,
+    /// Its frame in the outline, if that is fsynced and unharmed.
+    outline: Option<Range<u64>>,
+}
+
+impl Traces {
+    /// Takes a write of the journal's work queue.
+    pub fn note(&mut self, written: &Written) {
+        let file = match written.name.strip_suffix(".journal") {
+            _ if written.name.ends_with(".outline") => return self.note_outline(written),
+            // A file's first block is always the same, so recovery can make it again.
+            _ if written.bytes.start < BLOCK_BYTES as u64 => return,
+            Some(file) => file.to_owned(),
+            // The open file has been restored under a draft's name.
+            None => self.0.last().map(|last| last.file.clone()).unwrap_or_default(),
+        };
+        let (bytes, is_fsynced) = (written.bytes.clone(), written.is_fsynced);
+        // Those were torn.
+        while self.0.pop_if(|it| it.file == file && it.bytes.start >= bytes.start).is_some() {}
+        let (is_harmed, has_header, outline) = (false, true, None);
+        self.0.push(Trace { file, bytes, is_fsynced, is_harmed, has_header, outline });
+    }
+
+    pub fn note_outline(&mut self, written: &Written) {
+        let file = written.name.strip_suffix(".outline").filter(|_| written.is_fsynced);
+        let is_described = |it: &&mut Trace| {
+            let place = [it.bytes.start, it.bytes.end].map(u64::to_le_bytes);
+            file == Some(&it.file) && written.front.windows(16).any(|it| it == place.as_flattened())
+        };
+        if let Some(trace) = self.0.iter_mut().rev().find(is_described) {
+            (trace.outline, trace.is_fsynced) = (Some(written.bytes.clone()), true);
+        }
+    }
+
+    pub fn harm(&mut self, name: &str, reach: &Range<u64>) {
+        let is_hit = |bytes: &Range<u64>| bytes.start < reach.end && reach.start < bytes.end;
+        let Some((file, kind)) = name.split_once('.') else { return };
+        for trace in self.0.iter_mut().filter(|it| it.file == file) {
+            if kind == "journal" {
+                trace.is_harmed |= is_hit(&trace.bytes);
+                trace.has_header &= !is_hit(&(trace.bytes.start..trace.bytes.start + HEADER_BYTES));
+            } else if kind == "outline" {
+                trace.outline.take_if(|frame| is_hit(frame));
+            }
+        }
+    }
+
+    /// Whether some group commit is whole neither in the journal nor in its outline.
+    pub fn any_is_lost(&self) -> bool {
+        self.0.iter().any(Trace::is_lost)
+    }
+
+    /// How many group commits are lost at the end, where no later one shows that they were durable.
+    pub fn count_like_torn_writes(&self) -> usize {
+        let shows_itself = self.0.iter().rposition(|it| it.is_fsynced && !it.is_lost());
+        let shows_earlier = self.0.iter().rposition(|it| it.is_fsynced && it.has_header);
+        let shown = shows_itself.map_or(0, |place| place + 1).max(shows_earlier.unwrap_or(0));
+        self.0[shown..].iter().filter(|it| it.is_lost()).count()
+    }
+}
+
+impl Trace {
+    fn is_lost(&self) -> bool {
+        self.is_harmed && self.outline.is_none()
+    }
+}
