@@ -234,7 +234,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 - [An abort after a lost AddPartitionsToTxn is fatal to librdkafka, if its last transaction was committed](empty-abort-kills-librdkafka.md)
 - [kafka-python 2.2 and 2.3 hang when they send offsets after an abort](kafka-python-2-hangs-after-an-abort.md)
-- [A bad sector costs the rest of a journal of feature level 2 that has no outline](journal-of-level-2-is-not-read-past-damage.md)
+- [A bad sector costs the rest of a journal file of feature level 2 that has no outline](journal-of-level-2-is-not-read-past-damage.md)
 - [After a salvage under clocks that are behind, offsets, producers and transactional ids expire late](salvage-under-slow-clocks-delays-expiry.md)
 - [Restored controllers use offsets again that a single absent holder had gone on to commit](one-absent-holder-may-have-gone-on.md)
 - [Replicas that have all lost uncommitted batches or journal entries do not repair one another](damaged-replicas-do-not-repair-one-another.md)

@@ -1,13 +1,19 @@
-# A bad sector costs the rest of a journal of feature level 2 that has no outline
+# A bad sector costs the rest of a journal file of feature level 2 that has no outline
 
 Open. Lost data, if no other replica has the records. What is left of [a journal without an outline](journal-without-an-outline-is-not-mended.md).
 
-**How it shows.** The previous release stops, a sector that it wrote since its last checkpoint is destroyed, and this release opens the disk. The disk is lossy, and serves nothing after that sector, which is up to three journal files.
-The same happens at level 2 if the outline is damaged too. What follows the sector is kept in `*.aside` files, where `hawser disk dump --salvage` reads it.
+**How it shows.** The previous release stops, a sector that it wrote since its last checkpoint is destroyed, and this release opens the disk. The disk is lossy, and serves nothing from the rest of that journal file.
+The same happens at level 2 if the outline is damaged too, and in an older file if its index is. What follows the sector is kept in `*.aside` files, where `hawser disk dump --salvage` reads it.
 
 **Cause.** Such a journal has no key. Behind a lost header nothing says where a record ends, and a record can hold the very bytes that the following group commits would have.
 
-**Fix.** Reading on was built, and undone for these journals, since it [took a record for the journal](record-passes-for-the-journal-behind-damage.md). No reader can tell the two apart in the rest of that file.
-A later file could be followed from its start, which has not been built. An upgrade that waits for a healthy cluster before each broker avoids the loss, since the other replicas then repair the disk.
+**Fix.** In part. Recovery follows each later file from its start, where no client's bytes can lie, so the logs go on behind a gap. It used to give up those files too.
 
-**Tests.** `a_bad_sector_in_a_journal_of_the_previous_release_costs_only_the_batch_in_it` is expected to fail.
+The rest of the damaged file cannot be had safely. A disk that wrote those group commits, and one whose record only holds them, have the same bytes once the header before them is lost. Reading on was built, and
+[took a record for the journal](record-passes-for-the-journal-behind-damage.md), which lets a client write to any replica of the disk. An upgrade that waits for a healthy cluster before each broker avoids the loss, since the other replicas then repair the disk.
+
+**Cost.** A rebuilt index used to search such a file, and [was fooled too](record-of-level-2-passes-for-frames-behind-damage.md). Giving that up has added the case of the lost index.
+
+**Tests.** `a_bad_sector_in_a_journal_of_the_previous_release_costs_only_the_batch_in_it` is expected to fail. `a_bad_sector_in_such_a_journal_costs_nothing_in_any_other_file` and
+`a_record_is_never_taken_for_the_journal_when_recovery_goes_on_in_a_later_file` cover the fix. `after_any_damage_a_disk_serves_nothing_wrong_and_every_intact_batch_can_be_salvaged` now names these batches as not served,
+where it used to demand nothing beyond the end of a log that was cut short. It still demands that a salvage finds them.

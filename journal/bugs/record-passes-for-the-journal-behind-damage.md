@@ -9,7 +9,7 @@ that nobody had written. They could have named any replica of the disk.
 
 **Fix.** Recovery reads on only if the journal is keyed at the damage, and so in all that follows it.
 
-**Cost.** Without a key, [the logs end at the damage](journal-of-level-2-is-not-read-past-damage.md) again. That loss is reported and other replicas repair it, while forged history would have been served.
+**Cost.** Without a key, [the rest of the damaged file is not served](journal-of-level-2-is-not-read-past-damage.md). That loss is reported and other replicas repair it, while forged history would have been served.
 
 **Tests.** `a_record_is_never_taken_for_the_journal_behind_a_lost_header`, which fails at level 2 without the fix. The other tests in `resuming.rs` now use a keyed disk.
 

@@ -24,6 +24,8 @@ use crate::record::Entry;
 const BLOCK: u64 = BLOCK_BYTES as u64;
 /// A search for a frame reads this much at first, and twice as much each time up to the most.
 const SEARCH_BYTES: Range<u64> = 16 << 10..1 << 20;
+/// How far the frames without a key are compared behind damage: four times the usual largest batch.
+const CONTEST_BYTES: u64 = 4 << 20;
 /// A larger buffer is allocated only if the file really has the bytes.
 const MOST_UNMEASURED_BYTES: u64 = 16 << 20;
 
@@ -174,11 +176,36 @@ impl Scanner {
             (rest.bytes.start, rest.offsets.start) = (frame.body.end, header.end());
             return Ok(Step::Batch(header, frame));
         }
-        let (from, next) =
-            (rest.offsets.start, rest.own(self.search(position + 1..rest.bytes.end)?));
+        let next = match self.salt.scheme(position).is_keyed() {
+            true => rest.own(self.search(position + 1..rest.bytes.end)?),
+            false => self.search_uncontested(rest)?,
+        };
+        let from = rest.offsets.start;
         let next = next.map(|(header, frame)| (frame.position, header.base.max(from)));
         (rest.bytes.start, rest.offsets.start) = next.unwrap_or((rest.bytes.end, rest.offsets.end));
         Ok(Step::Corrupt(from..rest.offsets.start))
+    }
+
+    /// Where to go on behind the corrupt header that begins a stretch without a key. A client can put
+    /// frames in a record, but cannot hide the real ones from a search. So this passes over all that
+    /// share their bytes with another, or their offsets with a later one.
+    fn search_uncontested(&mut self, rest: &Stretch) -> io::Result<Option<(BatchHeader, Frame)>> {
+        let mut found = self.search(rest.bytes.start + 1..rest.bytes.end)?;
+        let Some(first) = found.as_ref().map(|it| it.position) else { return Ok(None) };
+        let until = rest.bytes.end.min(first + CONTEST_BYTES);
+        self.load(first..until + MOST_HEADER_BYTES as u64)?;
+        let (mut uncontested, mut bytes_end, mut offsets_end) = (None, first, rest.offsets.start);
+        while let Some(position) = found.as_ref().map(|it| it.position) {
+            if let Some((header, frame)) = rest.own(found) {
+                // The batch with the corrupt header had the first offset.
+                let is_apart = position >= bytes_end && header.base > rest.offsets.start;
+                uncontested.take_if(|_| !is_apart || header.base < offsets_end);
+                (bytes_end, offsets_end) = (bytes_end.max(frame.body.end), header.end());
+                uncontested = uncontested.or(is_apart.then_some((header, frame)));
+            }
+            found = self.search(position + 1..until)?;
+        }
+        Ok(uncontested)
     }
 
     /// Moves the window if need be, and returns where in it the range lies.

@@ -2,7 +2,8 @@
 //!
 //! # Invariant
 //!
-//! It reads only keyed frames: behind a lost header nothing else tells ours from a client's bytes.
+//! It searches only for keyed frames: behind a lost header nothing else tells ours from a client's
+//! bytes. A file without a key is followed from its start, as far as it is intact.
 //! It reads nothing after the last intact group commit, where a torn write may lie. All that it has
 //! read is first copied to `*.aside` files, since a sequel leaves some of it out. The disk is lossy
 //! even so: a log that has no later batch may have lost any number at its end.
@@ -36,16 +37,13 @@ struct Reader<'a> {
 }
 
 /// Moves the catalog's head, which is at the damage, to the end of the last intact group commit. It
-/// changes nothing if the damage is not keyed, no log would gain, or there is no space for the copies.
+/// changes nothing if no log would gain, or there is no space for the copies.
 pub fn resume(
     folder: &Folder,
     listed: &BTreeSet<Name>,
     catalog: &mut Catalog,
 ) -> Result<(), OpenError> {
     let (damage, witness) = (catalog.head(), catalog.contents.witness);
-    if !folder.salt(Name::Journal(damage.file)).scheme(damage.byte).is_keyed() {
-        return Ok(());
-    }
     let starts = listed.iter().filter_map(|name| match *name {
         Name::Journal(id) if id >= damage.file => Some(id.at(BLOCK).max(damage)),
         _ => None,
@@ -105,6 +103,8 @@ impl Reader<'_> {
                     }
                     (end, kept, is_sealed) =
                         (layout.end, ends.len() + 1, self.continued > Some(file));
+                } else if !scanner.salt.scheme(position).is_keyed() {
+                    break;
                 }
                 position += size.next_multiple_of(BLOCK);
             }
@@ -116,7 +116,7 @@ impl Reader<'_> {
         Ok(ends.into_iter().take(kept).enumerate().map(end).collect())
     }
 
-    /// Takes each frame in the range whose header is intact.
+    /// Takes each keyed frame in the range whose header is intact.
     fn read_damaged(&mut self, file: JournalId, range: Range<u64>) -> Result<(), OpenError> {
         if self.continued.replace(file) != Some(file) {
             self.breaks += 1;
@@ -125,6 +125,10 @@ impl Reader<'_> {
             return Ok(());
         }
         let (mut scanner, mut position) = (self.scan(file)?, range.start);
+        if !scanner.salt.scheme(position).is_keyed() {
+            self.breaks += 1;
+            return Ok(());
+        }
         while self.continued == Some(file) && position < range.end {
             let frame = scanner.search(position..range.end)?.filter(|it| {
                 it.body.end <= range.end && DiskFormat::admits(scanner.salt.level, &it.entry)

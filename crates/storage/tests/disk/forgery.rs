@@ -3,6 +3,8 @@
 //! The forger has a twin of the disk, which has the same id and differs only in its secret. It
 //! copies the twin's files into a record, so that each frame lies at the place that it was made for.
 
+use std::ops::Range;
+
 use hawser_format::FeatureLevel;
 use hawser_model::Offset;
 use hawser_protocol::batch::Batch;
@@ -157,43 +159,52 @@ fn a_record_is_never_taken_for_the_journal_behind_a_lost_header() {
     }
 }
 
-/// Reads the batches after a forger's, once that one's frame header is corrupt in the segment's file.
-fn read_behind_a_corrupt_header(level: FeatureLevel) -> Vec<Batch> {
+/// The forger's batch has the offsets from 10 to `end`, and holds frames for those in `forged`. Honest
+/// batches follow it up to 15. Then its frame's header is corrupted in the segment's file.
+fn with_a_corrupt_header(level: FeatureLevel, forged: Range<u64>, end: u64) -> Rig {
     let mut twin = twin(level);
     twin.append(0..10);
-    let forged = (10..15).map(|n| batch(Offset::new(n), &[n as i64], &[b'F'; 200]));
+    let forged = forged.map(|n| batch(Offset::new(n), &[n as i64], &[b'F'; 200]));
     twin.write(append(forged.collect()));
     twin.checkpoint();
     let forged = twin.contents(&twin.files(".segment")[0]);
-    let mut rig = victim(level, &forged_value(level, ".segment", &forged));
-    rig.append(11..15);
+    let (mut rig, times) = (disk(level), vec![10; end as usize - 10]);
+    rig.append(0..10);
+    let own = batch(Offset::new(10), &times, &forged_value(level, ".segment", &forged));
+    rig.write(append(vec![own]));
+    rig.append(end..15);
     rig.checkpoint();
     let (name, at) = rig.find(".segment", 9);
     rig.overwrite(&name, at + value(9).len() as u64 + 1, &[0; 8]);
     rig.restart();
-
-    assert!(rig.read(10..11).is_err());
-    rig.read(11..15).unwrap()
+    rig
 }
 
 #[test]
 fn a_record_is_never_taken_for_the_frames_behind_a_corrupt_header() {
-    assert_eq!(read_behind_a_corrupt_header(FeatureLevel::NEWEST), batches(11..15));
+    for (level, forged_end) in LEVELS.into_iter().flat_map(|it| [12, 15, 30].map(|end| (it, end))) {
+        let mut rig = with_a_corrupt_header(level, 10..forged_end, 11);
+
+        assert!(rig.read(10..11).is_err());
+        assert_eq!(rig.read(11..15), Ok(batches(11..15)), "{level}");
+    }
+}
+
+#[test]
+fn nor_for_the_frames_of_its_own_offsets() {
+    assert!(with_a_corrupt_header(FeatureLevel::NEWEST, 10..12, 12).read(11..12).is_err());
 }
 
 // A known bug: journal/bugs/record-of-level-2-passes-for-frames-behind-damage.md
 #[test]
 #[should_panic(expected = "forged batches are served")]
-fn a_record_of_level_2_is_never_taken_for_the_frames_behind_a_corrupt_header() {
-    let read = read_behind_a_corrupt_header(FeatureLevel::OLDEST);
-    let is_forged =
-        |it: &Batch| it.records().unwrap().iter().any(|it| it.value == Some(&[b'F'; 200]));
-    assert!(!read.iter().any(is_forged), "forged batches are served");
+fn a_record_of_level_2_is_never_taken_for_the_frames_of_its_own_offsets() {
+    let mut rig = with_a_corrupt_header(FeatureLevel::OLDEST, 10..12, 12);
+
+    assert!(rig.read(11..12).is_err(), "forged batches are served");
 }
 
-// A known bug: journal/bugs/record-of-level-2-passes-for-frames-behind-damage.md
 #[test]
-#[should_panic(expected = "forged batches are served")]
 fn a_record_of_level_2_is_never_taken_for_frames_when_an_index_is_rebuilt() {
     let level = FeatureLevel::OLDEST;
     let sort_delay = std::time::Duration::from_secs(24 * 3600);
@@ -215,4 +226,27 @@ fn a_record_of_level_2_is_never_taken_for_frames_when_an_index_is_rebuilt() {
     rig.files(".index").iter().for_each(|name| rig.remove(name));
 
     assert!(!is_forged(&mut rig), "forged batches are served");
+    let is_kept = |n| rig.read(n..n + 1).is_ok() || rig.try_find(".aside", n).is_some();
+    assert!((11..22).all(is_kept));
+}
+
+#[test]
+fn a_record_is_never_taken_for_the_journal_when_recovery_goes_on_in_a_later_file() {
+    let level = FeatureLevel::OLDEST;
+    let mut rig = disk(level);
+    rig.append(0..10);
+    let own = batch(Offset::new(10), &[10], &forged_group_commits(level));
+    for batch in [own].into_iter().chain(batches(11..30)) {
+        rig.queue(vec![append(vec![batch])]);
+        while rig.work(WorkQueue::Journal) {}
+    }
+    let (name, at) = rig.find(".journal", 9);
+    rig.overwrite(&name, at.next_multiple_of(BLOCK_BYTES as u64), &[0; 512]);
+    rig.lose_outlines();
+
+    assert_eq!(rig.restart().replicas[0].committed, Offset::new(30));
+
+    for n in 10..30 {
+        assert!(rig.read(n..n + 1).into_iter().all(|it| it == batches(n..n + 1)), "{n}");
+    }
 }

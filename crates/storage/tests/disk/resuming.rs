@@ -65,6 +65,30 @@ fn a_bad_sector_in_a_journal_of_the_previous_release_costs_only_the_batch_in_it(
 }
 
 #[test]
+fn a_bad_sector_in_such_a_journal_costs_nothing_in_any_other_file() {
+    let mut rig = Rig::at_level(FeatureLevel::OLDEST, quiet());
+    append_singly(&mut rig, 0..40);
+    write(&mut rig, vec![append(Vec::new(), 40)]);
+    rig.lose_outlines();
+    let (image, files) =
+        (rig.memory.image(), Vec::from_iter((0..40).map(|n| rig.find(".journal", n).0)));
+    for hit in (0..40).filter(|&n| files[n as usize] != files[39]) {
+        rig.memory.restore(&image);
+        let next = files.partition_point(|it| *it <= files[hit as usize]) as u64;
+
+        let replica = reopen_without_the_block_of(&mut rig, hit);
+
+        assert_eq!(replica.missing, [offsets(hit..next)]);
+        rig.checkpoint();
+        assert_eq!(rig.read(next..40), Ok(batches(next..40)));
+        assert!((hit + 1..next).all(|n| rig.try_find(".aside", n).is_some()));
+        rig.fill(hit..next);
+        rig.restart();
+        assert_eq!(rig.read(0..40), Ok(batches(0..40)));
+    }
+}
+
+#[test]
 fn a_bad_sector_in_the_group_commit_with_the_key_does_not_pass_for_a_torn_write() {
     let mut rig = Rig::at_level(FeatureLevel::OLDEST, quiet());
     append_singly(&mut rig, 0..3);
