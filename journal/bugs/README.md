@@ -60,9 +60,11 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A Deny in Kafka's spelling did not shut out a certificate](deny-misses-a-certificate.md)
 - [A user of the same topic could hold up another's transaction until it timed out](fellow-writer-holds-up-a-transaction.md)
 - [A revocation was acknowledged although most brokers were cut off, and went on serving the user](most-brokers-miss-a-revocation.md)
+- [A broker that was cut off could serve a revoked user for 10 s, if other brokers' old reports reached it late](old-reports-renew-the-access-lease.md)
 - [A producer from before logins, or before feature level 3, could be fenced by another user](producer-from-before-logins-is-fenced.md)
 - [A revocation was acknowledged while a broker that was cut off or paused still served the user](revocation-acknowledged-too-soon.md)
 - [SCRAM told a stranger which users exist](scram-tells-which-users-exist.md)
+- [A broker whose machine had been suspended served a revoked user](suspended-broker-serves-a-revoked-user.md)
 - [A request that waited was answered under the rights that it came with](waiting-request-keeps-old-rights.md)
 
 ## Fixed: wrong answers
@@ -143,6 +145,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Requests that waited took far more memory than they were charged for](decoded-requests-escape-the-budget.md)
 - [Many large DescribeConfigs held up all writes](describing-configs-holds-up-writes.md)
 - [A journal file of size zero crashed its broker at every start](empty-journal-file-crashed-the-broker.md)
+- [Changes of users and ACLs timed out while most brokers were down, once the active controller had changed](ended-brokers-hold-up-access-changes.md)
 - [A client that feigned a saturated link kept new producers out](feigned-jam.md)
 - [After a move of a compacted partition, consumers read nothing from it](fetch-stuck-in-removed-offsets.md)
 - [After a salvage a leader ignored one broker for good](follower-with-a-lower-epoch-is-ignored.md)
@@ -163,6 +166,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [KafkaJS was refused for good after one failed send](kafkajs-refused-for-good.md)
 - [A large batch was never delivered in a busy fetch session](large-batch-starves-in-session.md)
 - [A record that its topic allowed got no answer if it was over `clients.max_request_bytes`](large-record-is-never-answered.md)
+- [A broker exited on late metadata of a lost history, if that history's announcement of its term was late too](late-announcement-of-a-lost-term.md)
 - [A broker exited when late metadata from before a restore of the controllers reached it](late-metadata-of-a-lost-history.md)
 - [After a salvage, a late pull of a broker's last process kept its replicas out of sync for good](late-pull-ends-a-session-for-good.md)
 - [Listing a coordinator's groups, or deleting a large one, was one step of its broker](listings-and-deletions-in-one-step.md)
@@ -243,8 +247,6 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A late EndTxn of transactions v1 can end the next transaction, if it is its connection's first request](late-end-passes-for-a-timely-one.md)
 - [An aborted transaction's offsets join the next one if a KafkaJS application sent them twice and both copies are late](late-copies-far-apart-pass-for-a-repeat.md)
 - [After a billion archived producers, a broker's fullest partitions take no new ones](archived-producers-fill-their-budget.md)
-- [A broker that is cut off can serve a revoked user for 10 s, if other brokers' old reports reach it late](old-reports-renew-the-access-lease.md)
-- [Changes of users and ACLs time out while most brokers are down, once the active controller has changed](ended-brokers-hold-up-access-changes.md)
 - [A lost commit marker counts as an abort, if its producer has since used many partitions and got a new producer id](former-ids-commit-counts-as-aborted.md)
 - [In data of feature level 2, a record can pass for the frames behind its own corrupt header](record-of-level-2-passes-for-frames-behind-damage.md)
 - [A lost commit marker counts as an abort, if its producer has since used many partitions and its coordinator has skipped offsets too](commit-counts-as-aborted-after-two-skips.md)
@@ -257,7 +259,6 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Creating many partitions, changing many configs, and listing all topics or ACLs each hold up writes for one long step](large-changes-and-listings-take-one-step.md)
 - [A repair gets far less than its 16 MB/s on a busy machine, if journal files are small](small-journal-files-slow-a-repair.md)
 - [When every disk is slow, a follower that has a run of bad luck leaves the ISR](unlucky-follower-leaves-the-isr.md)
-- [A broker exits on late metadata of a lost history, if that history's announcement of its term is late too](late-announcement-of-a-lost-term.md)
 - [Two histories of the metadata that both changed topics cannot be joined](diverged-metadata.md)
 - [Emptied controllers found a second cluster if an emptied broker reaches them first](empty-broker-founds-a-second-cluster.md)
 - [A link that drops many packets gets a running broker fenced](lossy-link-fences-a-broker.md)

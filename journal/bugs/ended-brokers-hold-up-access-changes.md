@@ -1,12 +1,16 @@
-# Changes of users and ACLs time out while most brokers are down, once the active controller has changed
+# Changes of users and ACLs timed out while most brokers were down, once the active controller had changed
 
-Open. A stall. The cost of [a fix](most-brokers-miss-a-revocation.md).
+Fixed. A stall. It was the cost of [a fix](most-brokers-miss-a-revocation.md).
 
-**How it showed.** Two of three brokers are killed, and a password's change is acknowledged. After a restart of the controller, the same change takes effect but times out.
+**How it showed.** Two of three brokers were killed, and a password's change was acknowledged. After a restart of the controller, the same change took effect but timed out.
 
-**Cause.** The answer waits until no majority of the brokers can be going by the old users. Which brokers have ended is known only to the controller that saw it.
+**Cause.** The answer waits until no majority of the brokers can be going by the old users. Which brokers had ended was known only to the controller that saw it.
 
-**Fix.** None yet. The metadata log would have to note each end. That cannot help with brokers that lost power or ended unseen, since those look the same as brokers that are cut off and still serve.
-Starting enough of them, or `hawser remove-broker`, ends the wait.
+**Fix.** The metadata log notes which process has ended, and withdraws the note if that process is heard again.
 
-**Tests.** `a_restarted_controller_knows_that_most_brokers_have_ended` is expected to fail.
+Brokers that lost power, or ended while no controller was active, still hold up the answer if they are a majority. They look the same as brokers that are cut off and still serve.
+Starting enough of them, or `hawser remove-broker`, ends that wait.
+
+**Cost.** A new note in the controllers' log, at level 3.
+
+**Tests.** `a_restarted_controller_knows_that_most_brokers_have_ended` was expected to fail before the fix. `but_not_if_they_have_been_heard_since` shows that the note is withdrawn.

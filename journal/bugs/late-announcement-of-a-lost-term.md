@@ -1,12 +1,14 @@
-# A broker exits on late metadata of a lost history, if that history's announcement of its term is late too
+# A broker exited on late metadata of a lost history, if that history's announcement of its term was late too
 
-Open. A stop. What is left of [a fixed bug](late-metadata-of-a-lost-history.md). Found by its reviewer, and reproduced in the simulator.
+Fixed. A stop. What was left of [a fixed bug](late-metadata-of-a-lost-history.md). Found by its reviewer, and reproduced in the simulator.
 
-**How it shows.** The lost history had the higher term. A controller's announcement at its takeover, and then its snapshot, reach a broker's next process, which restored controllers have registered.
-The broker finds another process in its place, and exits. It can be started again. Over TCP this takes a controller from before the restore that still runs.
+**How it showed.** The lost history had the higher term. A controller's greeting at its takeover, and then its snapshot, reached a broker's next process, which restored controllers had registered.
+The broker found another process in its place, and exited.
 
-**Cause.** An `Alive` without a time names no process, so the broker takes its term as announced to itself.
+**Cause.** An `Alive` without a time named no process, so the broker took its term as announced to itself.
 
-**What is left to try.** To count only answers that name the process. But a controller that is unsure of the time sends none, and running brokers would get no metadata from it. So the name needs a field of its own, which has not been built.
+**Fix.** Every answer names the process whose report it answers, and only such an answer announces a term. A build of level 2 always sends the time, which names it too.
 
-**Tests.** `nor_if_the_announcement_of_that_term_is_late_too` is expected to fail.
+**Cost.** A field of `Alive`, at level 3.
+
+**Tests.** `nor_if_the_announcement_of_that_term_is_late_too` was expected to fail before the fix.

@@ -15,4 +15,4 @@ the lost history's may be the higher one.
 
 **Tests.** `late_changes_from_before_a_restore_are_not_applied_to_the_new_history`, `nor_does_a_late_snapshot_replace_it` and `nor_one_of_a_history_that_had_reached_a_higher_term`. All fail without the fix.
 
-**Review.** It does not hold if [the announcement is late too](late-announcement-of-a-lost-term.md), which is open. By reading, no metadata goes out unannounced: a controller pushes only to a broker whose report it has answered in its own term.
+**Review.** It did not hold if [the announcement is late too](late-announcement-of-a-lost-term.md), which has been fixed. By reading, no metadata goes out unannounced: a controller pushes only to a broker whose report it has answered in its own term.

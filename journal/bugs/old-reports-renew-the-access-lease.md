@@ -1,13 +1,16 @@
-# A broker that is cut off can serve a revoked user for 10 s, if other brokers' old reports reach it late
+# A broker that was cut off could serve a revoked user for 10 s, if other brokers' old reports reached it late
 
-Open. Security. What is left of [a revocation that was acknowledged too soon](revocation-acknowledged-too-soon.md). Found by its reviewer, and reproduced in a unit test only.
+Fixed. Security. What was left of [a revocation that was acknowledged too soon](revocation-acknowledged-too-soon.md). Found by its reviewer, and reproduced in a unit test only.
 
-**How it shows.** While the controllers are down, the brokers report that to one another. One broker is paused, or the reports to it are delayed. The controllers return, but cannot reach it, and a revocation is acknowledged.
-That broker then reads the old reports, and goes by its old users and ACLs for up to 10 s more. It must hear no fresh word from any node meanwhile.
-A pause alone did not do it with real processes, presumably because the change itself was then waiting too.
+**How it showed.** While the controllers were down, the brokers reported that to one another. One broker was paused, or the reports to it were delayed. The controllers returned, but could not reach it, and a revocation was acknowledged.
+That broker then read the old reports, and went by its old users and ACLs for up to 10 s more.
 
-**Cause.** A report renews the lease from when it is read. By reading, so does the answer of a controller that is unsure of the time, since it does not name the heartbeat that it answers.
+**Cause.** A report renewed the lease from when it was read. So did a controller's greeting, its answer to an earlier process, and the answer of one that had been deposed while it was paused.
 
-**What is left to try.** To have each report name a reading of its receiver's clock, and to count the lease from that. This needs a new field, which has not been built.
+**Fix.** A lease runs only from a reading of the broker's own clocks. Each report repeats the last reading that its sender has had from the receiver, and a controller's answer counts only if it carries the time.
+Heartbeats also say how old the lease is, so the controller knows of a broker that is answered, but whose metadata lags, and which may have renewed another's lease.
 
-**Tests.** `it_stays_in_doubt_although_it_finds_another_brokers_old_report_waiting` is expected to fail.
+**Cost.** A new message and a field of the heartbeat, at level 3. Reports must pass both ways to count. A broker that wakes from a long pause while the controllers are down serves again after 2 s, where it took 1 s.
+
+**Tests.** `it_stays_in_doubt_although_it_finds_another_brokers_old_report_waiting` was expected to fail before the fix.
+`a_broker_that_hears_no_other_node_stops_serving_users_who_may_have_been_shut_out` shows on real processes that two brokers still renew each other's lease. `nor_just_after_a_broker_whose_metadata_lagged_has_told_it_so` fails without the heartbeat's field.

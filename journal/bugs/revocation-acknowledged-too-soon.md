@@ -9,7 +9,7 @@ Fixed. Security. What the fixes for [one cut-off broker](cut-off-broker-serves-a
 **Fix.** The controller answers once every broker has the change, has ended, or has been silent for 12 s. If most brokers were recently out of touch, they may have renewed that one's lease, so it waits 12 s from then.
 A broker counts its lease from when it sent the heartbeat, with its pauses, and looks at it before it serves a step's requests.
 
-A monotonic clock that stands still, as in a suspended machine, still lengthens the lease. No broker can notice that before it hears a controller. At feature level 2 there is no lease.
+A monotonic clock that stands still, as in a suspended machine, [still lengthened the lease](suspended-broker-serves-a-revoked-user.md). At feature level 2 there is no lease.
 
 **Cost.** For 12 s after a broker has gone silent, or after a change of controller while one is, the answer to a change of users or ACLs waits. The change takes effect at once on the other brokers.
 Such a request times out after 15 s, where it took 5 s. With logins, a broker that was paused for 10 s closes the connections whose requests it reads before a controller has answered it.
@@ -23,4 +23,4 @@ Once in each pause a call got no answer for 60 s, apparently because the client 
 The story that wanted an answer within 5 s with one broker cut off had demanded this bug. Its successor still bounds the wait, at 13 s.
 One doubt was only read, and not reproduced: a broker whose heartbeats are answered, but whose metadata lags by over 3 s, renews a cut-off broker's lease without the controller knowing.
 
-**Second review.** It does not hold if [other brokers' old reports arrive late](old-reports-renew-the-access-lease.md). On real processes, a broker that was paused during an outage of the controller, and woke alone after a revocation, did not serve the user.
+**Second review.** It did not hold if [other brokers' old reports arrived late](old-reports-renew-the-access-lease.md). On real processes, a broker that was paused during an outage of the controller, and woke alone after a revocation, did not serve the user.

@@ -9,17 +9,18 @@
 //!
 //! Users and ACLs are relied on only if no other broker is known to have later ones, and if within
 //! [`ACCESS_LEASE`] either the metadata was up to date or most brokers were without a controller.
-//! The controller counts on that, so here the time for which the process was paused counts too.
+//! The controller counts on that. So the lease runs from a reading of this broker's clocks that the
+//! answer or report names, however late that arrives, and pauses and suspensions count toward it.
 
+use std::cmp::max_by_key;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hawser_model::metadata::{AccessVersion, Position};
-use hawser_model::{FeatureLevel, Instant, NodeId};
+use hawser_model::{FeatureLevel, NodeId, Now};
 use hawser_protocol::peer::Message;
-use hawser_protocol::peer::control::ACCESS_LEASE;
+use hawser_protocol::peer::control::{ACCESS_LEASE, AccessReport, ClockReading};
 
-use crate::clock::Every;
 use crate::outbox::Outbox;
 use crate::view::View;
 
@@ -28,33 +29,41 @@ const REPORT_AFTER: Duration = Duration::from_secs(3);
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 const REPORTS_SINCE: FeatureLevel = FeatureLevel::new(3);
 
-#[derive(Default)]
 pub struct AccessWatch {
     /// An index that the controller has committed, and that this broker has yet to apply. It was
     /// the latest at some moment after the given one.
-    awaited: Option<(u64, Instant)>,
-    up_to_date_at: Instant,
-    /// When each other broker last reported, since this one was up to date.
-    reports: BTreeMap<NodeId, Instant>,
+    awaited: Option<(u64, Now)>,
+    up_to_date_at: Now,
+    /// The last report of each other broker, since this one was up to date.
+    reports: BTreeMap<NodeId, AccessReport>,
     latest_reported: AccessVersion,
-    reporting: Every,
+    reported_at: Option<Now>,
     is_in_doubt: bool,
 }
 
 impl AccessWatch {
-    pub fn up_to_date_at(up_to_date_at: Instant) -> Self {
-        Self { up_to_date_at, ..Self::default() }
+    pub fn up_to_date_at(up_to_date_at: Now) -> Self {
+        let (awaited, reports, latest_reported, reported_at, is_in_doubt) = Default::default();
+        Self { awaited, up_to_date_at, reports, latest_reported, reported_at, is_in_doubt }
     }
 
     pub fn is_in_doubt(&self) -> bool {
         self.is_in_doubt
     }
 
-    /// `asked_at` is when the heartbeat that the controller answers was sent.
-    pub fn hear_from_controller(&mut self, committed: Position, asked_at: Instant) {
+    pub fn rights_age(&self, view: &View) -> Duration {
+        view.clock.most_time_since(self.up_to_date_at)
+    }
+
+    /// `asked` is the reading in the heartbeat that the controller answers.
+    pub fn hear_from_controller(&mut self, committed: Position, asked: ClockReading) {
         if self.awaited.is_none_or(|(index, _)| committed.index <= index) {
-            self.awaited = Some((committed.index, asked_at));
+            self.awaited = Some((committed.index, asked.moment()));
         }
+    }
+
+    pub fn learn_of(&mut self, version: AccessVersion) {
+        self.latest_reported = self.latest_reported.max(version);
     }
 
     pub fn take_report(
@@ -62,35 +71,41 @@ impl AccessWatch {
         view: &View,
         out: &mut Outbox,
         from: NodeId,
-        theirs: AccessVersion,
+        report: AccessReport,
     ) {
         let ours = view.cluster.access().version();
-        self.reports.insert(from, view.clock.with_pauses());
-        self.latest_reported = self.latest_reported.max(theirs);
-        if theirs < ours {
+        self.reports.insert(from, report);
+        self.learn_of(report.version);
+        if report.version < ours {
             out.send(from, Message::AccessVersion(ours));
         }
     }
 
     /// Call it in every step. It takes constant time but once in each [`REPORT_INTERVAL`].
     pub fn review(&mut self, view: &View, out: &mut Outbox) {
-        let (now, cluster) = (view.clock.with_pauses(), &view.cluster);
+        let (cluster, age) = (&view.cluster, |moment| view.clock.most_time_since(moment));
         let applied = self.awaited.take_if(|(index, _)| *index <= cluster.position.index);
-        if let Some((_, asked_at)) = applied.filter(|&(_, at)| now - at < ACCESS_LEASE) {
-            *self = Self::up_to_date_at(asked_at.max(self.up_to_date_at));
+        if let Some((_, asked_at)) = applied.filter(|&(_, at)| age(at) < ACCESS_LEASE) {
+            *self = Self::up_to_date_at(max_by_key(self.up_to_date_at, asked_at, |it| it.instant));
         }
         let is_watching =
             view.config.security.authenticates && cluster.feature_level() >= REPORTS_SINCE;
-        let silence = now - self.up_to_date_at;
-        if !is_watching || silence < REPORT_AFTER || !self.reporting.is_due(REPORT_INTERVAL, now) {
+        let silence = self.rights_age(view);
+        let is_due = self.reported_at.is_none_or(|at| age(at) >= REPORT_INTERVAL);
+        if !is_watching || silence < REPORT_AFTER || !is_due {
             return;
         }
+        let clock = view.clock.reading(view.config.boot);
+        self.reported_at = Some(clock.moment());
         let (ours, mut brokers, mut alike) = (cluster.access().version(), 1, 1);
         for other in cluster.brokers().filter(|it| it.id != view.config.id) {
-            out.send(other.id, Message::AccessVersion(ours));
-            let is_recent = |&at: &Instant| now - at < ACCESS_LEASE;
+            let theirs = self.reports.get(&other.id);
+            let report = AccessReport { version: ours, clock, heard: theirs.map(|it| it.clock) };
+            out.send(other.id, Message::AccessReport(report.into()));
+            let is_recent =
+                |it: ClockReading| it.boot == clock.boot && age(it.moment()) < ACCESS_LEASE;
             brokers += 1;
-            alike += usize::from(self.reports.get(&other.id).is_some_and(is_recent));
+            alike += usize::from(theirs.and_then(|it| it.heard).is_some_and(is_recent));
         }
         let is_cut_off = silence >= ACCESS_LEASE && alike * 2 <= brokers;
         let is_in_doubt = is_cut_off || self.latest_reported > ours;
@@ -107,7 +122,6 @@ impl AccessWatch {
 #[cfg(test)]
 mod tests {
     use hawser_model::metadata::{Broker, Record};
-    use hawser_model::{Now, Timestamp};
 
     use super::*;
     use crate::clock::TICK;
@@ -116,6 +130,24 @@ mod tests {
 
     /// One of three brokers, none of which has heard a controller yet.
     struct Rig(Shared, AccessWatch);
+
+    fn reading(view: &View) -> ClockReading {
+        view.clock.reading(view.config.boot)
+    }
+
+    fn fresh_report(view: &View, version: AccessVersion) -> AccessReport {
+        AccessReport { version, clock: ClockReading::default(), heard: Some(reading(view)) }
+    }
+
+    fn pause(view: &mut View, time: Duration) {
+        let now = reading(view).moment();
+        view.clock.advance(Now { instant: now.instant + time, ..now });
+    }
+
+    fn suspend(view: &mut View, time: Duration) {
+        let now = reading(view).moment();
+        view.clock.advance(Now { wall: now.wall + time, ..now });
+    }
 
     impl Rig {
         fn new() -> Self {
@@ -127,7 +159,8 @@ mod tests {
                 let other = Broker { id, ..cluster.broker(OWN).unwrap().clone() };
                 cluster.apply(&Record::Broker(other.into()));
             }
-            Self(shared, AccessWatch::default())
+            let watch = AccessWatch::up_to_date_at(reading(&shared.view).moment());
+            Self(shared, watch)
         }
 
         /// Whether it was in doubt at any moment of that time.
@@ -135,9 +168,9 @@ mod tests {
             let Self(Shared { view, out, .. }, watch) = self;
             let (end, mut has_doubted) = (view.now() + time, false);
             while view.now() < end {
-                view.clock.advance(Now { instant: view.now() + TICK, wall: Timestamp::new(0) });
+                pause(view, TICK);
                 if let Some(version) = report {
-                    watch.take_report(view, out, NodeId::new(2), version);
+                    watch.take_report(view, out, NodeId::new(2), fresh_report(view, version));
                 }
                 watch.review(view, out);
                 has_doubted |= watch.is_in_doubt();
@@ -159,42 +192,52 @@ mod tests {
         assert!(rig.doubts_within(REPORT_AFTER + SECOND, Some(AccessVersion::default().next())));
 
         let committed = Position { term: 1, index: 2 };
-        rig.1.hear_from_controller(committed, rig.0.view.now());
+        rig.1.hear_from_controller(committed, reading(&rig.0.view));
         assert!(rig.doubts_within(SECOND, None));
         rig.0.view.cluster.reach(committed);
         assert!(!rig.doubts_within(SECOND, None));
     }
 
-    #[test]
-    fn a_broker_that_was_paused_is_in_doubt_although_it_finds_an_old_answer_waiting() {
+    fn finds_an_old_answer_after(sleep: fn(&mut View, Duration)) {
         let Rig(Shared { mut view, mut out, .. }, mut watch) = Rig::new();
-        let asked_at = view.clock.with_pauses();
-        view.clock.advance(Now { instant: asked_at + ACCESS_LEASE, wall: Timestamp::new(0) });
+        let asked = reading(&view);
+        sleep(&mut view, ACCESS_LEASE);
 
-        watch.hear_from_controller(view.cluster.position, asked_at);
+        watch.hear_from_controller(view.cluster.position, asked);
         watch.review(&view, &mut out);
         assert!(watch.is_in_doubt());
 
-        watch.hear_from_controller(view.cluster.position, view.clock.with_pauses());
+        watch.hear_from_controller(view.cluster.position, reading(&view));
         watch.review(&view, &mut out);
         assert!(!watch.is_in_doubt());
     }
 
-    // A known bug: journal/bugs/old-reports-renew-the-access-lease.md
     #[test]
-    #[should_panic(expected = "it serves by its old rights")]
+    fn a_broker_that_was_paused_is_in_doubt_although_it_finds_an_old_answer_waiting() {
+        finds_an_old_answer_after(pause);
+    }
+
+    #[test]
+    fn so_is_one_whose_machine_was_suspended() {
+        finds_an_old_answer_after(suspend);
+    }
+
+    #[test]
     fn it_stays_in_doubt_although_it_finds_another_brokers_old_report_waiting() {
-        let mut rig = Rig::new();
-        let Rig(Shared { view, out, .. }, watch) = &mut rig;
-        let instant = view.clock.with_pauses() + 6 * ACCESS_LEASE;
-        view.clock.advance(Now { instant, wall: Timestamp::new(0) });
-        watch.review(view, out);
-        assert!(watch.is_in_doubt());
+        for sleep in [pause, suspend] {
+            let mut rig = Rig::new();
+            assert!(!rig.doubts_within(2 * ACCESS_LEASE, Some(AccessVersion::default())));
+            let Rig(Shared { view, out, .. }, watch) = &mut rig;
+            let old = fresh_report(view, AccessVersion::default());
+            sleep(view, 6 * ACCESS_LEASE);
+            watch.review(view, out);
+            assert!(watch.is_in_doubt());
 
-        watch.take_report(view, out, NodeId::new(2), AccessVersion::default());
-        view.clock.advance(Now { instant: instant + REPORT_INTERVAL, wall: Timestamp::new(0) });
-        watch.review(view, out);
+            watch.take_report(view, out, NodeId::new(2), old);
+            pause(view, REPORT_INTERVAL);
+            watch.review(view, out);
 
-        assert!(watch.is_in_doubt(), "it serves by its old rights");
+            assert!(watch.is_in_doubt(), "it serves by its old rights");
+        }
     }
 }

@@ -47,7 +47,7 @@ impl Broker {
             replicas: ReplicaManager::default(),
             coordinators: Coordinators::new(config.producer_id_key),
             requests: Requests::new(config.boot),
-            access_watch: AccessWatch::up_to_date_at(now.instant),
+            access_watch: AccessWatch::up_to_date_at(now),
             links: Links::default(),
             shared: Shared::new(config, now),
         }
@@ -142,8 +142,9 @@ impl Broker {
             Message::Transaction(message) => {
                 self.coordinators.receive(env, replicas, from, message)
             }
-            Message::AccessVersion(theirs) => {
-                self.access_watch.take_report(env.view, env.out, from, theirs)
+            Message::AccessVersion(theirs) => self.access_watch.learn_of(theirs),
+            Message::AccessReport(report) => {
+                self.access_watch.take_report(env.view, env.out, from, *report)
             }
             Message::Ping => env.out.send(from, Message::Pong),
             Message::Pong => {
@@ -269,12 +270,10 @@ impl Broker {
         }
         match message {
             FromController::Alive { committed, time, .. } if committed >= view.cluster.position => {
-                let mut asked_at = view.clock.with_pauses();
                 if let Some(time) = time.filter(|it| it.asked.boot == own_boot) {
-                    asked_at = time.asked.taken_at;
+                    self.access_watch.hear_from_controller(committed, time.asked);
                     view.clock.hear(time);
                 }
-                self.access_watch.hear_from_controller(committed, asked_at);
                 if controller.hear_from_active(view, out, from) {
                     self.replicas.report_everything();
                 }
@@ -384,6 +383,7 @@ impl Broker {
         } else if let FromBroker::Heartbeat(heartbeat) = &mut report {
             self.replicas.add_to_heartbeat(env.view, occasion, heartbeat);
             heartbeat.unreachable = self.links.unreachable();
+            heartbeat.rights_age = self.access_watch.rights_age(env.view);
         }
         env.controller.send(env.view, env.out, report);
     }

@@ -4,7 +4,7 @@
 //!
 //! The clock stands still while the process is paused. A broker that was paused for a minute wakes
 //! to find that only a moment has passed, and so does not time out its peers or its disks. The
-//! machine's wall clock is used only as an input to the date.
+//! machine's wall clock is only an input to the date, and can cut a lease short.
 
 use std::time::Duration;
 
@@ -42,9 +42,10 @@ impl Clock {
         self.steady
     }
 
-    /// The time on the I/O layer's clock, for what others count on to end in time.
-    pub fn with_pauses(&self) -> Instant {
-        self.outside.instant
+    /// For what others count on to end in time. Pauses count, and so does a suspension of the machine,
+    /// which only its wall clock shows.
+    pub fn most_time_since(&self, moment: Now) -> Duration {
+        (self.outside.instant - moment.instant).max(self.outside.wall - moment.wall)
     }
 
     pub fn cluster_now(&self) -> ClusterNow {

@@ -194,6 +194,7 @@ impl ControllerLink {
             serial: self.serial,
             applied: view.cluster.position,
             unanswered_for: view.now() - self.last_heard,
+            rights_age: Duration::ZERO,
             witness_report: WitnessReport::Seen(view.cluster.witness()),
             metadata_copy,
             clock,

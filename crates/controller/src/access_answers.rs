@@ -50,9 +50,10 @@ struct Contact {
 }
 
 impl AccessAnswers {
-    pub fn new(now: Instant) -> Self {
+    pub fn new(now: Instant, ended: Vec<NodeId>) -> Self {
         let unheard = Contact { heard_at: now, steady_since: now, has_ended: false };
-        Self { waiting: BTreeMap::new(), contacts: BTreeMap::new(), unheard }
+        let contacts = ended.into_iter().map(|id| (id, Contact { has_ended: true, ..unheard }));
+        Self { waiting: BTreeMap::new(), contacts: contacts.collect(), unheard }
     }
 
     pub fn hold(&mut self, now: Instant, id: AskId, index: u64, answer: Effect) {
@@ -61,8 +62,10 @@ impl AccessAnswers {
     }
 
     pub fn hear_from(&mut self, now: Instant, broker: NodeId, message: &FromBroker) {
-        let is_deaf =
-            matches!(message, FromBroker::Heartbeat(it) if it.unanswered_for >= NOTICED_GAP);
+        let is_deaf = match message {
+            FromBroker::Heartbeat(it) => it.unanswered_for.max(it.rights_age) >= NOTICED_GAP,
+            _ => false,
+        };
         self.note(now, broker, is_deaf).has_ended = false;
     }
 

@@ -10,8 +10,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use hawser_model::metadata::ClusterSecret;
-use hawser_model::metadata::Controller;
+use hawser_model::metadata::{Broker, ClusterSecret, Controller};
 use hawser_model::{Instant, MetadataLogId, NodeId, Nonce, Now, TopicId};
 use hawser_protocol::peer::admin::{Reply, Request, Status};
 use hawser_protocol::peer::control::{AskId, FromBroker, FromController, Heartbeat};
@@ -78,9 +77,11 @@ impl Active {
     ) -> Self {
         for broker in image.cluster.brokers() {
             out.push(Effect::Locate { node: broker.id, address: broker.peer.clone() });
-            out.push(alive(broker.id, image, None));
+            out.push(alive(broker.id, image, None, None));
         }
         let (term, since) = (image.applied.term, pending.now());
+        let has_ended = |it: &&Broker| image.notes.has_ended(it);
+        let ended = Vec::from_iter(image.cluster.brokers().filter(has_ended).map(|it| it.id));
         let state_machine = StateMachine::new(id, pending, clocks, image, metadata_log_id);
         Self {
             id,
@@ -93,7 +94,7 @@ impl Active {
             uncommitted_registrations: BTreeMap::new(),
             decided: Vec::new(),
             held: VecDeque::new(),
-            access_answers: AccessAnswers::new(since),
+            access_answers: AccessAnswers::new(since, ended),
             first_disks: FirstDisks::new(since, image.has_skipped_terms()),
         }
     }
@@ -220,7 +221,8 @@ impl Active {
         out: &mut Vec<Effect>,
     ) {
         let boot = registration.boot;
-        out.push(alive(from, image, self.state_machine.tell_time(image, from, registration.clock)));
+        let time = self.state_machine.tell_time(image, from, registration.clock);
+        out.push(alive(from, image, Some(boot), time));
         match self.state_machine.register(now, from, registration) {
             Admission::Accepted => {
                 self.publisher.forget(from);
@@ -252,7 +254,8 @@ impl Active {
         image: &MetadataImage,
         out: &mut Vec<Effect>,
     ) {
-        out.push(alive(from, image, self.state_machine.tell_time(image, from, heartbeat.clock)));
+        let time = self.state_machine.tell_time(image, from, heartbeat.clock);
+        out.push(alive(from, image, Some(heartbeat.clock.boot), time));
         self.first_disks.hear(from, heartbeat);
         self.state_machine.heartbeat(now, from, heartbeat);
         if !self.uncommitted_registrations.contains_key(&from) {
@@ -324,7 +327,12 @@ impl Active {
     }
 }
 
-fn alive(broker: NodeId, image: &MetadataImage, time: Option<TimeReply>) -> Effect {
+fn alive(
+    broker: NodeId,
+    image: &MetadataImage,
+    asker: Option<Nonce>,
+    time: Option<TimeReply>,
+) -> Effect {
     let (committed, metadata_log_id) = (image.cluster.position, image.cluster.metadata_log_id());
-    Effect::tell(broker, FromController::Alive { committed, time, metadata_log_id })
+    Effect::tell(broker, FromController::Alive { committed, time, metadata_log_id, asker })
 }

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use hawser_format::Unreadable;
-use hawser_model::metadata::Record;
+use hawser_model::metadata::{Broker, Record};
 use hawser_model::{DiskId, FeatureLevel, NodeId, Nonce, PartitionId, TopicId};
 use hawser_protocol::peer::admin::{Place, Reply};
 use hawser_protocol::peer::control::AskId;
@@ -43,6 +43,8 @@ pub struct Notes {
     forgotten: Forgotten,
     /// The brokers that have shown no disk since the quorum was last restarted.
     unheard: BTreeSet<NodeId>,
+    /// The last process of each broker that a controller saw end, and has not heard since.
+    ended: BTreeMap<NodeId, Nonce>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -56,6 +58,7 @@ pub enum Note {
     Time(SteadyTime),
     Answered(AskId, Bytes),
     Unheard(NodeId, bool),
+    Ended(NodeId, Option<Nonce>),
 }
 
 impl Notes {
@@ -78,6 +81,8 @@ impl Notes {
             Note::Rebalancing(rebalancing) => self.rebalancing = rebalancing,
             Note::Unheard(broker, true) => drop(self.unheard.insert(broker)),
             Note::Unheard(broker, false) => drop(self.unheard.remove(&broker)),
+            Note::Ended(broker, Some(boot)) => drop(self.ended.insert(broker, boot)),
+            Note::Ended(broker, None) => drop(self.ended.remove(&broker)),
             Note::Time(time) => self.steady_time = time,
             Note::Answered(id, ref reply) => {
                 self.make_room_for_an_answer();
@@ -122,6 +127,7 @@ impl Notes {
             Record::RemoveBroker(id) => {
                 self.draining.retain(|&(broker, _)| broker != id);
                 self.unheard.remove(&id);
+                self.ended.remove(&id);
             }
             _ => {}
         }
@@ -152,6 +158,10 @@ impl Notes {
 
     pub fn is_unheard(&self, broker: NodeId) -> bool {
         self.unheard.contains(&broker)
+    }
+
+    pub fn has_ended(&self, broker: &Broker) -> bool {
+        self.ended.get(&broker.id) == Some(&broker.boot)
     }
 
     pub fn is_growing(&self, topic: TopicId) -> bool {
@@ -192,6 +202,7 @@ hawser_format::schema! {
         5 steady_time: SteadyTime, 6 answers: VecDeque<(AskId, Bytes)>,
         12 forgotten: Forgotten [since 3, ignorable],
         13 unheard: BTreeSet<NodeId> [since 3],
+        16 ended: BTreeMap<NodeId, Nonce> [since 3],
     }
     enum Note {
         0 Position(place: Place, value: u64),
@@ -203,5 +214,6 @@ hawser_format::schema! {
         6 Time(time: SteadyTime),
         7 Answered(id: AskId, value: Bytes),
         13 Unheard(broker: NodeId, value: bool) [since 3],
+        16 Ended(broker: NodeId, boot: Option<Nonce>) [since 3],
     }
 }

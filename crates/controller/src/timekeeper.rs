@@ -55,6 +55,8 @@ pub struct Timekeeper {
     current: SteadyTime,
     /// The moment on this process's monotonic clock at which `current` holds.
     at: Instant,
+    /// This machine's wall clock at the last step.
+    own_wall: Timestamp,
     /// Earlier controllers may have had ages counted up to this.
     least_stamp: Timestamp,
     /// The cluster time at the takeover or the last long pause, until most wall clocks have agreed.
@@ -79,6 +81,7 @@ impl Timekeeper {
         Self {
             current,
             at: now.instant,
+            own_wall: now.wall,
             least_stamp,
             resumed_at: Some(current.time),
             paused_at: None,
@@ -90,9 +93,13 @@ impl Timekeeper {
     }
 
     /// Begins a step. Returns false if it follows a long pause.
-    pub fn advance(&mut self, now: Instant) -> bool {
-        let elapsed = Duration::from_millis((now - self.at).as_millis() as u64);
+    pub fn advance(&mut self, now: Now) -> bool {
+        let elapsed = Duration::from_millis((now.instant - self.at).as_millis() as u64);
         self.at = self.at + elapsed;
+        // The machine may have been suspended, which only its wall clock shows.
+        if now.wall - std::mem::replace(&mut self.own_wall, now.wall) > LONGEST_STEP {
+            self.paused_at = Some(self.current.time + elapsed.min(LONGEST_STEP));
+        }
         if elapsed > LONGEST_STEP {
             (self.resumed_at, self.paused_at) = (Some(self.current.time), Some(self.current.time));
             return false;

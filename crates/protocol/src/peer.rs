@@ -40,9 +40,9 @@ pub enum Message {
     /// Asks a broker for a [`Pong`](Self::Pong), to learn whether it is running.
     Ping,
     Pong,
-    /// The version of the sender's users and ACLs. A broker sends it to the others while it hears
-    /// no controller, and in answer to an earlier version.
+    /// The version of the sender's users and ACLs. It answers a report of an earlier one.
     AccessVersion(AccessVersion),
+    AccessReport(Box<control::AccessReport>),
 }
 
 /// A class of traffic. Each has its own connection, so that none queues behind another.
@@ -62,7 +62,9 @@ impl Message {
             Self::Pull(_) | Self::Feed(_) | Self::BacklogReport(_) | Self::Transaction(_) => {
                 Channel::Live
             }
-            Self::Ping | Self::Pong | Self::AccessVersion(_) => Channel::Live,
+            Self::Ping | Self::Pong | Self::AccessVersion(_) | Self::AccessReport(_) => {
+                Channel::Live
+            }
             Self::RangeRequest(_) | Self::RangeReply(_) | Self::RangeDelayed(_) => Channel::Bulk,
         }
     }
@@ -88,6 +90,7 @@ hawser_format::schema! {
         10 Ping,
         11 Pong,
         15 AccessVersion(version: AccessVersion) [since 3],
+        16 AccessReport(report: Box<control::AccessReport>) [since 3],
         25 RangeDelayed(request: backfill::RangeRequest) [since 3],
     }
     enum Channel { 0 Control, 1 Live, 2 Bulk }

@@ -3,8 +3,8 @@
 //!
 //! # Invariant
 //!
-//! A controller announces its term before it sends any metadata. Metadata is applied only if its term
-//! fits what has been announced to this process.
+//! A controller answers a report of the broker's before it sends any metadata, and so announces its
+//! term. Metadata is applied only if its term fits what has been announced to this process.
 
 use hawser_model::Nonce;
 use hawser_protocol::peer::control::FromController;
@@ -21,12 +21,9 @@ impl Terms {
     /// Notes the term that `message` announces, or says whether the metadata in it may be applied.
     pub fn admit(&mut self, message: &FromController, own_boot: Nonce, applied_term: u64) -> bool {
         match message {
-            FromController::Alive { committed, time, .. } => {
-                let asker = time.as_ref().map(|it| it.asked.boot);
-                if asker.is_none_or(|it| it == own_boot) {
+            FromController::Alive { committed, time, asker, .. } => {
+                if asker.or(time.map(|it| it.asked.boot)) == Some(own_boot) {
                     self.highest = self.highest.max(committed.term);
-                }
-                if asker == Some(own_boot) {
                     self.last_answered = committed.term;
                 }
                 true

@@ -264,6 +264,7 @@ impl Rig {
             unreadable: Vec::new(),
             final_commits: Vec::new(),
             controller_disk: None,
+            rights_age: Default::default(),
             passed_over: Vec::new(),
             unreachable: Vec::new(),
             proposals,

@@ -16,6 +16,9 @@ use super::features::refusal_of;
 use super::liveness::Contact;
 use super::pending::PendingImage;
 use super::reporter::{ChangeKind, EventText};
+use crate::notes::Note;
+
+const ENDS_NOTED_SINCE: FeatureLevel = FeatureLevel::new(3);
 
 /// The outcome of a registration.
 #[derive(Debug, PartialEq, Eq)]
@@ -59,6 +62,7 @@ impl Sessions {
         match known {
             Some(known) if known.boot == registration.boot => {
                 self.contact(id).hear(now, Duration::ZERO);
+                note_end(pending, id, false);
                 return Admission::Repeated;
             }
             Some(known) if known.peer != registration.peer && known.is_up() => {
@@ -118,12 +122,13 @@ impl Sessions {
     }
 
     /// Notes a heartbeat. False if it is from an earlier broker epoch, or a later one has arrived.
-    pub fn hear(&mut self, pending: &PendingImage, id: NodeId, heartbeat: &Heartbeat) -> bool {
+    pub fn hear(&mut self, pending: &mut PendingImage, id: NodeId, heartbeat: &Heartbeat) -> bool {
         let epoch = pending.cluster().broker(id).map(|broker| broker.broker_epoch);
         let is_new =
             epoch == Some(heartbeat.broker_epoch) && self.contact(id).admit(heartbeat.serial);
         if is_new {
             self.contact(id).hear(pending.now(), heartbeat.unanswered_for);
+            note_end(pending, id, false);
         }
         is_new
     }
@@ -145,6 +150,7 @@ impl Sessions {
 
     pub fn peer_down(&mut self, pending: &mut PendingImage, id: NodeId) {
         self.contacts.entry(id).and_modify(Contact::note_end);
+        note_end(pending, id, true);
         let state = pending.cluster().broker(id).map(|broker| broker.state);
         if let Some(state) = state.filter(|&state| state != BrokerState::Fenced) {
             pending.open_event(EventText::broker_ended(id, state));
@@ -190,6 +196,16 @@ fn is_stranger_to(known: &Broker, registration: &Registration) -> bool {
         && registration.feature_levels.newest >= FeatureLevel::new(3)
         && !known.disks.is_empty()
         && !registration.disks.iter().any(|disk| known.disks.contains_key(disk))
+}
+
+/// Tells later controllers whether the registered process has ended, which they cannot see.
+fn note_end(pending: &mut PendingImage, id: NodeId, has_ended: bool) {
+    if let Some(broker) = pending.cluster().broker(id)
+        && pending.cluster().feature_level() >= ENDS_NOTED_SINCE
+        && pending.notes().has_ended(broker) != has_ended
+    {
+        pending.note(Note::Ended(id, has_ended.then_some(broker.boot)));
+    }
 }
 
 fn new_contact(pending: &PendingImage) -> Contact {

@@ -43,7 +43,7 @@ impl Clocks {
 
     pub fn read_clocks(&mut self, pending: &mut PendingImage, now: Now) {
         self.now = now;
-        if !self.timekeeper.advance(now.instant) {
+        if !self.timekeeper.advance(now) {
             self.wall_clocks = WallClocks::default();
         }
         pending.confirmed_times_mut().now = self.timekeeper.current().time;

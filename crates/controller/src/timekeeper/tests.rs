@@ -36,7 +36,7 @@ impl Cluster {
         let before = self.committed.time;
         for _ in 0..2 * time.as_secs() {
             self.pass(SECOND / 2);
-            self.keeper.advance(self.now.instant);
+            self.keeper.advance(self.now);
             self.keeper.date(self.now.wall.plus_millis(self.error_ms));
             let next = self.keeper.next_note(self.committed, self.level);
             self.committed = next.unwrap_or(self.committed);
@@ -78,12 +78,23 @@ fn no_leap_moves_the_cluster_time_at_any_level_however_soon_after_an_outage() {
 fn a_long_pause_is_not_counted_and_no_time_is_told_until_a_later_note_commits() {
     let mut cluster = Cluster::new();
     cluster.pass(HOUR);
-    cluster.keeper.advance(cluster.now.instant);
+    cluster.keeper.advance(cluster.now);
     assert_eq!(cluster.keeper.uptime(cluster.committed), None);
 
     assert!(cluster.run_for(SECOND) <= 2 * SECOND);
     assert!(cluster.keeper.uptime(cluster.committed).is_some());
     assert_eq!(cluster.outage_hours(), Some(1));
+}
+
+#[test]
+fn nor_is_any_told_after_a_suspension_which_only_the_wall_clock_shows() {
+    let mut cluster = Cluster::new();
+    cluster.now.wall = cluster.now.wall + HOUR;
+    cluster.keeper.advance(cluster.now);
+    assert_eq!(cluster.keeper.uptime(cluster.committed), None);
+
+    cluster.run_for(SECOND);
+    assert!(cluster.keeper.uptime(cluster.committed).is_some());
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 use std::num::NonZeroU32;
 
+use hawser_controller::{Event, Settings};
 use hawser_model::metadata::{AccessChange, Credential, ScramHash};
 use hawser_protocol::peer::admin::Request;
 use hawser_protocol::peer::control::ACCESS_LEASE;
@@ -59,6 +60,20 @@ fn nor_just_after_the_other_brokers_have_told_that_one_that_the_controllers_are_
 }
 
 #[test]
+fn nor_just_after_a_broker_whose_metadata_lagged_has_told_it_so() {
+    let mut world = World::with_brokers(3);
+    world.unplug(A);
+    world.broker(B).run.as_mut().unwrap().rights_age = seconds(3);
+    world.run_for(seconds(20));
+    world.broker(B).run.as_mut().unwrap().rights_age = seconds(0);
+    let caught_up_at = world.now;
+
+    assert!(changes_password(&mut world, 15));
+
+    assert!(world.now - caught_up_at > ACCESS_LEASE + seconds(1));
+}
+
+#[test]
 fn a_broker_that_has_ended_or_has_long_been_silent_holds_up_no_change_of_a_password() {
     let mut world = World::with_brokers(5);
     world.unplug(A);
@@ -68,9 +83,7 @@ fn a_broker_that_has_ended_or_has_long_been_silent_holds_up_no_change_of_a_passw
     assert!(changes_password(&mut world, 1));
 }
 
-// A known bug: journal/bugs/ended-brokers-hold-up-access-changes.md
 #[test]
-#[should_panic(expected = "the change timed out")]
 fn a_restarted_controller_knows_that_most_brokers_have_ended() {
     let mut world = World::with_brokers(3);
     [A, B].into_iter().for_each(|broker| world.kill(broker));
@@ -83,4 +96,19 @@ fn a_restarted_controller_knows_that_most_brokers_have_ended() {
     assert!(world.try_ask(Request::Barrier, seconds(1)).is_some());
 
     assert!(changes_password(&mut world, 15), "the change timed out");
+}
+
+#[test]
+fn but_not_if_they_have_been_heard_since() {
+    let mut world = World::new(0, 3, 3, Settings::default());
+    world.run_for(seconds(5));
+    let controller = world.active().unwrap();
+    [A, B].into_iter().for_each(|broker| world.tell(controller, Event::PeerDown(broker)));
+    world.run_for(seconds(5));
+    [A, B].into_iter().for_each(|broker| world.unplug(broker));
+    world.kill(controller);
+    world.run_for(seconds(600));
+    assert!(world.try_ask(Request::Barrier, seconds(1)).is_some());
+
+    assert!(!changes_password(&mut world, 15));
 }

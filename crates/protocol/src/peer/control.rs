@@ -7,10 +7,12 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hawser_model::metadata::{Address, Change, Cluster, Controller, DiskState, Position, Witness};
+use hawser_model::metadata::{
+    AccessVersion, Address, Change, Cluster, Controller, DiskState, Position, Witness,
+};
 use hawser_model::{
     AgeAdjustments, BrokerEpoch, DiskId, FeatureLevels, Instant, Interruption, LeaderEpoch,
-    LogPosition, MetadataLogId, NodeId, Nonce, Offset, PartitionEpoch, PartitionId, ReplicaId,
+    LogPosition, MetadataLogId, NodeId, Nonce, Now, Offset, PartitionEpoch, PartitionId, ReplicaId,
     Timestamp,
 };
 
@@ -47,7 +49,14 @@ pub enum FromController {
     /// The controllers that a standby knows of, for a broker that may not know them all.
     Referral(Vec<Controller>),
     /// The active controller's answer to a heartbeat, and its greeting when it takes over.
-    Alive { committed: Position, time: Option<TimeReply>, metadata_log_id: Option<MetadataLogId> },
+    Alive {
+        committed: Position,
+        /// `None` in a greeting, and from a controller that may have been deposed while it was paused.
+        time: Option<TimeReply>,
+        metadata_log_id: Option<MetadataLogId>,
+        /// The process whose report this answers. A build of feature level 2 names it only in `time`.
+        asker: Option<Nonce>,
+    },
     /// Asks the broker to register again, naming `latest` as the process that it replaces.
     Challenge { boot: Nonce, latest: Nonce },
     /// The registration cannot succeed, and the broker exits with this advice.
@@ -115,6 +124,15 @@ pub struct Registration {
 /// none either. It is several times what it takes to open links to them all and hear from them.
 pub const ACCESS_LEASE: Duration = Duration::from_secs(10);
 
+/// What a broker tells each of the others while it hears no controller.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct AccessReport {
+    pub version: AccessVersion,
+    pub clock: ClockReading,
+    /// The `clock` of the receiver's last report. It proves that this one was sent after that.
+    pub heard: Option<ClockReading>,
+}
+
 /// A reading of a broker's clocks, which asks the controller for the time.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct ClockReading {
@@ -126,6 +144,12 @@ pub struct ClockReading {
     pub suspension: Interruption,
     /// The cluster time in the last reply that it took. It cannot vouch for later stamps.
     pub confirmed: Option<Timestamp>,
+}
+
+impl ClockReading {
+    pub fn moment(self) -> Now {
+        Now { instant: self.taken_at, wall: self.wall }
+    }
 }
 
 /// The time as the active controller saw it when `asked` arrived.
@@ -174,6 +198,8 @@ pub struct Heartbeat {
     /// How long ago the broker last received [`FromController::Alive`]. A broker that can send but
     /// not receive is fenced.
     pub unanswered_for: Duration,
+    /// How long ago its users and ACLs were last known to be the latest.
+    pub rights_age: Duration,
     pub witness_report: WitnessReport,
     pub clock: ClockReading,
     /// Requests a controlled shutdown: the broker's leaderships are to be handed over.
@@ -377,6 +403,7 @@ hawser_format::schema! {
         2 Alive {
             0 committed: Position, 1 time: Option<TimeReply>,
             5 metadata_log_id: Option<MetadataLogId> [since 3, ignorable],
+            6 asker: Option<Nonce> [since 3, ignorable],
         },
         3 Challenge { 0 boot: Nonce, 1 latest: Nonce },
         4 Refused { 0 boot: Nonce, 1 reason: String },
@@ -401,6 +428,7 @@ hawser_format::schema! {
         7 feature_levels: FeatureLevels, 8 metadata_copy: Option<Witness> [since 3, ignorable],
         20 disks: Vec<DiskId> [since 3, ignorable],
     }
+    struct AccessReport { 0 version: AccessVersion, 1 clock: ClockReading, 2 heard: Option<ClockReading> }
     struct ClockReading {
         0 wall: Timestamp, 1 boot: Nonce, 2 taken_at: Instant,
         3 suspension: Interruption [since 3, ignorable],
@@ -425,6 +453,7 @@ hawser_format::schema! {
         17 passed_over: Vec<PartitionId> [since 3, ignorable],
         20 unreachable: Vec<NodeId> [since 3, ignorable],
         30 controller_disk: Option<String> [since 3, ignorable],
+        35 rights_age: Duration [since 3, ignorable],
     }
     struct OpenedDisk {
         0 disk: DiskId, 1 path: String, 2 disk_session: Nonce, 3 position: u64,

@@ -36,9 +36,7 @@ fn nor_one_of_a_history_that_had_reached_a_higher_term() {
     hear_late_metadata(reach_a_high_term, |said| matches!(said, FromController::Snapshot(_)));
 }
 
-// A known bug: journal/bugs/late-announcement-of-a-lost-term.md
 #[test]
-#[should_panic(expected = "another process registered with its id")]
 fn nor_if_the_announcement_of_that_term_is_late_too() {
     let fail_over_unheard = |sim: &mut Sim| {
         reach_a_high_term(sim);
