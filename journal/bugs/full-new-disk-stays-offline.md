@@ -10,7 +10,7 @@ Fixed. A stop. Found by the check of the promises (P35).
 
 **Cost.** While the disk waits, `hawser disk open` is refused for its path, with a message that says why.
 
-**Tests.** `an_empty_disk_that_was_full_at_the_start_opens_once_it_has_space`, which times out without the fix. No test covers the controller's folder.
+**Tests.** `an_empty_disk_that_was_full_at_the_start_opens_once_it_has_space`, which times out without the fix. So does `so_does_a_controller_whose_folder_could_not_be_made_on_it`.
 
 **Review.** With real processes on a full tmpfs, space was given back in 17 steps from 4 KiB to 64 MiB, so that openings stopped part of the way. In other runs inodes were given back one at a time. Both were done to a broker,
 a controller, and a node with both roles, whose folder `controller` could not be made without an inode. Each opened its disk unaided, and again after a kill, and every acknowledged record was read back.

@@ -81,3 +81,31 @@ fn an_empty_disk_that_was_full_at_the_start_opens_once_it_has_space() -> Result<
     assert_eq!(cluster.node(1).log_text().matches("a disk has failed").count(), 1);
     cluster.finish()
 }
+
+#[test]
+fn so_does_a_controller_whose_folder_could_not_be_made_on_it() -> Result<()> {
+    Sandbox::install_tools()?;
+    hawser_harness::binary()?;
+    let folder = tempfile::tempdir()?;
+    let disk = folder.path().join("full");
+    let volumes = match Sandbox::enter().and_then(|it| Volumes::mount(&it, vec![disk.clone()])) {
+        Err(error) if error.is::<Refused>() => return skip(&error.to_string()),
+        mounted => mounted?,
+    };
+    let mut cluster = crate::one_broker().start()?;
+    cluster.down()?;
+    volumes.suffer(&disk, Mishap::Fill)?;
+    let itself = format!("--set=controllers=1@{}", cluster.node(1).peer);
+    let disks = format!("--set=disks={}", disk.display());
+    let settings = ["--set=roles=broker,controller", &itself, &disks];
+    cluster.spawn_with(1, |command| _ = command.args(settings))?;
+    let has_tried = || cluster.node(1).log_text().contains("the controller's disk");
+    wait_until("the controller to try its disk", has_tried)?;
+    assert!(!disk.join("controller").exists());
+
+    volumes.make_room(&disk)?;
+
+    cluster.wait_until_ready(1)?;
+    client::write(cluster.bootstrap(), "parcel-17")?;
+    cluster.finish()
+}
