@@ -176,6 +176,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Many wide transactions that timed out together exhausted the brokers](markers-without-a-window.md)
 - [A shortage of memory for two seconds failed sound disks for good](memory-shortage-failed-disks-for-good.md)
 - [An empty disk that was full when it was first opened stayed offline](full-new-disk-stays-offline.md)
+- [After a salvage under clocks that were behind, offsets, producers and transactional ids expired late](salvage-under-slow-clocks-delays-expiry.md)
 - [The status said "Healthy" beside a failed disk that had never been opened](status-omits-a-disk-that-never-opened.md)
 - [Raised limits let the metadata outgrow one message](metadata-outgrows-a-message.md)
 - [A move to a disk that was slower than the partition's writes never ended](move-to-slower-disk-never-ends.md)
@@ -239,7 +240,6 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [An abort after a lost AddPartitionsToTxn is fatal to librdkafka, if its last transaction was committed](empty-abort-kills-librdkafka.md)
 - [kafka-python 2.2 and 2.3 hang when they send offsets after an abort](kafka-python-2-hangs-after-an-abort.md)
 - [A bad sector costs the rest of a journal file of feature level 2 that has no outline](journal-of-level-2-is-not-read-past-damage.md)
-- [After a salvage under clocks that are behind, offsets, producers and transactional ids expire late](salvage-under-slow-clocks-delays-expiry.md)
 - [Restored controllers use offsets again that a single absent holder had gone on to commit](one-absent-holder-may-have-gone-on.md)
 - [Replicas that have all lost uncommitted batches or journal entries do not repair one another](damaged-replicas-do-not-repair-one-another.md)
 - [Equal records are acknowledged and dropped if a client of Produce version 7 restarts its sequence after one batch](equal-first-batch-dropped-in-old-versions.md)

@@ -15,6 +15,10 @@ use std::time::Duration;
 use crate::leader_gaps::{LeaderGap, LeaderGaps, MOST_LEADER_GAPS};
 use crate::time::{Instant, Timestamp};
 
+/// A stamp that is further ahead of the cluster time than this is not worth waiting for. The time has
+/// gone back, with the controllers' disks or after an outage, so it counts from when it is first seen.
+pub const MOST_STAMP_LEAD: Duration = Duration::from_secs(5);
+
 /// A broker's view of the time.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct ClusterNow {

@@ -13,7 +13,7 @@ pub mod text;
 mod time;
 mod topic_settings;
 
-pub use cluster_time::{AgeAdjustments, ClusterNow, Interruption};
+pub use cluster_time::{AgeAdjustments, ClusterNow, Interruption, MOST_STAMP_LEAD};
 pub use compaction::CompactionMarks;
 pub use epoch::{BrokerEpoch, LeaderEpoch, LogPosition, PartitionEpoch};
 pub use hawser_format::{FeatureLevel, FeatureLevels};

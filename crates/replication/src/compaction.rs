@@ -13,7 +13,7 @@
 
 use std::time::Duration;
 
-use hawser_model::{ClusterNow, CompactionMarks, Instant, Offset, Timestamp};
+use hawser_model::{ClusterNow, CompactionMarks, Instant, MOST_STAMP_LEAD, Offset, Timestamp};
 use hawser_protocol::peer::pull::CompactionTargets;
 use hawser_storage::{Compacted, CompactionOrder};
 
@@ -124,6 +124,11 @@ impl Compaction {
         if !marks.has_tombstones || self.targets.horizon.min(marks.clean) < marks.goal {
             return CompactionStep::Nothing;
         }
+        // The cluster time has gone back, so the wait begins again.
+        let is_ahead =
+            |&mut (_, since): &mut (Offset, Timestamp)| since > now.latest + MOST_STAMP_LEAD;
+        marks.agreed.take_if(is_ahead);
+        self.unconfirmed.take_if(is_ahead);
         let (purge_before, since) =
             marks.agreed.or(self.unconfirmed.take()).unwrap_or((marks.clean, now.latest));
         if marks.agreed.is_none() {
@@ -271,6 +276,15 @@ mod tests {
         step(&mut own, at(101));
 
         assert_eq!(purges_after_restart(&own, 110), Some(120));
+    }
+
+    #[test]
+    fn tombstones_go_in_time_although_the_cluster_time_has_gone_back() {
+        let mut own = with_tombstones();
+        step(&mut own, at(90_000));
+        step(&mut own, at(90_001));
+
+        assert_eq!(purges_after_restart(&own, 100), Some(120));
     }
 
     #[test]

@@ -158,7 +158,8 @@ impl ProducerState {
     ) -> Vec<(u32, Bytes)> {
         self.swept_at = self.known_until(now);
         let mut expired = self.outside_transactions(|producer| {
-            (self.swept_at - producer.last_seen).min(now.age_of(producer.last_seen)) > expiry
+            let last_seen = self.producers.last_seen(producer);
+            (self.swept_at - last_seen).min(now.age_of(last_seen)) > expiry
         });
         if let Some(page) = page {
             expired.truncate(expired.len() / page * page);

@@ -16,7 +16,7 @@ mod dice;
 pub mod faults;
 pub mod log;
 mod long_move;
-mod overdue;
+pub mod overdue;
 mod plan;
 mod ruin;
 mod run;

@@ -33,15 +33,8 @@ const PURGE_TIME: Duration = seconds(20);
 /// With the smallest limits, a pass of compaction takes on only a few keys and rereads the whole log.
 /// So the wait begins again with each pass that ends, for at most this long.
 const LONGEST_COMPACTION: Duration = seconds(3600);
-const CLOCK_FAULTS: [&str; 3] =
-    ["fault: clock ahead", "fault: clock behind", "fault: all clocks at once"];
 
 pub fn see_everything_else_expire(sim: &mut Sim, storm: &mut Storm, committers: u32) {
-    // A known bug: journal/bugs/salvage-under-slow-clocks-delays-expiry.md
-    let has_met = |fault| sim.checks.coverage.times(fault) > 0;
-    if has_met("fault: controllers set back") && CLOCK_FAULTS.into_iter().any(has_met) {
-        return;
-    }
     let (began, settings) = (sim.now(), sim.setup.broker.clone());
     let (offsets, ids) =
         (settings.coordinator.offset_retention, settings.coordinator.transactional_id_expiry);
@@ -85,15 +78,17 @@ pub fn see_everything_else_expire(sim: &mut Sim, storm: &mut Storm, committers: 
 }
 
 fn has_producers(sim: &mut Sim) -> bool {
-    sim.lasting_partitions().into_iter().any(|id| {
-        let (target, Some(leader)) = (sim.target(id), sim.leader(id)) else { return true };
-        let topic = TopicRequest::default().with_name(target.topic);
-        let topics = vec![topic.with_partition_indexes(vec![target.index])];
-        let request = DescribeProducersRequest::default().with_topics(topics);
-        !sim.request(leader, &request, 0).is_ok_and(|answer| {
-            let row = &answer.topics[0].partitions[0];
-            row.error_code == 0 && row.active_producers.is_empty()
-        })
+    sim.lasting_partitions().into_iter().any(|id| has_producers_in(sim, id))
+}
+
+pub fn has_producers_in(sim: &mut Sim, id: PartitionId) -> bool {
+    let (target, Some(leader)) = (sim.target(id), sim.leader(id)) else { return true };
+    let topic = TopicRequest::default().with_name(target.topic);
+    let topics = vec![topic.with_partition_indexes(vec![target.index])];
+    let request = DescribeProducersRequest::default().with_topics(topics);
+    !sim.request(leader, &request, 0).is_ok_and(|answer| {
+        let row = &answer.topics[0].partitions[0];
+        row.error_code == 0 && row.active_producers.is_empty()
     })
 }
 
@@ -112,7 +107,7 @@ fn has_offset(sim: &mut Sim, committer: u32) -> bool {
     })
 }
 
-fn has_transactional_ids(sim: &mut Sim) -> bool {
+pub fn has_transactional_ids(sim: &mut Sim) -> bool {
     coordinators(sim, Topic::TRANSACTIONS).into_iter().any(|node| {
         let answer = sim.request(node, &ListTransactionsRequest::default(), 0);
         !answer.is_ok_and(|it| it.error_code == 0 && it.transaction_states.is_empty())

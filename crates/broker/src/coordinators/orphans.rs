@@ -150,7 +150,7 @@ fn overdue(
         outcome: batch::Outcome::Abort,
     };
     let suspect = Suspect { partition, leader: (replica_id, leader.epoch()), marker };
-    (view.cluster_now_in(partition).age_of(known.last_seen) > longest).then_some(suspect)
+    (view.cluster_now_in(partition).age_of(log.last_seen(known)) > longest).then_some(suspect)
 }
 
 /// Sends a coordinator's reply to the leader that asked. After a failure the leader asks again.

@@ -94,7 +94,7 @@ fn producers(
         .checked_sub(producer_state.producers.count())
         .ok_or(ErrorCode::PolicyViolation)?;
     let is_active = |producer: &&Producer| {
-        now.age_of(producer.last_seen) <= expiry
+        now.age_of(producer_state.producers.last_seen(producer)) <= expiry
             || producer_state.transactions.open_since(producer.id).is_some()
     };
     let describe = |producer: &Producer| {

@@ -73,7 +73,7 @@ fn plan(
         return Err(ErrorCode::InvalidProducerEpoch);
     }
     let longest = cx.view.config.settings.coordinator.max_transaction_timeout;
-    if cx.view.cluster_now_in(named.id).age_of(known.last_seen) <= longest {
+    if cx.view.cluster_now_in(named.id).age_of(log.last_seen(known)) <= longest {
         return Err(ErrorCode::ConcurrentTransactions);
     }
     // The marker reuses the last serial, so any marker that a coordinator may yet send is still

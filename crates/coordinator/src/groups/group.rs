@@ -262,9 +262,10 @@ impl Group {
         }
         let read = self.membership.topics_read(scope);
         let (now, retention) = (scope.now, scope.settings.offset_retention);
+        self.offsets.date(now.latest);
         let topics = self.offsets.settled().map(|(_, offset)| offset.topic);
         let unread = topics.filter(|it| read.as_ref().is_some_and(|read| !read.contains(it)));
-        self.unsubscribed.review(unread, self.membership.changed_at(scope));
+        self.unsubscribed.review(unread, self.membership.changed_at(scope), now.latest);
         let stale = self.offsets.settled().filter(|(_, Stored { topic, committed: offset })| {
             let idle_for = self.unsubscribed.since(*topic).map(|it| now.age_of(it.max(offset.at)));
             scope.cluster.was_deleted(*topic)

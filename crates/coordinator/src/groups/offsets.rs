@@ -162,6 +162,11 @@ impl Offsets {
         self.committed.iter().filter(|(key, _)| !self.pending.contains_key(key))
     }
 
+    /// Brings stamps that are ahead of the cluster time back to `now`.
+    pub fn date(&mut self, now: Timestamp) {
+        self.committed.values_mut().for_each(|it| it.committed.at = it.committed.at.min(now));
+    }
+
     pub fn put(&mut self, key: TopicPartition, offset: Stored, by: Option<ProducerId>) {
         self.bytes += offset.bytes(&key);
         if let Some(producer) = by {

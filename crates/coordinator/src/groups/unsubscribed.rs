@@ -22,9 +22,16 @@ impl Unsubscribed {
     }
 
     /// Exactly these topics have offsets and no subscriber. Any that is not noted yet lost its last
-    /// subscriber at `latest` or earlier.
-    pub fn review(&mut self, topics: impl Iterator<Item = TopicId>, latest: Timestamp) {
-        self.0 = topics.map(|topic| (topic, self.since(topic).unwrap_or(latest))).collect();
+    /// subscriber at `latest` or earlier. None counts from after `now`, since the cluster time may
+    /// have gone back.
+    pub fn review(
+        &mut self,
+        topics: impl Iterator<Item = TopicId>,
+        latest: Timestamp,
+        now: Timestamp,
+    ) {
+        self.0 =
+            topics.map(|topic| (topic, self.since(topic).unwrap_or(latest).min(now))).collect();
     }
 
     pub fn forget(&mut self, subscribed: &BTreeSet<TopicId>) {

@@ -210,6 +210,8 @@ impl Transaction {
     /// Updates the id's charge to the memory budget, queues any outstanding markers, and sets the
     /// alarm for whatever comes next.
     pub fn schedule(&mut self, context: &mut Context, shared: &mut Shared) {
+        // The cluster time may have gone back.
+        self.state.updated_at = self.state.updated_at.min(context.now.latest);
         let (id, state, now) = (&self.id, &self.state, context.now);
         let bytes = memory_size(id)
             + state.partition_count() * TRANSACTION_PARTITION_BYTES

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use hawser_model::{Offset, ProducerEpoch, ProducerId, Sequence, TransactionSerial};
+use hawser_model::{Offset, ProducerEpoch, ProducerId, Sequence, Timestamp, TransactionSerial};
 use hawser_protocol::batch::{BatchHeader, Kind, Stamp, Submitted};
 
 use super::Log;
@@ -120,6 +120,13 @@ impl Log {
     /// A producer's state, including its uncommitted batches.
     pub fn producer(&self, id: ProducerId) -> Option<&Producer> {
         self.folded().producer(&self.producer_state, id)
+    }
+
+    /// A cluster time by which [`Self::producer`] had last written.
+    pub fn last_seen(&self, producer: &Producer) -> Timestamp {
+        let table = &self.producer_state.producers;
+        let is_committed = table.get(producer.id) == Some(producer);
+        if is_committed { table.last_seen(producer) } else { producer.last_seen }
     }
 
     /// Whether the producer has a transaction open, counting uncommitted batches.

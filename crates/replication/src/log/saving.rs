@@ -57,6 +57,7 @@ impl Log {
     /// the CPU cost, in the unit of [`Self::save`].
     pub fn expire_producers(&mut self, now: ClusterNow, level: FeatureLevel) -> usize {
         let Limits { producer_expiry: expiry, expired_producers, page_producers, .. } = self.limits;
+        self.producer_state.producers.date(now);
         if self.producer_state_is_lost() || !self.producer_state.is_sweep_due(expiry, now) {
             return 0;
         }

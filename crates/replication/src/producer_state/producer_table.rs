@@ -14,7 +14,7 @@ use std::collections::BTreeSet;
 use std::hash::{BuildHasher, RandomState};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 
-use hawser_model::{Offset, ProducerId};
+use hawser_model::{ClusterNow, MOST_STAMP_LEAD, Offset, ProducerId, Timestamp};
 use hawser_protocol::batch::{BatchHeader, Fingerprint};
 
 use super::Producer;
@@ -37,6 +37,15 @@ pub struct ProducerTable {
     hasher: RandomState,
     changed: Vec<u32>,
     watches: Vec<Weak<Places>>,
+    dated: Option<Dated>,
+}
+
+/// Dates the stamps that were ahead of the cluster time. It is not saved.
+#[derive(Clone, Copy, Debug)]
+struct Dated {
+    at: Timestamp,
+    /// Every stamp beyond this was in the table by `at`.
+    latest_since: Timestamp,
 }
 
 type Places = Mutex<BTreeSet<usize>>;
@@ -90,6 +99,18 @@ impl ProducerTable {
         &self.entries[place]
     }
 
+    /// Notes that all the producers have written by now, unless an earlier note serves as well.
+    pub fn date(&mut self, now: ClusterNow) {
+        self.dated.take_if(|it| it.latest_since > now.latest + MOST_STAMP_LEAD);
+        self.dated.get_or_insert(Dated { at: now.latest, latest_since: now.latest });
+    }
+
+    /// The stamp of a producer in this table, or an earlier time by which it had written.
+    pub fn last_seen(&self, producer: &Producer) -> Timestamp {
+        let dated = self.dated.filter(|it| producer.last_seen > it.latest_since);
+        dated.map_or(producer.last_seen, |it| it.at)
+    }
+
     pub fn watch(&mut self) -> Watch {
         let places = Arc::default();
         self.watches.retain(|watch| watch.strong_count() > 0);
@@ -111,6 +132,7 @@ impl ProducerTable {
         let place =
             self.place_of(stamp.id).unwrap_or_else(|| self.push(expired.first_state(stamp)));
         self.note_change(place);
+        self.note_stamp(batch.appended_at);
         self.entries[place].apply(stamp, batch)
     }
 
@@ -138,7 +160,8 @@ impl ProducerTable {
         if !self.all().any(&should_remove) {
             return false;
         }
-        for producer in std::mem::take(self).all() {
+        let emptied = Self { dated: self.dated, ..Self::default() };
+        for producer in std::mem::replace(self, emptied).all() {
             if !should_remove(producer) {
                 self.push(*producer);
             }
@@ -153,7 +176,14 @@ impl ProducerTable {
         }
     }
 
+    fn note_stamp(&mut self, stamp: Timestamp) {
+        if let Some(dated) = &mut self.dated {
+            dated.latest_since = dated.latest_since.max(stamp);
+        }
+    }
+
     fn put(&mut self, producer: Producer) -> usize {
+        self.note_stamp(producer.last_seen);
         let place = self.place_of(producer.id).unwrap_or_else(|| self.push(producer));
         self.entries[place] = producer;
         place

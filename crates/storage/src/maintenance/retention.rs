@@ -12,7 +12,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use hawser_model::{ClusterNow, Compaction, LeaderGaps, Offset, ReplicaId, Retention, Timestamp};
+use hawser_model::{
+    ClusterNow, Compaction, LeaderGaps, MOST_STAMP_LEAD, Offset, ReplicaId, Retention, Timestamp,
+};
 
 use crate::catalog::{Catalog, Log};
 use crate::command::Completion;
@@ -28,8 +30,6 @@ const NEVER: Timestamp = Timestamp::new(i64::MAX);
 const MOST_TIMESTAMP_LEAD: Duration = Duration::from_secs(3600);
 /// The date may leap, so a segment that waits only for it is looked at this often.
 const DATE_CHECK_INTERVAL: Duration = Duration::from_secs(2);
-/// A stamp that is further ahead of the cluster time than this is not worth waiting for.
-const MOST_STAMP_LEAD: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub struct Retainer {

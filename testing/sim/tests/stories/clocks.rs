@@ -7,6 +7,7 @@ use hawser_model::metadata::Topic;
 use hawser_protocol::batch::Builder;
 use hawser_protocol::peer::control::FromController;
 use hawser_protocol::peer::transaction::Protocol;
+use hawser_sim::overdue;
 
 use crate::groups::{commit_offset, coordinate, fetch_offset};
 use crate::stage::*;
@@ -471,9 +472,7 @@ fn a_record_without_a_timestamp_expires_on_time_although_all_clocks_are_behind()
     expires_after(&mut sim, scans, seconds(9), seconds(4));
 }
 
-// A known bug: journal/bugs/salvage-under-slow-clocks-delays-expiry.md
 #[test]
-#[should_panic(expected = "the offset is overdue")]
 fn an_offset_expires_although_the_clocks_were_behind_when_the_metadata_was_salvaged() {
     let mut setup = crate::groups::setup();
     setup.broker.coordinator.offset_retention = seconds(20);
@@ -482,15 +481,38 @@ fn an_offset_expires_although_the_clocks_were_behind_when_the_metadata_was_salva
     let coordinator = sim.leader(offsets).unwrap();
     commit_offset(&mut sim, coordinator, scans, 17).unwrap();
 
-    skew_all(&mut sim, -DAY_MS);
-    for node in controllers(&sim) {
-        sim.kill(node, Crash);
-        sim.wipe(Bay::Store(node));
-    }
-    sim.checks.expect_lost_decisions();
-    start_all(&mut sim);
+    salvage_a_day_behind(&mut sim);
     sim.run_for(seconds(100));
 
     let coordinator = sim.leader(offsets).unwrap();
     assert_eq!(fetch_offset(&mut sim, coordinator, scans).unwrap(), -1, "the offset is overdue");
+}
+
+#[test]
+fn producers_and_transactional_ids_do_so_too() {
+    let mut setup = crate::groups::setup();
+    setup.broker.producer_expiry = seconds(20);
+    setup.broker.coordinator.transactional_id_expiry = seconds(20);
+    let (mut sim, scans, mut sender) = three_replicas_in(setup);
+    coordinate(&mut sim, Topic::TRANSACTIONS);
+    Truck::new(&mut sim, "truck", Protocol::V2, scans);
+    sim.write(&sender.pack("parcel-17"));
+
+    salvage_a_day_behind(&mut sim);
+
+    for (wait, are_left) in [(seconds(15), true), (seconds(25), false)] {
+        sim.run_for(wait);
+        assert_eq!(overdue::has_producers_in(&mut sim, scans), are_left);
+        assert_eq!(overdue::has_transactional_ids(&mut sim), are_left);
+    }
+}
+
+fn salvage_a_day_behind(sim: &mut Sim) {
+    skew_all(sim, -DAY_MS);
+    for node in controllers(sim) {
+        sim.kill(node, Crash);
+        sim.wipe(Bay::Store(node));
+    }
+    sim.checks.expect_lost_decisions();
+    start_all(sim);
 }
