@@ -23,7 +23,7 @@ sync to eligible ([who may lead](who-may-lead.md)), so it costs a failover and n
 - **Our own pauses.** The controller's clock stands still whenever it is stepped late. A new controller
   gives everyone a full timeout.
 - **Our own isolation.** Brokers that get no answer call the standbys. If most do, and the active one has
-  lost most too, it hands over instead of fencing the cluster.
+  lost most too, it hands over instead of fencing the cluster. It also does for a single broker, [if writes stop without it](bugs/active-controller-misses-a-needed-broker.md).
 
 **A wrong guess.** The protocol began without the "I hear no answer" field: a deaf broker was to be
 noticed by the metadata that it fails to apply. But an idle cluster sends none, so the field was added

@@ -137,6 +137,8 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [One heartbeat converted a classic group into gigabytes](converting-a-group-takes-gigabytes.md)
 - [A copy of a disk displaced the original, and a mistyped path became a disk](copy-of-a-disk-displaced-it.md)
 - [A leader that lost its links evicted both followers, and refused writes](cut-off-leader-evicts-its-followers.md)
+- [A new partition was led by a broker that reached no follower, and took no writes](new-partition-led-by-a-cut-off-broker.md)
+- [Writes stopped for want of a broker that reached every controller but the active one](active-controller-misses-a-needed-broker.md)
 - [A controller that the brokers could not reach took over, and stayed](cut-off-standby-stays.md)
 - [Records were kept longer if the cluster time went back twice](date-outlives-a-second-restore.md)
 - [A broker's restart or death could hang librdkafka's transactions and consumers](dead-broker-leaves-metadata-at-once.md)

@@ -24,7 +24,7 @@ use crate::first_disks::FirstDisks;
 use crate::image::MetadataImage;
 use crate::log_start_batch::LogStartBatch;
 use crate::publisher::Publisher;
-use crate::quorum::Quorum;
+use crate::quorum::{Complaint, Quorum};
 use crate::served::is_harmless_to_repeat;
 use crate::state_machine::{Admission, Clocks, PendingImage, StateMachine, overview};
 
@@ -269,9 +269,13 @@ impl Active {
         self.state_machine.peer_down(now, node);
     }
 
-    /// Whether it is likelier that this controller is cut off than that the brokers are.
-    pub fn is_isolated(&self, now: Instant) -> bool {
-        now - self.since > TAKEOVER_GRACE && self.state_machine.has_lost_most_brokers(now)
+    /// Whether the standby that complains is likely to serve the brokers better.
+    pub fn must_give_way(&self, now: Instant, complaint: Complaint) -> bool {
+        now - self.since > TAKEOVER_GRACE
+            && match complaint {
+                Complaint::MostBrokers => self.state_machine.has_lost_most_brokers(now),
+                Complaint::FencedBroker(id) => self.state_machine.is_missed(now, id),
+            }
     }
 
     /// Proposes all that was decided in this step as one entry.

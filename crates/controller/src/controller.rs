@@ -157,9 +157,10 @@ impl Controller {
             }
             Event::Message { from, message: Message::Quorum(bytes) } => {
                 let complaint = self.quorum.receive(now, from, &bytes, out);
-                if complaint.is_some() && self.active.as_ref().is_some_and(|it| it.is_isolated(now))
+                if let (Some(complaint), Some(active)) = (complaint, &self.active)
+                    && active.must_give_way(now, complaint)
                 {
-                    tracing::warn!(successor = %from, "most brokers cannot reach us; handing over");
+                    tracing::warn!(successor = %from, ?complaint, "brokers cannot reach us; handing over");
                     self.quorum.yield_to(now, from);
                 }
                 self.resign_if_deposed();

@@ -5,6 +5,7 @@
 //! No vote or acknowledgement leaves before what it promises is durable, and nothing reaches the
 //! Raft library before the [`Guard`] allows it.
 
+mod complaints;
 mod election;
 mod follower;
 mod guard;
@@ -30,6 +31,8 @@ use hawser_protocol::peer::Message;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
+pub use self::complaints::Complaint;
+use self::complaints::Retreat;
 use self::election::PreVotes;
 use self::follower::Following;
 use self::guard::{Guard, Report};
@@ -80,8 +83,7 @@ pub struct Quorum {
     /// Of the latest message that we sent as a leader, in any term.
     serial: u64,
     next_slow_handover: Instant,
-    /// Until when we do not ask to take over, having been no good to the brokers ourselves.
-    humbled_until: Instant,
+    last_retreat: Option<Retreat>,
     /// A controller has started since we last had a leader. If its disk was restored, the next term
     /// may have been used before.
     has_seen_a_start: bool,
@@ -122,7 +124,7 @@ impl Quorum {
             topic_defaults: settings.topic_defaults.clone(),
             serial: 0,
             next_slow_handover: now,
-            humbled_until: now,
+            last_retreat: None,
             has_seen_a_start: true,
             stopping: false,
             rng,
@@ -271,13 +273,7 @@ impl Quorum {
             let asked: BTreeSet<_> = self.peers().chain(self.links.keys().copied()).collect();
             out.extend(asked.into_iter().map(|peer| self.seal(peer, Body::Query)));
         } else if let Some(leader) = self.leader().filter(|_| self.may_campaign()) {
-            // Fenced brokers count too: the leader may have fenced them for not reaching it.
-            let brokers: Vec<_> = self.image.cluster.brokers().map(|broker| broker.id).collect();
-            if now >= self.humbled_until
-                && 2 * self.guard.count_heard(now, &brokers) > self.running_brokers().len()
-            {
-                out.push(self.seal(leader, Body::Complaint));
-            }
+            self.complain(now, leader, out);
         }
     }
 

@@ -299,6 +299,13 @@ impl StateMachine {
         self.sessions.has_lost_most_brokers(now, self.pending.cluster())
     }
 
+    /// Whether a broker is out of touch, and one of its partitions takes no writes.
+    pub fn is_missed(&self, now: Instant, broker: NodeId) -> bool {
+        let is_stopped = |id: &_| !self.pending.partition(*id).meets_min_isr();
+        self.sessions.is_out_of_touch(now, broker)
+            && self.pending.index().partitions_on(broker).iter().any(is_stopped)
+    }
+
     /// The controllers, as they will be once all that was decided is committed.
     pub fn controllers(&self) -> &[Controller] {
         self.pending.cluster().controllers()

@@ -4,13 +4,10 @@ use bytes::Bytes;
 use hawser_format::Unreadable;
 use hawser_model::{Instant, NodeId};
 
-use super::Quorum;
 use super::link::{Admission, Envelope, Link};
 use super::message::Body;
+use super::{Complaint, Quorum};
 use crate::Effect;
-
-/// A standby says that most brokers are calling it instead of us.
-pub struct Complaint;
 
 impl Quorum {
     pub fn receive(
@@ -30,7 +27,8 @@ impl Quorum {
         // The sender may have joined since our log or our configuration was written.
         let link = self.links.entry(from).or_insert_with(|| Link::new(self.boot));
         match (link.admit(now, &envelope, &mut self.rng), envelope.body) {
-            (Admission::Accepted, Body::Complaint) => return Some(Complaint),
+            (Admission::Accepted, Body::Complaint) => return Some(Complaint::MostBrokers),
+            (Admission::Accepted, Body::Plea(it)) => return Some(Complaint::FencedBroker(it)),
             (Admission::Accepted, body) if body.is_well_formed() => {
                 self.dispatch(now, from, body, out);
                 self.follow_role(now);
@@ -94,7 +92,7 @@ impl Quorum {
             Body::Append(append) => self.hear_leader(now, from, append, out),
             Body::Appended(reply) => self.hear_follower(now, from, reply),
             Body::TimeoutNow { term } if term == self.raft.term() => self.campaign(now, true, out),
-            Body::TimeoutNow { .. } | Body::Complaint => {}
+            Body::TimeoutNow { .. } | Body::Complaint | Body::Plea(_) => {}
         }
     }
 }

@@ -20,9 +20,6 @@ use crate::image::Decisions;
 const CHECK_QUORUM_TICKS: u32 = 8;
 /// On one swamped device each controller is the slow one in turn, and handing over mends nothing.
 const SLOW_HANDOVER_INTERVAL: Duration = Duration::from_secs(300);
-/// Starved brokers look cut off to every controller, and each takeover starves them further. So a
-/// controller that has given way does not ask for its place back for this long.
-const HUMBLED_FOR: Duration = Duration::from_secs(60);
 
 impl Quorum {
     /// The term in which we may propose, if we lead and are not handing over.
@@ -55,7 +52,7 @@ impl Quorum {
 
     /// Gives way to a standby that the brokers can reach.
     pub fn yield_to(&mut self, now: Instant, successor: NodeId) {
-        self.humbled_until = now + HUMBLED_FOR;
+        self.note_retreat(now);
         if let Some(leadership) = &mut self.leadership
             && self.raft.members().stays_voter(successor)
         {

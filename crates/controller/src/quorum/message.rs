@@ -5,8 +5,8 @@
 //! Only a message that [is well formed](Body::is_well_formed) is acted on. Its numbers then leave
 //! room to count on, and its entries are a stretch of some log that can be decoded.
 
-use hawser_model::Nonce;
 use hawser_model::metadata::Position;
+use hawser_model::{NodeId, Nonce};
 
 use super::guard::Report;
 use crate::image::{Decisions, MetadataImage};
@@ -25,6 +25,8 @@ pub enum Body {
     Finding(Nonce, Report),
     /// From a standby, whom most brokers are calling because the active one does not answer them.
     Complaint,
+    /// From a standby, whom this fenced broker is calling because the active one does not answer it.
+    Plea(NodeId),
     /// Asks whether the receiver would vote for the sender in `term`, which has not begun yet.
     PreVote {
         term: u64,
@@ -82,7 +84,7 @@ pub struct Appended {
 impl Body {
     pub fn is_well_formed(&self) -> bool {
         match self {
-            Self::Query | Self::Inquiry(_) | Self::Complaint => true,
+            Self::Query | Self::Inquiry(_) | Self::Complaint | Self::Plea(_) => true,
             Self::Report(report) | Self::Finding(_, report) => {
                 let proven = report.committed.map(|proof| proof.position).unwrap_or_default();
                 [report.term, proven.term, proven.index].iter().all(|&it| it < MAX_COUNTER)
@@ -146,6 +148,7 @@ hawser_format::schema! {
         9 Append(append: Append),
         10 Appended(appended: Appended),
         11 TimeoutNow { 0 term: u64 },
+        29 Plea(broker: NodeId) [since 3],
     }
     struct Append {
         0 term: u64, 1 serial: u64, 2 commit: u64, 3 previous: Position, 4 snapshot: Option<Item>,

@@ -149,13 +149,17 @@ impl Sessions {
     }
 
     pub fn peer_down(&mut self, pending: &mut PendingImage, id: NodeId) {
-        self.contacts.entry(id).and_modify(Contact::note_end);
+        self.contacts.entry(id).and_modify(|it| it.note_end(pending.now()));
         note_end(pending, id, true);
         let state = pending.cluster().broker(id).map(|broker| broker.state);
         if let Some(state) = state.filter(|&state| state != BrokerState::Fenced) {
             pending.open_event(EventText::broker_ended(id, state));
             self.fence(pending, &[id]);
         }
+    }
+
+    pub fn is_out_of_touch(&self, now: Instant, broker: NodeId) -> bool {
+        self.contacts.get(&broker).is_some_and(|it| it.is_out_of_touch(now))
     }
 
     /// Of those that are not fenced, or of all.

@@ -18,6 +18,8 @@ const GAP_MEMORY: Duration = Duration::from_secs(60);
 const FIRST_PROBATION: Duration = Duration::from_millis(300);
 const LONGEST_PROBATION: Duration = Duration::from_millis(4800);
 const RELAPSE_WITHIN: Duration = Duration::from_secs(15);
+/// For this long after a broker's end, other controllers may say that they have heard it lately.
+const STILL_HEARD_FOR: Duration = Duration::from_secs(2);
 
 /// The heartbeat history of one broker in one broker epoch.
 pub struct Contact {
@@ -34,8 +36,8 @@ pub struct Contact {
     rival: Option<(Nonce, Instant)>,
     /// The last such process that the log has told of.
     reported_rival: Option<Nonce>,
-    /// Whether its address has refused a connection since its last heartbeat.
-    has_ended: bool,
+    /// When its address first refused a connection, if it has since its last heartbeat.
+    ended_at: Option<Instant>,
 }
 
 impl Contact {
@@ -53,7 +55,7 @@ impl Contact {
             probation: FIRST_PROBATION,
             rival: None,
             reported_rival: None,
-            has_ended: false,
+            ended_at: None,
         }
     }
 
@@ -65,7 +67,7 @@ impl Contact {
     }
 
     pub fn hear(&mut self, now: Instant, unanswered_for: Duration) {
-        self.has_ended = false;
+        self.ended_at = None;
         // A broker that was paused has had no answer only because it sent no heartbeat.
         let excused = now - std::mem::replace(&mut self.spoke_at, now) + self.least_timeout / 4;
         if unanswered_for >= excused.max(self.least_timeout / 2) {
@@ -122,13 +124,19 @@ impl Contact {
         self.reported_rival.replace(boot) != Some(boot)
     }
 
-    pub fn note_end(&mut self) {
-        self.has_ended = true;
+    pub fn note_end(&mut self, now: Instant) {
+        self.ended_at.get_or_insert(now);
+    }
+
+    /// Whether the broker is silent, and did not end just now. If another controller hears it all
+    /// the same, it is cut off from this one.
+    pub fn is_out_of_touch(&self, now: Instant) -> bool {
+        self.is_silent(now) && self.ended_at.is_none_or(|at| now - at > STILL_HEARD_FOR)
     }
 
     /// Whether the process may be only paused or cut off, and has been so for less than `grace`.
     pub fn may_be_running(&self, now: Instant, grace: Duration) -> bool {
-        !self.has_ended && self.silence(now) < grace
+        self.ended_at.is_none() && self.silence(now) < grace
     }
 
     fn usual_gap(&self, now: Instant) -> Duration {

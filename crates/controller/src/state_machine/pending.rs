@@ -417,8 +417,8 @@ impl PendingImage {
         };
         let candidates: Vec<_> =
             partition.replicas.iter().filter(may_lead).map(|it| it.id).collect();
-        rules::review(partition, &view);
         partition.min_isr = capped(partition);
+        rules::review(partition, &view);
         rules::advance_move(partition, &view);
         if view.ends_moves_unasked(partition) {
             rules::end_move(partition, &view);

@@ -9,6 +9,7 @@ mod large;
 mod moves;
 mod quorum;
 mod racks;
+mod reach;
 mod topic_defaults;
 mod topics;
 mod voters;

@@ -14,7 +14,7 @@ use rand::seq::IndexedRandom;
 
 use crate::world::*;
 
-fn three_controllers(seed: u64) -> World {
+pub fn three_controllers(seed: u64) -> World {
     World::new(seed, 3, 3, Settings { snapshot_bytes: 40_000, ..Settings::default() })
 }
 
@@ -64,38 +64,6 @@ fn the_active_controller_is_replaced_within_a_second_and_no_broker_is_fenced() {
         world.run_for(seconds(3));
         assert!(world.cluster().brokers().eq(&brokers));
     }
-}
-
-#[test]
-fn a_controller_that_the_brokers_cannot_reach_hands_over_instead_of_fencing_them() {
-    let mut world = three_controllers(0);
-    let scans = world.create_partition(&[A, B, C]);
-    world.run_for(seconds(2));
-    let (old, before) = (world.active().unwrap(), world.partition(scans).clone());
-
-    [A, B, C].into_iter().for_each(|broker| cut_apart(&mut world, old, broker));
-    world.run_for(seconds(5));
-
-    assert_ne!(world.active(), Some(old));
-    assert_eq!(world.partition(scans), &before);
-}
-
-#[test]
-fn brokers_that_hear_no_controller_do_not_pass_the_lead_round_for_ever() {
-    let mut world = three_controllers(0);
-    let term = world.cluster().position.term;
-
-    // They keep recovering for a moment, as starved brokers do.
-    for _ in 0..15 {
-        world.run_for(seconds(2));
-        world
-            .cuts
-            .extend(world.controller_ids().iter().flat_map(|&id| [A, B, C].map(|to| (id, to))));
-        world.run_for(millis(1500));
-        world.cuts.clear();
-    }
-
-    assert!(world.cluster().position.term <= term + 3);
 }
 
 #[test]

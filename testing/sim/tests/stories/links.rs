@@ -89,6 +89,17 @@ fn leadership_comes_to_rest_when_no_broker_reaches_another() {
 }
 
 #[test]
+fn a_new_partition_is_not_led_by_a_broker_that_is_cut_off() {
+    let (mut sim, _, _) = three_replicas();
+    [B, C].into_iter().for_each(|node| cut(&mut sim, A, node));
+    sim.run_for(seconds(10));
+
+    let bills = sim.create_partition([A, B, C]);
+    assert_eq!(sim.write(&Parcel::plain(bills, "first")), 0);
+    mend_and_audit(sim);
+}
+
+#[test]
 fn a_coordinator_loads_without_a_follower_that_it_cannot_reach() {
     let (mut sim, scans, _) = three_replicas_in(setup());
     let offsets = coordinate(&mut sim, Topic::GROUPS);
