@@ -48,6 +48,7 @@ const RARE_EVENTS: &[&str] = &[
     "fault: older disk",
     "fault: older disk that only a witness shows up",
     "fault: wipe",
+    "fetch: sent to a follower",
     "journal: commits spaced",
     "journal: index rebuilt",
     "journal: read for the broker",
@@ -60,6 +61,8 @@ const RARE_EVENTS: &[&str] = &[
     "retention: a batch went by size",
     "retention: a batch went by time",
     "retention: a topic's policy changed",
+    "siege: everything went on",
+    "siege: links cut",
 ];
 
 thread_local! {

@@ -3,11 +3,13 @@
 //! # Invariant
 //!
 //! Every fault is undone after a while, and all at once when the storm ends. What cannot be undone
-//! stays within the [`budget`]. A clock may stay wrong for good.
+//! stays within the [`budget`]. A clock may stay wrong for good. A [`LastingFault`] is no part of a
+//! storm, and outlasts it.
 
 pub mod budget;
 mod clock;
 mod disk;
+mod lasting;
 mod loss;
 mod network;
 mod process;
@@ -18,6 +20,7 @@ use hawser_model::NodeId;
 use tracing::info;
 
 use self::budget::Budget;
+pub use self::lasting::LastingFault;
 use self::loss::Losses;
 use crate::agenda::{micros, millis, seconds};
 use crate::world::{Sim, Weather};
@@ -94,6 +97,19 @@ impl Fault {
         Self::DiskSwap,
         Self::Shortage,
     ];
+    /// Those that end by themselves, destroy nothing, and restart only the node that they strike.
+    pub const PASSING: [Self; 10] = [
+        Self::Crash,
+        Self::PowerLoss,
+        Self::Pause,
+        Self::Stop,
+        Self::Isolation,
+        Self::Split,
+        Self::LinkCut,
+        Self::DiskHang,
+        Self::DiskSlow,
+        Self::Shortage,
+    ];
     pub const DESTRUCTIVE: [Self; 8] = [
         Self::DiskDeath,
         Self::DiskReplacement,
@@ -127,6 +143,19 @@ pub struct Storm {
 impl Storm {
     /// Strikes again and again for `duration`, and then mends everything.
     pub fn rage(sim: &mut Sim, forecast: Forecast, duration: Duration) -> Self {
+        let mut storm = Self::rage_around(&[], sim, forecast, duration);
+        sim.clear_all();
+        storm.mend(sim);
+        storm
+    }
+
+    /// Aims no fault at the `spared` nodes, and leaves the last faults to end in their own time.
+    pub fn rage_around(
+        spared: &[NodeId],
+        sim: &mut Sim,
+        forecast: Forecast,
+        duration: Duration,
+    ) -> Self {
         sim.weather = forecast.weather;
         let mut storm = Self { losses: Losses::new(Budget::new(forecast.wipes_overlap)), forecast };
         storm.losses.back_up_controllers(sim);
@@ -134,13 +163,11 @@ impl Storm {
         while sim.now() < end {
             storm.wait(sim);
             if let Some(fault) = sim.dice.pick(&storm.forecast.faults).copied() {
-                storm.strike(sim, fault);
+                storm.strike(sim, fault, spared);
             }
         }
         info!("the storm is over");
         sim.weather = Weather::CALM;
-        sim.clear_all();
-        storm.mend(sim);
         storm
     }
 
@@ -167,9 +194,12 @@ impl Storm {
         }
     }
 
-    fn strike(&mut self, sim: &mut Sim, fault: Fault) {
+    fn strike(&mut self, sim: &mut Sim, fault: Fault, spared: &[NodeId]) {
         let lasts = sim.dice.time(millis(30)..self.forecast.longest.max(seconds(1)));
         let node = victim(sim);
+        if spared.contains(&node) {
+            return;
+        }
         let bay = sim.dice.pick(sim.bays(node)).expect("every node has a disk");
         match fault {
             Fault::Crash | Fault::PowerLoss | Fault::Blackout => {

@@ -4,6 +4,7 @@
 //! - [`world`] stands in for the node crate, and [`clients`] for Kafka's.
 //! - [`checks`] watch every wire and disk, and panic at the first broken promise.
 //! - [`run()`] draws a cluster, a workload and [`faults`] from a seed; a [`Campaign`] runs many.
+//! - Some seeds go on to a second cluster, which loses its disks or has a fault that never ends.
 //! - [`story`] is for scenarios written by hand.
 //! - A [`LongMove`] leaves out storage, so as to move terabytes.
 

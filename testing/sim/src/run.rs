@@ -1,5 +1,7 @@
 //! One random run: a workload, a storm, and then the proof that the cluster came through.
 
+mod siege;
+
 use std::time::Duration;
 
 use hawser_model::NodeId;
@@ -24,11 +26,21 @@ const MOST_EXPIRY_DELAY: Duration = seconds(10);
 
 /// One seed in this many goes on to a [`ruin`] of a second cluster.
 const RUIN_ONE_IN: u64 = 4;
+/// And one in this many to a [`siege`].
+const SIEGE_ONE_IN: u64 = 16;
 
 pub struct Outcome {
     pub trace: u64,
     pub coverage: Coverage,
     pub simulated: Duration,
+}
+
+impl Outcome {
+    fn add(&mut self, second: &Sim) {
+        self.trace ^= second.trace();
+        self.simulated += second.now();
+        self.coverage.add_to_this_run(&second.checks.coverage);
+    }
 }
 
 /// Panics if a promise is broken.
@@ -65,10 +77,11 @@ pub fn run(seed: u64) -> Outcome {
         Outcome { trace: sim.trace(), simulated: sim.now(), coverage: sim.checks.coverage };
     if seed.is_multiple_of(RUIN_ONE_IN) {
         info!("a new cluster is ruined");
-        let ruined = ruin::run(Dice::new(!seed));
-        outcome.trace ^= ruined.trace();
-        outcome.simulated += ruined.now();
-        outcome.coverage.add_to_this_run(&ruined.checks.coverage);
+        outcome.add(&ruin::run(Dice::new(!seed)));
+    }
+    if seed % SIEGE_ONE_IN == 2 {
+        info!("a new cluster is besieged");
+        outcome.add(&siege::run(Dice::new(!seed)));
     }
     outcome
 }

@@ -45,6 +45,7 @@ struct Folder {
     crash_count: u64,
     claimed: bool,
     operations: u64,
+    transferred_bytes: u64,
     time_per_operation: Duration,
     dies_after: Option<u64>,
     capacity_bytes: Option<u64>,
@@ -106,6 +107,11 @@ impl MemoryFileSystem {
     /// How many operations have been tried.
     pub fn operations(&self) -> u64 {
         self.folder.lock().operations
+    }
+
+    /// How many bytes have been read and written.
+    pub fn transferred_bytes(&self) -> u64 {
+        self.folder.lock().transferred_bytes
     }
 
     pub fn image(&self) -> Image {
@@ -351,7 +357,7 @@ impl MemoryFile {
 impl File for MemoryFile {
     fn read_at(&self, position: u64, buffer: &mut [u8]) -> io::Result<usize> {
         self.check_alignment(position, buffer);
-        let _folder = self.operate()?;
+        let mut folder = self.operate()?;
         let content = self.inode.lock();
         let rest = content.cached.get(position as usize..).unwrap_or_default();
         let size = rest.len().min(buffer.len());
@@ -359,16 +365,18 @@ impl File for MemoryFile {
             return Err(Errno::IO.into());
         }
         buffer[..size].copy_from_slice(&rest[..size]);
+        folder.transferred_bytes += size as u64;
         Ok(size)
     }
 
     fn write_at(&self, position: u64, bytes: &[u8]) -> io::Result<()> {
         self.check_alignment(position, bytes);
-        let folder = self.operate()?;
+        let mut folder = self.operate()?;
         let fits = self.greatest_size(&folder).saturating_sub(position).min(bytes.len() as u64);
         self.check_dividing(position)?;
         self.check_dividing(position + fits)?;
         self.inode.lock().write(position as usize, &bytes[..fits as usize], self.access);
+        folder.transferred_bytes += fits;
         if fits < bytes.len() as u64 {
             return Err(io::ErrorKind::StorageFull.into());
         }

@@ -37,7 +37,9 @@ pub struct Question {
 enum Subject {
     /// In the order of the request, which is that of the answer.
     Produce(Vec<Fingerprint>),
-    Fetch,
+    Fetch {
+        may_be_of_a_follower: bool,
+    },
     Offsets(Vec<OffsetQuery>),
     Deletion,
     NewProducer,
@@ -86,7 +88,10 @@ impl Checks {
     ) -> Question {
         let subject = match header.key {
             ApiKey::Produce => self.produce_asked(&request(header, frame)),
-            ApiKey::Fetch => Subject::Fetch,
+            ApiKey::Fetch => {
+                let asked: FetchRequest = request(header, frame);
+                Subject::Fetch { may_be_of_a_follower: !asked.rack_id.is_empty() }
+            }
             ApiKey::ListOffsets => self.offsets_asked(&request(header, frame)),
             ApiKey::DeleteRecords => self.deletion_asked(&request(header, frame)),
             ApiKey::InitProducerId => {
@@ -108,7 +113,9 @@ impl Checks {
                     &response::<ProduceRequest>(header, frame),
                 );
             }
-            Subject::Fetch => self.fetch_answered(response::<FetchRequest>(header, frame)),
+            Subject::Fetch { may_be_of_a_follower } => {
+                self.fetch_answered(response::<FetchRequest>(header, frame), may_be_of_a_follower)
+            }
             Subject::Offsets(queries) => {
                 self.offsets_answered(&queries, &response::<ListOffsetsRequest>(header, frame));
             }
@@ -231,7 +238,7 @@ impl Checks {
         history.told_start = history.told_start.max(start);
     }
 
-    fn fetch_answered(&mut self, response: FetchResponse) {
+    fn fetch_answered(&mut self, response: FetchResponse, may_be_of_a_follower: bool) {
         for topic in response.responses {
             for result in topic.partitions {
                 let records = result.records.expect("null records break librdkafka");
@@ -259,7 +266,11 @@ impl Checks {
                     self.served(id, self.original(id, &batch));
                 }
                 self.told(id, high_watermark);
-                self.told_start(id, result.log_start_offset);
+                match Offset::from_wire(result.log_start_offset) {
+                    // A follower may learn of a new start before its leader does.
+                    Some(start) if may_be_of_a_follower => self.start_claimed(id, start),
+                    _ => self.told_start(id, result.log_start_offset),
+                }
             }
         }
     }

@@ -22,6 +22,7 @@ use crate::dice::Dice;
 use crate::world::{Reply, Sim};
 
 const TICK: Duration = millis(25);
+const LONGEST_HURRIED_REST: Duration = millis(200);
 
 pub struct Script {
     name: &'static str,
@@ -35,6 +36,7 @@ pub struct Script {
 struct Stage {
     now: Cell<Time>,
     is_finishing: Cell<bool>,
+    is_in_a_hurry: Cell<bool>,
     action: Cell<Option<Action>>,
     replies: RefCell<Vec<Reply>>,
 }
@@ -89,6 +91,7 @@ impl Script {
     fn resume(&mut self, port: &mut Port) {
         self.stage.now.set(port.sim.now());
         self.stage.is_finishing.set(port.is_finishing());
+        self.stage.is_in_a_hurry.set(port.sim.clients.in_a_hurry);
         while let Some(future) = &mut self.future {
             if future.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_ready() {
                 self.future = None;
@@ -138,8 +141,9 @@ impl Actor {
 
     /// For a random time up to `longest`.
     pub async fn rest(&mut self, longest: Duration) {
-        let end = self.now() + self.dice.time(longest / 16..longest);
-        until(|| (self.now() >= end).then_some(())).await;
+        let (began, time) = (self.now(), self.dice.time(longest / 16..longest));
+        let most = || if self.stage.is_in_a_hurry.get() { LONGEST_HURRIED_REST } else { time };
+        until(|| (self.now() - began >= time.min(most())).then_some(())).await;
     }
 
     /// Waits for the workload's topics, and returns the partitions of those that last.

@@ -28,6 +28,10 @@ pub struct Drive {
     /// What the process sees of `files`.
     pub faults: FaultyFileSystem,
     pub pace: Pace,
+    /// What its reads and writes share. `None` if their size makes no difference to their time.
+    pub bytes_per_second: Option<u64>,
+    /// When it will have transferred all that it has been given.
+    pub(super) busy_until: Duration,
     /// Until this time, its process has no file descriptor to spare.
     pub shortage_ends: Option<Duration>,
     /// The next turn of its reads is reported this much later, although it has read at once.
@@ -84,6 +88,8 @@ impl Drive {
             files,
             faults,
             pace: Pace::Normal,
+            bytes_per_second: None,
+            busy_until: Duration::ZERO,
             shortage_ends: None,
             next_read_delay: Duration::ZERO,
             id: None,
@@ -91,6 +97,13 @@ impl Drive {
             lacks_metadata: false,
             is_beyond_repair: false,
         }
+    }
+
+    /// Queues a transfer behind all earlier ones, and returns how long it is until it ends.
+    pub(super) fn transfer(&mut self, bytes: u64, now: Duration) -> Duration {
+        let Some(rate) = self.bytes_per_second else { return Duration::ZERO };
+        self.busy_until = self.busy_until.max(now) + Duration::from_secs(bytes) / rate as u32;
+        self.busy_until - now
     }
 
     pub(super) fn note_opening(&mut self, opened: bool) {

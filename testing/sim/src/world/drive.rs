@@ -184,13 +184,16 @@ impl Sim {
         let (node, now) = (bay.node(), self.clocks(bay.node()));
         let Some(open) = self.broker(node).disks.get(&slot) else { return };
         let (id, watcher, stall) = (open.id, open.watcher.clone(), self.draw_stall());
-        watcher.begin_piece(stall);
+        let (true_time, transferred) = (self.now(), self.drive(bay).files.transferred_bytes());
+        watcher.begin_piece(stall + self.drive(bay).busy_until.saturating_sub(true_time));
         let (mut completions, operations) = (Vec::new(), self.drive(bay).files.operations());
         let (has_worked, wait) = self.amid_shortage(bay, |sim| {
             sim.broker(node).disks[&slot].disk.work(work_queue, now, &mut completions)
         });
         let operations = self.drive(bay).files.operations() - operations;
         self.count_steps(operations);
+        let transferred = self.drive(bay).files.transferred_bytes() - transferred;
+        let transfer_time = self.drive(bay).transfer(transferred, true_time);
         watcher.end_piece(work_queue, self.coverage());
         let written = watcher.take_written(&self.drive(bay).files);
         if work_queue == WorkQueue::Journal {
@@ -209,7 +212,7 @@ impl Sim {
         if !wait.is_zero() {
             self.report(node, slot, DiskEvent::Shortage);
         }
-        let mut delay = wait + stall + self.dice.time(micros(8)..millis(1));
+        let mut delay = wait + stall + transfer_time + self.dice.time(micros(8)..millis(1));
         if work_queue == WorkQueue::Reads {
             delay += std::mem::take(&mut self.drive(bay).next_read_delay);
         }

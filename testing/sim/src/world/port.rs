@@ -34,6 +34,9 @@ pub struct Clients {
     /// A client is taken out for its turn.
     all: Vec<Option<Box<dyn Client>>>,
     pub finishing: bool,
+    /// No script rests for long, and no client picks a dead or paused broker when any would do. So
+    /// a long delay is the cluster's fault.
+    pub(crate) in_a_hurry: bool,
     pub(crate) keys: Keys,
 }
 
@@ -71,9 +74,14 @@ impl Port<'_> {
         needs_key.then(|| self.sim.dice.size(1..=count).to_string().into_bytes())
     }
 
-    /// Up or not.
+    /// Up or not, unless the clients are in a hurry.
     pub fn any_broker(&mut self) -> NodeId {
-        self.sim.dice.pick(self.sim.setup.brokers()).expect("there is a broker")
+        loop {
+            let node = self.sim.dice.pick(self.sim.setup.brokers()).expect("there is a broker");
+            if !self.sim.clients.in_a_hurry || self.sim.is_awake(node) {
+                return node;
+            }
+        }
     }
 
     /// The run is ending: begin nothing new, but see through what is begun.

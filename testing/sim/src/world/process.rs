@@ -114,6 +114,10 @@ impl Sim {
         self.nodes[&node].process.is_some()
     }
 
+    pub(super) fn is_awake(&self, node: NodeId) -> bool {
+        self.nodes[&node].process.as_ref().is_some_and(|it| it.backlog.is_none())
+    }
+
     /// How many processes have run on this node.
     pub fn life_of(&self, node: NodeId) -> u64 {
         self.nodes[&node].life
