@@ -150,6 +150,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Changes of users and ACLs timed out while most brokers were down, once the active controller had changed](ended-brokers-hold-up-access-changes.md)
 - [A client that feigned a saturated link kept new producers out](feigned-jam.md)
 - [After a move of a compacted partition, consumers read nothing from it](fetch-stuck-in-removed-offsets.md)
+- [Four clients together could keep all others' large requests waiting](few-clients-take-the-request-budget.md)
 - [After a salvage a leader ignored one broker for good](follower-with-a-lower-epoch-is-ignored.md)
 - [After a salvage a leader ignored a broker that had been given its old epoch again](follower-with-the-same-epoch-is-ignored.md)
 - [A full file system stopped a controller whose metadata grew, or that could not overwrite in place](full-copy-on-write-controller.md)
@@ -219,6 +220,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [After an outage, a transaction outlived its timeout for as long as its coordinator kept moving](transaction-outlives-timeout.md)
 - [A transaction stayed open for good after its coordinator's log had skipped offsets](transaction-stays-open-after-a-skip.md)
 - [A transaction stayed open for good after its coordinator's log was lost](transaction-stays-open-after-coordinator-loss.md)
+- [A user with many connections got most turns, and could take all fetch sessions](turns-go-by-connection.md)
 - [An unclean election lost records that it did not name](unclean-election-understates-its-loss.md)
 - [A broker with emptied disks let restored controllers commit a change that had been replaced](emptied-broker-ends-the-wait-for-a-witness.md)
 - [An uncommitted change in a controller's backup passed for a second history](uncommitted-change-in-a-backup.md)
@@ -256,8 +258,6 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A broker's death can still hang a librdkafka client that asks for all topics](dead-broker-leaves-a-listing-of-all-topics.md)
 - [Deleting a topic does not free a full disk whose journal files hold uncommitted batches](emergency-file-runs-out.md)
 - [A holder that is cut off keeps the lead, if the others crashed with a batch of an epoch that it lacks](cut-off-holder-keeps-the-lead.md)
-- [Four clients together can keep all others' large requests waiting](few-clients-take-the-request-budget.md)
-- [A user with many connections gets most turns, and can take all fetch sessions](turns-go-by-connection.md)
 - [Creating many partitions, changing many configs, and listing all topics or ACLs each hold up writes for one long step](large-changes-and-listings-take-one-step.md)
 - [A repair gets far less than its 16 MB/s on a busy machine, if journal files are small](small-journal-files-slow-a-repair.md)
 - [When every disk is slow, a follower that has a run of bad luck leaves the ISR](unlucky-follower-leaves-the-isr.md)

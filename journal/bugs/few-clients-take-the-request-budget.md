@@ -1,11 +1,16 @@
-# Four clients together can keep all others' large requests waiting
+# Four clients together could keep all others' large requests waiting
 
-Open. A stall. What [the shares of the budget](stalled-requests-stop-large-writes.md) have left.
+Fixed. A stall. What [the shares of the budget](stalled-requests-stop-large-writes.md) had left.
 
-**How it showed.** In a test, four users hold all the memory for requests that are arriving, and the four overdrafts. A fifth gets none.
+**How it showed.** In a test, four users held all the memory for requests that are arriving, and the four overdrafts. A fifth got none.
 
-**Cause.** A share is a fixed three quarters, and a request that trickles or waits for memory is never dropped. For the same reason one client's connections can delay each other.
+**Cause.** There were only four overdrafts, since each may be as large as a request. A frame on one had to move only a sixteenth of what had come of it, so it could trickle for minutes.
+And it could stall for ever once the rest of the budget was free again.
 
-**Fix.** None yet. The client that holds most would have to lose a request when one that holds nothing waits. That must not drop an honest fleet's requests on a slow link, which look the same.
+**Fix.** Requests of up to 1,100 KiB, which are all that stock producers send by default, have 64 overdrafts of their own. A frame on an overdraft counts as holding its whole size, so it has at most sixteen strides of 2 s,
+and it is in the way whenever none is left. Clients get the overdrafts in turn. To drop a request of the client that holds most was not chosen: an honest fleet on a slow link looks the same.
 
-**Tests.** `four_users_requests_leave_memory_for_a_fifth_user` is expected to fail.
+**Cost.** 69 MiB more for requests that are arriving. A frame on an overdraft needs from its start the rate that it used to need for its second half.
+Others still wait for their turn, up to 32 s, behind every 64 clients that trickle ordinary requests, or every four that trickle larger ones.
+
+**Tests.** `four_users_requests_leave_memory_for_a_fifth_user` was an expected failure. Also `frames_on_the_last_overdrafts_must_keep_up_with_their_whole_size_or_make_way`.

@@ -2,7 +2,7 @@
 //!
 //! It stands in front of [`Broker::step`](crate::Broker::step), and like it does no I/O. A
 //! connection asks once for each request, and reads nothing more until it has a [`Ticket`]. So under
-//! overload the queue forms here, where connections take turns, and the rest of the load
+//! overload the queue forms here, where clients and their connections take turns, and the rest of the load
 //! stays with its clients instead of in front of the disks or on the network.
 //!
 //! | a request in the lane | is admitted while |
@@ -35,7 +35,7 @@ use hawser_model::Instant;
 use hawser_protocol::kafka::messages::ApiKey;
 use hawser_protocol::kafka::{Request, RequestBody};
 
-pub use self::turns::{Account, Turns};
+pub use self::turns::{Account, Client, Turns};
 use self::window::{Mark, Window};
 
 /// The memory that even the smallest request takes once it is decoded and waiting.
@@ -248,14 +248,14 @@ impl<W> Admission<W> {
         account: &mut Account,
         now: Instant,
     ) -> Option<Ticket> {
-        let turns = &self.waiting[demand.lane as usize];
+        let lane = demand.lane as usize;
         let overfull_bytes = self.memory_bytes.min(2 * self.window.bytes());
         // Claims cost a liar nothing, so they take turns only once real writes have been late.
         let may_go = (demand.arrive_within.is_some() && !self.window.is_narrow())
-            || (turns.is_empty() && self.fits(demand, now))
+            || (self.waiting[lane].is_empty() && self.fits(demand, now))
             || (demand.lane == Lane::Write
-                && self.taken[Lane::Write as usize] + demand.cost() <= overfull_bytes
-                && turns.let_pass(demand.bytes, account));
+                && self.taken[lane] + demand.cost() <= overfull_bytes
+                && self.waiting[lane].let_pass(demand.bytes, account));
         may_go.then(|| self.admit(demand, now))
     }
 
@@ -310,7 +310,7 @@ impl<W> Admission<W> {
         if !self.window.is_narrow() {
             return self.wait(demand, account, waiter);
         }
-        Place(Lane::Write, self.waiting[Lane::Write as usize].push_front((demand, waiter)))
+        Place(Lane::Write, self.waiting[Lane::Write as usize].push_front((demand, waiter), account))
     }
 
     /// Ends a claim for which hardly any bytes are coming. It has left the link unused, so two are

@@ -115,11 +115,12 @@ impl Requests {
                     .map(Waiting::Produce)
             }),
             RequestBody::Fetch(request) => {
+                let payer = sender.payer();
                 // A session has one request at a time, so an earlier one is answered first.
                 if let Some(key) = self.fetches.find(id.connection, request.session_id) {
                     self.answer_fetch(cx, key, false);
                 }
-                match fetch::handle(cx, &mut self.fetches, id, rights, version, request) {
+                match fetch::handle(cx, &mut self.fetches, id, (payer, rights), version, request) {
                     Ok(Some(ready)) => self.answer_fetch(cx, ready, false),
                     Ok(None) => {}
                     Err(refusal) => self.purgatory.begin(cx, id, |_| respond(refusal)),

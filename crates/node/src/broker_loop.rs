@@ -48,7 +48,7 @@ impl BrokerLoop {
             self.pace.begin_round(&events, now.instant);
             self.metrics.broker_steps.inc();
             self.metrics.broker_events.inc_by(events.len() as u64);
-            for abandoned in listings.set_aside(&mut events) {
+            for abandoned in listings.set_aside(&mut events, |it| self.answers.account_of(it)) {
                 self.answers.put(abandoned, Response::Silence);
             }
             let due = events.drain(..).chain(listings.for_step(|| clock::now().instant));

@@ -9,11 +9,11 @@
 //! A step takes no further listing once it has spent [`TIME_PER_STEP`] on them, and the steps after
 //! it take none for longer than that one did, up to [`LONGEST_REST`].
 //! Nothing more is read from a connection until its
-//! listing is answered, so its requests stay in order, and connections take turns.
+//! listing is answered, so its requests stay in order, and clients take turns.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
+use hawser_broker::admission::{Account, Turns};
 use hawser_broker::{ConnectionId, Event, RequestId};
 use hawser_model::{Instant, Map};
 use hawser_protocol::kafka::Request;
@@ -26,8 +26,9 @@ const LONGEST_REST: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct Listings {
-    waiting: Map<ConnectionId, (RequestId, Request)>,
-    turns: VecDeque<ConnectionId>,
+    turns: Turns<(RequestId, Request)>,
+    /// The number that each connection's listing has among the turns.
+    waiting: Map<ConnectionId, u64>,
     rests_until: Instant,
 }
 
@@ -52,16 +53,20 @@ pub fn is_listing(key: ApiKey) -> bool {
 impl Listings {
     /// Takes the listings out of `events`. Returns those whose connections have closed, which the
     /// broker will never see.
-    pub fn set_aside(&mut self, events: &mut Vec<Event>) -> Vec<RequestId> {
+    pub fn set_aside(
+        &mut self,
+        events: &mut Vec<Event>,
+        account_of: impl Fn(ConnectionId) -> Account,
+    ) -> Vec<RequestId> {
         let is_held = |it: &mut Event| matches!(it, Event::Request { request, .. } if is_listing(request.header.key));
         for event in events.extract_if(.., is_held) {
             let Event::Request { id, request } = event else { unreachable!("it is a listing") };
-            let earlier = self.waiting.insert(id.connection, (id, request));
+            let number = self.turns.push((id, request), 0, &mut account_of(id.connection));
+            let earlier = self.waiting.insert(id.connection, number);
             assert!(earlier.is_none(), "a connection has one listing at a time");
-            self.turns.push_back(id.connection);
         }
         let abandoned = events.iter().filter_map(|event| match event {
-            Event::Disconnected(connection) => self.waiting.remove(connection),
+            Event::Disconnected(connection) => self.turns.remove(self.waiting.remove(connection)?),
             _ => None,
         });
         abandoned.map(|(id, _)| id).collect()
@@ -82,8 +87,8 @@ impl Listings {
             if now < self.rests_until {
                 return None;
             }
-            let mut turns = std::iter::from_fn(|| self.turns.pop_front());
-            let (id, request) = turns.find_map(|connection| self.waiting.remove(&connection))?;
+            let (id, request) = self.turns.pop()?;
+            self.waiting.remove(&id.connection);
             Some(Event::Request { id, request })
         })
     }
@@ -98,6 +103,7 @@ impl Listings {
 mod tests {
     use std::cell::Cell;
 
+    use hawser_broker::admission::Client;
     use hawser_protocol::kafka::{Header, RequestBody};
 
     use super::*;
@@ -113,7 +119,8 @@ mod tests {
 
     fn waiting(count: u64) -> Listings {
         let mut listings = Listings::default();
-        listings.set_aside(&mut (0..count).map(|it| request(it, ApiKey::OffsetFetch)).collect());
+        let mut events = (0..count).map(|it| request(it, ApiKey::OffsetFetch)).collect();
+        listings.set_aside(&mut events, |_| Account::default());
         listings
     }
 
@@ -127,6 +134,14 @@ mod tests {
         let mut listings = waiting(1000);
         assert_eq!(step(&mut listings, &Cell::default(), Duration::from_micros(2)), 1000);
         assert_eq!(listings.next_due(), None);
+    }
+
+    #[test]
+    fn a_listing_does_not_wait_for_one_of_each_of_another_clients_connections() {
+        let mut listings = waiting(1000);
+        listings.set_aside(&mut vec![request(1000, ApiKey::Metadata)], |_| Account::of(Client(1)));
+        let is_last = |it| matches!(it, Event::Request { id, .. } if id.connection.0 == 1000);
+        assert_eq!(listings.for_step(Instant::default).position(is_last), Some(1));
     }
 
     #[test]
@@ -151,7 +166,7 @@ mod tests {
     fn a_listing_is_dropped_when_its_connection_closes_and_other_events_pass() {
         let mut listings = waiting(2);
         let mut events = vec![request(2, ApiKey::Produce), Event::Disconnected(ConnectionId(0))];
-        let abandoned = listings.set_aside(&mut events);
+        let abandoned = listings.set_aside(&mut events, |_| Account::default());
         assert_eq!(abandoned, [RequestId { connection: ConnectionId(0), serial: 0 }]);
         assert_eq!(events.len(), 2);
         assert_eq!(step(&mut listings, &Cell::default(), Duration::ZERO), 1);

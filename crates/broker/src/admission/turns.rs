@@ -3,8 +3,9 @@
 //! # Invariant
 //!
 //! Half of the bytes go to the connection that has been given least, so one that asks for little
-//! hardly waits. The other half go to the request that has waited longest, so large batches are not
-//! put off until their clients give up.
+//! hardly waits. The other half go round the clients, each time to the client's request that has waited
+//! longest. So large batches are not put off until their senders give up, and a client cannot keep
+//! another waiting by opening more connections.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -12,13 +13,21 @@ use std::collections::{BTreeMap, BTreeSet};
 const REQUEST_BYTES: u64 = 2 << 10;
 /// A connection is light while it has been given at most this much more than its fair share.
 const LIGHT_BYTES: u64 = 32 << 10;
+/// While another client waits, light connections may pass with this many more bytes than have gone
+/// to the requests that wait. Every new connection is light.
+const MOST_PASSED_BYTES: u64 = 1 << 20;
 /// Added to the number of a request that has not had its turn yet, so that it sorts behind those that have.
 const BEHIND: u64 = 1 << 63;
+
+/// Stands for a user or, without authentication, an IP address.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Client(pub u16);
 
 /// How many bytes one connection has been given while others waited. It stops counting against the
 /// connection once the queue has emptied.
 #[derive(Clone, Copy, Default)]
 pub struct Account {
+    client: Client,
     given_bytes: u64,
 }
 
@@ -28,6 +37,10 @@ pub struct Turns<T> {
     /// The same requests, ordered by the bytes that their connections will have been given once the
     /// request is admitted.
     by_given: BTreeSet<(u64, u64)>,
+    /// The same requests again, by their clients.
+    by_client: BTreeSet<(Client, u64)>,
+    /// The client whose oldest request was served last.
+    last_client: Client,
     arrivals: u64,
     /// What a connection has been given if it has had its fair share all along. No account counts
     /// as lower, so a connection earns no credit by being idle.
@@ -35,12 +48,27 @@ pub struct Turns<T> {
     most_given_bytes: u64,
     /// How many more bytes have gone to the least served connections than to the oldest requests.
     balance_bytes: i64,
+    /// See [`MOST_PASSED_BYTES`].
+    passed_bytes: u64,
 }
 
 struct Waiter<T> {
     what: T,
+    client: Client,
     bytes: u64,
     given_bytes: u64,
+}
+
+impl Account {
+    /// The account of a new connection.
+    pub fn of(client: Client) -> Self {
+        Self { client, given_bytes: 0 }
+    }
+
+    /// An account of the same client, which has been given nothing.
+    pub fn anew(&self) -> Self {
+        Self::of(self.client)
+    }
 }
 
 impl<T> Default for Turns<T> {
@@ -48,10 +76,13 @@ impl<T> Default for Turns<T> {
         Self {
             waiting: BTreeMap::new(),
             by_given: BTreeSet::new(),
+            by_client: BTreeSet::new(),
+            last_client: Client::default(),
             arrivals: 0,
             fair_bytes: 0,
             most_given_bytes: 0,
             balance_bytes: 0,
+            passed_bytes: 0,
         }
     }
 }
@@ -67,28 +98,34 @@ impl<T> Turns<T> {
         let given_bytes = account.given_bytes.max(self.fair_bytes);
         account.given_bytes = given_bytes + bytes;
         self.most_given_bytes = self.most_given_bytes.max(account.given_bytes);
-        self.insert(BEHIND, Waiter { what, bytes, given_bytes })
+        self.insert(BEHIND, Waiter { what, client: account.client, bytes, given_bytes })
     }
 
     /// Queues a request that has already had its turn, ahead of those that have not.
-    pub fn push_front(&mut self, what: T) -> u64 {
-        self.insert(0, Waiter { what, bytes: 0, given_bytes: 0 })
+    pub fn push_front(&mut self, what: T, account: &Account) -> u64 {
+        self.insert(0, Waiter { what, client: account.client, bytes: 0, given_bytes: 0 })
     }
 
-    /// Charges the account and returns true, if its connection is light.
-    pub fn let_pass(&self, bytes: u64, account: &mut Account) -> bool {
-        let given_bytes = account.given_bytes.max(self.fair_bytes) + bytes + REQUEST_BYTES;
-        let is_light = given_bytes <= self.fair_bytes + LIGHT_BYTES;
-        if is_light {
+    /// Charges the account and returns true, if its connection is light and need not wait.
+    pub fn let_pass(&mut self, bytes: u64, account: &mut Account) -> bool {
+        let bytes = bytes + REQUEST_BYTES;
+        let given_bytes = account.given_bytes.max(self.fair_bytes) + bytes;
+        let mut ends = self.by_client.first().into_iter().chain(self.by_client.last());
+        let passes_another = ends.any(|&(client, _)| client != account.client);
+        let may_pass = given_bytes <= self.fair_bytes + LIGHT_BYTES
+            && !(passes_another && self.passed_bytes >= MOST_PASSED_BYTES);
+        if may_pass {
             account.given_bytes = given_bytes;
+            self.passed_bytes += if passes_another { bytes } else { 0 };
         }
-        is_light
+        may_pass
     }
 
     fn insert(&mut self, rank: u64, waiter: Waiter<T>) -> u64 {
         self.arrivals += 1;
         let number = rank + self.arrivals;
         self.by_given.insert((waiter.given_bytes + waiter.bytes, number));
+        self.by_client.insert((waiter.client, number));
         self.waiting.insert(number, waiter);
         number
     }
@@ -96,9 +133,16 @@ impl<T> Turns<T> {
     /// The request whose turn it is, and its number.
     pub fn next(&self) -> Option<(u64, &T)> {
         match self.balance_bytes > 0 {
-            true => self.waiting.first_key_value().map(|(&number, oldest)| (number, &oldest.what)),
+            true => self.next_clients_oldest().map(|number| (number, &self.waiting[&number].what)),
             false => self.least_served(),
         }
+    }
+
+    fn next_clients_oldest(&self) -> Option<u64> {
+        let has_had_its_turn = self.waiting.keys().next().filter(|&&number| number < BEHIND);
+        let mut clients = self.by_client.range((self.last_client, u64::MAX)..);
+        let next = clients.next().or(self.by_client.first()).map(|(_, number)| number);
+        has_had_its_turn.or(next).copied()
     }
 
     pub fn least_served(&self) -> Option<(u64, &T)> {
@@ -113,11 +157,12 @@ impl<T> Turns<T> {
 
     /// Takes out a request that is being admitted.
     pub fn serve(&mut self, number: u64) -> T {
-        let Waiter { bytes, given_bytes, .. } = self.waiting[&number];
+        let Waiter { client, bytes, given_bytes, .. } = self.waiting[&number];
         self.fair_bytes += bytes / self.waiting.len() as u64;
-        let is_oldest = self.waiting.keys().next() == Some(&number);
-        if self.balance_bytes > 0 && is_oldest {
+        self.passed_bytes = self.passed_bytes.saturating_sub(bytes);
+        if self.balance_bytes > 0 && self.next_clients_oldest() == Some(number) {
             self.balance_bytes -= bytes as i64;
+            self.last_client = if number < BEHIND { self.last_client } else { client };
         } else {
             self.balance_bytes += bytes as i64;
             self.fair_bytes = self.fair_bytes.max(given_bytes);
@@ -126,11 +171,12 @@ impl<T> Turns<T> {
     }
 
     pub fn remove(&mut self, number: u64) -> Option<T> {
-        let Waiter { what, bytes, given_bytes } = self.waiting.remove(&number)?;
+        let Waiter { what, client, bytes, given_bytes } = self.waiting.remove(&number)?;
+        self.by_client.remove(&(client, number));
         self.by_given.remove(&(given_bytes + bytes, number));
         if self.is_empty() {
             self.fair_bytes = self.fair_bytes.max(self.most_given_bytes);
-            self.balance_bytes = 0;
+            (self.balance_bytes, self.passed_bytes) = (0, 0);
         }
         Some(what)
     }
@@ -167,5 +213,34 @@ mod tests {
     fn a_large_batch_does_not_wait_until_small_ones_have_each_had_as_much() {
         let sizes = [[1000; 100].as_slice(), &[1_000_000]].concat();
         assert!(serve(&sizes, &mut Turns::default(), 10_000)[100] >= 8);
+    }
+
+    #[test]
+    fn a_client_that_opens_a_connection_for_each_request_leaves_another_a_quarter() {
+        let (mut turns, mut served) = (Turns::default(), [0; 2]);
+        let ask = |turns: &mut Turns<u16>, client| {
+            turns.push(client, 1000, &mut Account::of(Client(client)));
+        };
+        [[0; 1000].as_slice(), &[1; 3]].concat().into_iter().for_each(|it| ask(&mut turns, it));
+        for _ in 0..400 {
+            let client = turns.pop().unwrap();
+            served[client as usize] += 1;
+            ask(&mut turns, client);
+        }
+        assert!(served[1] >= 100, "{served:?}");
+    }
+
+    #[test]
+    fn new_connections_pass_another_clients_request_only_as_fast_as_the_queue_moves() {
+        let (mut turns, [fleet, mallory]) = (Turns::default(), [0, 1].map(Client));
+        let passing = |turns: &mut Turns<()>, client| {
+            (0..1000).filter(|_| turns.let_pass(30 << 10, &mut Account::of(client))).count()
+        };
+        (0..2).for_each(|_| _ = turns.push((), 318 << 10, &mut Account::of(fleet)));
+
+        assert_eq!(passing(&mut turns, fleet), 1000);
+        assert_eq!(passing(&mut turns, mallory), 32);
+        turns.pop();
+        assert_eq!(passing(&mut turns, mallory), 10);
     }
 }

@@ -7,8 +7,9 @@
 //! changes, so a request costs no search through the users.
 
 use std::net::IpAddr;
+use std::sync::Arc;
 
-use hawser_access::{Rights, User};
+use hawser_access::{Proof, Rights, User};
 use hawser_coordinator::transactions::{Software, Source};
 use hawser_model::metadata::{Access, AccessVersion};
 use hawser_model::{Instant, Map};
@@ -31,6 +32,23 @@ pub struct Connection {
     pub source: Source,
     purpose: Purpose,
     rights: Option<(AccessVersion, Rights)>,
+}
+
+/// Whom a connection's use of a shared budget is charged to.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Payer {
+    User(Arc<str>),
+    /// Without authentication.
+    Address(IpAddr),
+}
+
+impl Connection {
+    pub fn payer(&self) -> Payer {
+        match self.user.proof {
+            Proof::Nothing => Payer::Address(self.client),
+            _ => Payer::User(Arc::clone(&self.user.name)),
+        }
+    }
 }
 
 impl Connections {

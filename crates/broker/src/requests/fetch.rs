@@ -5,6 +5,7 @@
 
 mod answer;
 mod look;
+mod memory;
 mod session;
 
 use std::time::Duration;
@@ -15,6 +16,7 @@ use hawser_protocol::kafka::messages::{BrokerId, FetchRequest};
 use hawser_protocol::kafka::{self, ErrorCode, StrBytes, TopicRef, fetch};
 use uuid::Uuid;
 
+use super::connections::Payer;
 use super::context::Context;
 use super::wire::{READ_COMMITTED, text};
 use crate::event::{ConnectionId, Effect, RequestId};
@@ -42,11 +44,11 @@ pub fn handle(
     cx: &mut Context,
     fetches: &mut Fetches,
     id: RequestId,
-    rights: Rights,
+    (payer, rights): (Payer, Rights),
     version: i16,
     request: FetchRequest,
 ) -> Result<Option<SessionKey>, fetch::Response> {
-    let opened = open_session(fetches, id.connection, version, &request);
+    let opened = open_session(fetches, id.connection, payer, version, &request);
     let key = opened.and_then(|key| update(fetches, key, version, &request));
     let key = key.map_err(|code| fetch::Response { error: Some(code), ..Default::default() })?;
     let max_bytes = bytes(request.max_bytes).min(MOST_BYTES);
@@ -86,6 +88,7 @@ fn bytes(claimed: i32) -> usize {
 fn open_session(
     fetches: &mut Fetches,
     connection: ConnectionId,
+    payer: Payer,
     version: i16,
     request: &FetchRequest,
 ) -> Result<SessionKey, ErrorCode> {
@@ -98,7 +101,7 @@ fn open_session(
     if let Some(key) = existing {
         fetches.close(key);
     }
-    Ok(fetches.open(connection, request.session_epoch == 0))
+    Ok(fetches.open(connection, payer, request.session_epoch == 0))
 }
 
 fn update(

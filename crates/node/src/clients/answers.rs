@@ -6,6 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use hawser_broker::admission::Account;
 use hawser_broker::{ConnectionId, RequestId};
 use hawser_model::Instant;
 use hawser_model::metadata::Quotas;
@@ -45,6 +46,11 @@ impl Outbox {
         if let Some(pipeline) = self.clients.pipelines.read().get(&connection) {
             pipeline.hang_up_when_empty();
         }
+    }
+
+    /// A new account for a connection that has a request in flight.
+    pub fn account_of(&self, connection: ConnectionId) -> Account {
+        self.clients.pipelines.read()[&connection].share().account()
     }
 
     /// Sets the quotas. They take effect before any of this step's responses is sent.

@@ -6,6 +6,10 @@
 //! are under way are served before most of those that have no memory yet. When the budget is used up, a
 //! few frames may finish on an overdraft, so that partly read frames cannot deadlock. They are of
 //! different clients, so one that stalls does not stop the others. No client gets the whole budget.
+//!
+//! Clients get the overdrafts in turn, and a frame that has one counts as holding its whole size. So it
+//! must arrive within [sixteen strides](super::frames) or make way, and however many clients trickle,
+//! every other gets its turn.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -16,7 +20,10 @@ use tokio::time::sleep;
 
 use super::shares::{BUDGET_PARTS, Share};
 
-const OVERDRAFTS: usize = 4;
+/// Stock producers send no larger requests unless they are told to. Larger ones are *huge*.
+const ORDINARY_BYTES: usize = 1100 << 10;
+/// How many ordinary frames may be on an overdraft at once, and how many huge ones.
+const OVERDRAFTS: [usize; 2] = [64, 4];
 /// The budget is crowded while frames that are incomplete hold more than this part of it.
 const CROWDED_DIVISOR: usize = 4;
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
@@ -24,7 +31,7 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 pub struct Budget {
     pool_bytes: u32,
     pool: Arc<Semaphore>,
-    overdrafts: Arc<Semaphore>,
+    overdrafts: [Arc<Semaphore>; 2],
     /// Frames that have no memory yet wait here, so that only one of them queues for the pool.
     entrance: Mutex<()>,
     incomplete_bytes: AtomicUsize,
@@ -44,6 +51,7 @@ pub struct Incomplete<'a> {
     budget: &'a Budget,
     share: &'a Share,
     advance: Advance,
+    frame_bytes: usize,
     bytes: usize,
 }
 
@@ -54,15 +62,15 @@ impl Budget {
         Self {
             pool_bytes,
             pool: Arc::new(Semaphore::new(pool_bytes as usize)),
-            overdrafts: Arc::new(Semaphore::new(OVERDRAFTS)),
+            overdrafts: OVERDRAFTS.map(|count| Arc::new(Semaphore::new(count))),
             entrance: Mutex::new(()),
             incomplete_bytes: AtomicUsize::new(0),
             waiting: watch::Sender::new(0),
         }
     }
 
-    pub fn begin<'a>(&'a self, share: &'a Share) -> Incomplete<'a> {
-        Incomplete { budget: self, share, advance: Advance::default(), bytes: 0 }
+    pub fn begin<'a>(&'a self, share: &'a Share, frame_bytes: usize) -> Incomplete<'a> {
+        Incomplete { budget: self, share, advance: Advance::default(), frame_bytes, bytes: 0 }
     }
 
     #[cfg(test)]
@@ -84,8 +92,15 @@ impl Incomplete<'_> {
         if self.advance.overdraft.is_none() {
             self.obtain((bytes as u32).min(self.budget.pool_bytes)).await;
         }
+        let bytes =
+            if self.advance.overdraft.is_some() { self.frame_bytes - self.bytes } else { bytes };
         self.bytes += bytes;
         self.budget.incomplete_bytes.fetch_add(bytes, Ordering::Relaxed);
+    }
+
+    /// The index of the frame's kind of overdraft.
+    fn kind(&self) -> usize {
+        (self.frame_bytes > ORDINARY_BYTES).into()
     }
 
     async fn obtain(&mut self, bytes: u32) {
@@ -103,9 +118,10 @@ impl Incomplete<'_> {
             let _entered = if is_new { Some(budget.entrance.lock().await) } else { None };
             [own, acquire(&budget.pool, bytes).await]
         };
-        let overdraft =
-            async { [acquire(&share.overdraft, 1).await, acquire(&budget.overdrafts, 1).await] };
+        let (own, all) = (&share.overdrafts[self.kind()], &budget.overdrafts[self.kind()]);
+        let overdraft = async { [acquire(own, 1).await, acquire(all, 1).await] };
         tokio::select! {
+            biased;
             permits = from_pool => self.advance.granted.extend(permits),
             permits = overdraft => self.advance.overdraft = Some(permits),
         }
@@ -120,7 +136,9 @@ impl Incomplete<'_> {
         let mut waiting = self.budget.waiting.subscribe();
         loop {
             waiting.wait_for(|count| *count > 0).await.expect("the budget holds the sender");
-            if self.budget.is_crowded() {
+            let has_last_overdraft = self.advance.overdraft.is_some()
+                && self.budget.overdrafts[self.kind()].available_permits() == 0;
+            if has_last_overdraft || self.budget.is_crowded() {
                 return;
             }
             sleep(CHECK_INTERVAL).await;

@@ -7,7 +7,6 @@ use std::net::IpAddr;
 
 use bytes::BytesMut;
 use hawser_access::User;
-use hawser_broker::admission::Account;
 use hawser_broker::{ConnectionId, Event, RequestId};
 use hawser_protocol::kafka::messages::ApiKey;
 use hawser_protocol::kafka::{Header, RequestBody, Response};
@@ -150,7 +149,7 @@ impl Connection<'_> {
         meter: &Meter<'_>,
     ) -> Result<Infallible, End> {
         let Clients { authenticator, decoder, metrics, new_producers, unread, .. } = self.clients;
-        let (mut usual_producer, mut account) = (None, Account::default());
+        let (mut usual_producer, mut account) = (None, self.pipeline.share().account());
         loop {
             let (frame, screen) = self.next_frame(&mut frames, meter).await?;
             self.pool_entry.lock().take();

@@ -3,7 +3,7 @@
 //! # Invariant
 //!
 //! A thread that serves connections spends only a bounded time on decoding in each of its rounds,
-//! however many connections it has. The rest goes to a small thread pool, where connections take turns.
+//! however many connections it has. The rest goes to a small thread pool, where clients take turns.
 //! What a request decompresses to is not known beforehand, so it is tried with ever larger
 //! allowances. The last try has threads of its own, so an ordinary request never waits behind those
 //! that expand enormously.
@@ -117,7 +117,7 @@ impl Decoder {
             }
         }
         let most_bytes = Allowance::for_request(size).bytes_left();
-        self.enormous.in_turn(size, &mut Account::default(), attempt(most_bytes)).await.0
+        self.enormous.in_turn(size, &mut account.anew(), attempt(most_bytes)).await.0
     }
 }
 

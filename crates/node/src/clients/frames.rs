@@ -88,7 +88,7 @@ impl<'a, R: AsyncRead + Unpin> Frames<'a, R> {
         Self {
             socket,
             unread: BytesMut::new(),
-            account: Account::default(),
+            account: share.account(),
             has_sent_large_write: false,
             clients,
             share,
@@ -297,7 +297,7 @@ impl<'a, R: AsyncRead + Unpin> Frames<'a, R> {
             return Ok(Frame::uncharged(self.cut(size)));
         }
         let mut bytes = std::mem::take(&mut self.unread)[LENGTH_BYTES..].to_vec();
-        let mut memory = self.clients.budget.begin(self.share);
+        let mut memory = self.clients.budget.begin(self.share, size);
         let mut progress = Progress::new(Instant::now());
         while bytes.len() < size {
             // A buffer that is full grows only once another chunk has come, which waits in `unread`.

@@ -10,11 +10,12 @@ use std::hash::{BuildHasher, Hash, RandomState};
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 
+use hawser_broker::admission::{Account, Client};
 use tokio::sync::{Mutex, Semaphore, SemaphorePermit};
 
 /// Clients are hashed into this many shares, so that there is nothing to clean up when one leaves.
 /// Two that collide count as one.
-const SHARES: usize = 4096;
+const SHARES: u16 = 4096;
 /// How many bytes one client's first large writes may have announced to the admission queue, while
 /// they wait there for their turns to arrive.
 const MOST_ANNOUNCED_BYTES: usize = 4 << 20;
@@ -29,31 +30,35 @@ pub struct Shares {
 }
 
 pub struct Share {
+    client: Client,
     pub budget_parts: Arc<Semaphore>,
     /// Frames that have no memory yet wait here, so that only one of them queues for those parts.
     pub entrance: Mutex<()>,
-    /// One of a client's frames at a time may [overdraw the budget](super::budget).
-    pub overdraft: Arc<Semaphore>,
+    /// One of a client's ordinary frames at a time may [overdraw the budget](super::budget), and one
+    /// of its huge ones.
+    pub overdrafts: [Arc<Semaphore>; 2],
     pub unread_bytes: AtomicUsize,
     announced: Semaphore,
 }
 
 impl Shares {
     pub fn new() -> Self {
-        Self { hasher: RandomState::new(), shares: (0..SHARES).map(|_| Arc::default()).collect() }
+        let share = |number| Arc::new(Share { client: Client(number), ..Share::default() });
+        Self { hasher: RandomState::new(), shares: (0..SHARES).map(share).collect() }
     }
 
     pub fn of(&self, client: impl Hash) -> Arc<Share> {
-        Arc::clone(&self.shares[self.hasher.hash_one(client) as usize % SHARES])
+        Arc::clone(&self.shares[self.hasher.hash_one(client) as usize % self.shares.len()])
     }
 }
 
 impl Default for Share {
     fn default() -> Self {
         Self {
+            client: Client::default(),
             budget_parts: Arc::new(Semaphore::new(MOST_BUDGET_PARTS)),
             entrance: Mutex::new(()),
-            overdraft: Arc::new(Semaphore::new(1)),
+            overdrafts: [1, 1].map(|count| Arc::new(Semaphore::new(count))),
             unread_bytes: AtomicUsize::new(0),
             announced: Semaphore::new(MOST_ANNOUNCED_BYTES),
         }
@@ -61,6 +66,11 @@ impl Default for Share {
 }
 
 impl Share {
+    /// An account for one of the client's connections, in a queue where they take turns.
+    pub fn account(&self) -> Account {
+        Account::of(self.client)
+    }
+
     /// Waits until the client may queue a write that has not arrived yet.
     pub async fn announce(&self, bytes: usize) -> SemaphorePermit<'_> {
         let bytes = bytes.min(MOST_ANNOUNCED_BYTES / 4) as u32;

@@ -15,8 +15,10 @@ use hawser_model::{LeaderEpoch, Map, Nonce, PartitionId};
 use hawser_protocol::kafka::fetch::Bounds;
 use hawser_protocol::kafka::{ErrorCode, StrBytes, TopicRef};
 
+use super::memory::Memory;
 use crate::event::{ConnectionId, RequestId};
 use crate::outbox::Timer;
+use crate::requests::connections::Payer;
 use crate::waiter::SessionKey;
 
 /// A client needs only one session. Beyond this limit it is answered without a session, as the
@@ -41,15 +43,14 @@ pub struct Fetches {
     /// The sessions that have an open request, and in which a partition may have changed.
     woken: Vec<SessionKey>,
     last_serial: u64,
-    /// The sum of the sessions' `granted_bytes`.
-    granted_bytes: usize,
+    memory: Memory,
 }
 
-#[derive(Default)]
 pub struct Session {
     /// The session id, or 0 for a temporary session that lasts for one request.
     pub id: i32,
     pub open: Option<Open>,
+    payer: Payer,
     last_epoch: i32,
     entries: BTreeMap<Place, Entry>,
     places: BTreeMap<(TopicRef, i32), Place>,
@@ -105,6 +106,26 @@ impl Wanted {
 }
 
 impl Session {
+    fn new(id: i32, payer: Payer) -> Self {
+        Self {
+            id,
+            open: None,
+            payer,
+            last_epoch: 0,
+            entries: BTreeMap::new(),
+            places: BTreeMap::new(),
+            last_place: 0,
+            due: VecDeque::new(),
+            is_woken: false,
+            bytes: 0,
+            granted_bytes: 0,
+        }
+    }
+
+    fn grant_from(&mut self, memory: &mut Memory, limit_bytes: usize) -> bool {
+        memory.regrant(&self.payer, &mut self.granted_bytes, self.bytes, limit_bytes)
+    }
+
     pub fn want(&mut self, wanted: Wanted) {
         self.last_place += 1;
         // As in Kafka, a partition that is named twice is fetched once, with the last values given.
@@ -167,7 +188,7 @@ impl Fetches {
             watchers: Map::default(),
             woken: Vec::new(),
             last_serial: boot.get() >> 32,
-            granted_bytes: 0,
+            memory: Memory::default(),
         }
     }
 
@@ -193,12 +214,12 @@ impl Fetches {
     }
 
     /// Opens a session, which is temporary unless the client asks for one that lasts.
-    pub fn open(&mut self, connection: ConnectionId, to_last: bool) -> SessionKey {
+    pub fn open(&mut self, connection: ConnectionId, payer: Payer, to_last: bool) -> SessionKey {
         self.last_serial += 1;
         let key = SessionKey { connection, serial: self.last_serial };
         let lasts = to_last && self.sessions_of(connection).len() < SESSIONS_PER_CONNECTION;
         let id = if lasts { (key.serial % i32::MAX as u64) as i32 + 1 } else { 0 };
-        self.sessions.insert(key, Session { id, ..Session::default() });
+        self.sessions.insert(key, Session::new(id, payer));
         key
     }
 
@@ -241,36 +262,25 @@ impl Fetches {
     /// fits, in which case it becomes temporary and ends with its request.
     pub fn grant_memory(&mut self, key: SessionKey) -> bool {
         let session = self.sessions.get_mut(&key).expect("a closed session is not used");
-        if session.id == 0 {
-            return true;
-        }
-        let total = self.granted_bytes - session.granted_bytes + session.bytes;
-        if total > MEMORY_BYTES && session.bytes > session.granted_bytes {
+        let fits = session.id == 0 || session.grant_from(&mut self.memory, MEMORY_BYTES);
+        if !fits {
             session.id = 0;
-            return false;
         }
-        (self.granted_bytes, session.granted_bytes) = (total, session.bytes);
-        true
+        fits
     }
 
     /// Whether the session's request may wait for records. A temporary session is charged for that.
     pub fn may_wait(&mut self, key: SessionKey) -> bool {
         let session = self.sessions.get_mut(&key).expect("a closed session is not used");
-        if session.id != 0 || session.bytes <= SMALL_BYTES {
-            return true;
-        }
-        let total = self.granted_bytes - session.granted_bytes + session.bytes;
-        let fits = total <= MEMORY_BYTES + TEMPORARY_BYTES;
-        if fits {
-            (self.granted_bytes, session.granted_bytes) = (total, session.bytes);
-        }
-        fits
+        session.id != 0
+            || session.bytes <= SMALL_BYTES
+            || session.grant_from(&mut self.memory, MEMORY_BYTES + TEMPORARY_BYTES)
     }
 
     /// Ends a session, and returns its unanswered request if it had one.
     pub fn close(&mut self, key: SessionKey) -> Option<Open> {
-        let session = self.sessions.remove(&key)?;
-        self.granted_bytes -= session.granted_bytes;
+        let mut session = self.sessions.remove(&key)?;
+        self.memory.regrant(&session.payer, &mut session.granted_bytes, 0, 0);
         for partition in session.entries.values().filter_map(|entry| entry.watched) {
             if let Some(watchers) = self.watchers.get_mut(&partition) {
                 watchers.retain(|&(watcher, _)| watcher != key);
@@ -326,10 +336,14 @@ mod tests {
 
     use super::*;
 
+    fn user(number: u64) -> Payer {
+        Payer::User(number.to_string().into())
+    }
+
     #[test]
     fn pausing_and_resuming_an_idle_partition_leaves_nothing_behind() {
         let mut fetches = Fetches::new(Nonce::new(1));
-        let key = fetches.open(ConnectionId(1), true);
+        let key = fetches.open(ConnectionId(1), user(1), true);
         let topic = TopicRef::Name("scans".into());
         let idle = PartitionId { topic: TopicId::new(1), index: 0 };
         let wanted =
@@ -350,7 +364,7 @@ mod tests {
         let mut fetches = Fetches::new(Nonce::new(1));
         let topic = TopicRef::Name(StrBytes::from_string("x".repeat(30_000)));
         let may_wait_with_150_mb = |connection| {
-            let key = fetches.open(ConnectionId(connection), false);
+            let key = fetches.open(ConnectionId(connection), user(connection), false);
             for index in 0..5000 {
                 let wanted =
                     Wanted { topic: topic.clone(), index, epoch: None, offset: 0, max_bytes: 1 };
@@ -366,7 +380,7 @@ mod tests {
         let mut fetches = Fetches::new(Nonce::new(1));
         let topic = TopicRef::Name(StrBytes::from_string("x".repeat(30_000)));
         let open_with_150_mb = |fetches: &mut Fetches, connection| {
-            let key = fetches.open(ConnectionId(connection), true);
+            let key = fetches.open(ConnectionId(connection), user(connection), true);
             for index in 0..5000 {
                 let wanted =
                     Wanted { topic: topic.clone(), index, epoch: None, offset: 0, max_bytes: 1 };
@@ -386,16 +400,14 @@ mod tests {
         for key in [first, second, third] {
             fetches.close(key);
         }
-        assert_eq!(fetches.granted_bytes, 0);
+        assert_eq!(fetches.memory, Memory::default());
     }
 
-    // A known bug: journal/bugs/turns-go-by-connection.md
     #[test]
-    #[should_panic(expected = "the newcomer gets no session")]
     fn one_clients_sessions_leave_room_for_a_newcomers() {
         let mut fetches = Fetches::new(Nonce::new(1));
-        let mut lasts = |connection, topic: &str, partitions| {
-            let key = fetches.open(ConnectionId(connection), true);
+        let mut lasts = |connection, payer, topic: &str, partitions| {
+            let key = fetches.open(ConnectionId(connection), payer, true);
             let topic = TopicRef::Name(StrBytes::from_string(topic.into()));
             for index in 0..partitions {
                 let wanted =
@@ -404,8 +416,10 @@ mod tests {
             }
             fetches.grant_memory(key)
         };
-        lasts(1, &"x".repeat((16 << 10) - ENTRY_BYTES), 16 << 10);
+        let name = "x".repeat((16 << 10) - ENTRY_BYTES);
+        let granted = (0..128).filter(|&connection| lasts(connection, user(1), &name, 128)).count();
 
-        assert!(lasts(2, "scans", 10), "the newcomer gets no session");
+        assert_eq!(granted, 96);
+        assert!(lasts(128, user(2), "scans", 10), "the newcomer gets no session");
     }
 }

@@ -2,11 +2,15 @@
 
 use hawser_access::{Secret, User};
 use hawser_protocol::kafka::ErrorCode;
-use hawser_protocol::kafka::messages::{DescribeGroupsRequest, ListGroupsRequest};
+use hawser_protocol::kafka::messages::{
+    DeleteTopicsRequest, DescribeGroupsRequest, ListGroupsRequest,
+};
 use hawser_protocol::kafka::produce::{self, Refusal};
 use tokio::io::DuplexStream;
 
 use super::*;
+use crate::clients::budget::Incomplete;
+use crate::clients::shares::Share;
 
 impl Rig {
     async fn secure(adjust: impl FnOnce(&mut ClientLimits)) -> Self {
@@ -164,16 +168,16 @@ async fn one_users_stalled_requests_do_not_hold_up_those_of_another() {
 async fn a_slow_request_is_not_dropped_for_memory_that_complete_ones_hold() {
     let rig = Rig::cramped().await;
     let (budget, share) = (&rig.clients.budget, &Default::default());
-    let mut slow = budget.begin(share);
+    let mut slow = budget.begin(share, 2 * MIB);
     slow.extend(MIB / 4).await;
     let mut complete = Vec::new();
     let other = &Default::default();
     for (share, bytes) in [(other, 2 * MIB), (share, 3 * MIB / 2), (share, MIB)] {
-        let mut frame = budget.begin(share);
+        let mut frame = budget.begin(share, 2 * MIB);
         frame.extend(bytes).await;
         complete.push(frame.complete());
     }
-    let mut next = budget.begin(share);
+    let mut next = budget.begin(share, 2 * MIB);
     tokio::select! {
         () = next.extend(MIB) => panic!("there is no memory for it"),
         () = slow.in_the_way() => panic!("it would be dropped"),
@@ -214,16 +218,9 @@ async fn one_users_requests_leave_memory_for_many_of_another_users_at_once() {
     let rig = Rig::cramped().await;
     let (budget, mallory, trucks) = (&rig.clients.budget, Default::default(), Default::default());
     // None of these counts as stalled: one trickles on the overdraft, and the others wait for it.
-    let mut hoard = Vec::new();
-    loop {
-        let mut frame = budget.begin(&mallory);
-        if timeout(A_WHILE, frame.extend(MIB / 8)).await.is_err() {
-            break;
-        }
-        hoard.push(frame);
-    }
+    let _hoard = hoard(budget, &mallory, MIB).await;
 
-    let mut arriving = [(); 8].map(|()| budget.begin(&trucks));
+    let mut arriving = [(); 8].map(|()| budget.begin(&trucks, MIB));
     for (number, frame) in arriving.iter_mut().enumerate() {
         let granted = timeout(A_WHILE, frame.extend(MIB / 8)).await;
         assert!(granted.is_ok(), "only {number} can arrive at once");
@@ -272,34 +269,62 @@ fn one_users_small_answers_on_many_connections_leave_room_for_the_large_answers_
     assert!(hold(MIB, &billing).is_ok());
 }
 
-// A known bug: journal/bugs/few-clients-take-the-request-budget.md
+/// Begins frames of this size until the client gets no more memory, and leaves them incomplete.
+async fn hoard<'a>(
+    budget: &'a Budget,
+    share: &'a Share,
+    frame_bytes: usize,
+) -> Vec<Incomplete<'a>> {
+    let mut hoard = Vec::new();
+    loop {
+        let mut frame = budget.begin(share, frame_bytes);
+        if timeout(A_WHILE, frame.extend(MIB / 8)).await.is_err() {
+            return hoard;
+        }
+        hoard.push(frame);
+    }
+}
+
 #[tokio::test]
-#[should_panic(expected = "there is no memory for the fifth user")]
 async fn four_users_requests_leave_memory_for_a_fifth_user() {
     let rig = Rig::cramped().await;
     let (budget, [truck, hostile @ ..]) = (&rig.clients.budget, <[_; 5]>::default());
-    let mut hoard = Vec::new();
+    let mut hoards = Vec::new();
     for share in &hostile {
-        loop {
-            let mut frame = budget.begin(share);
-            if timeout(A_WHILE, frame.extend(MIB / 8)).await.is_err() {
-                break;
-            }
-            hoard.push(frame);
-        }
+        hoards.extend([hoard(budget, share, 2 * MIB).await, hoard(budget, share, MIB).await]);
     }
 
-    let granted = timeout(A_WHILE, budget.begin(&truck).extend(MIB / 8)).await;
+    let granted = timeout(A_WHILE, budget.begin(&truck, MIB).extend(MIB / 8)).await;
 
     assert!(granted.is_ok(), "there is no memory for the fifth user");
 }
 
-// A known bug: journal/bugs/turns-go-by-connection.md
 #[tokio::test]
-#[should_panic(expected = "it waited behind the other user's connections")]
+async fn frames_on_the_last_overdrafts_must_keep_up_with_their_whole_size_or_make_way() {
+    let (budget, [truck, hostile @ ..]) = (Budget::new(64 * MIB as u32), <[Share; 5]>::default());
+    let (mut on_overdrafts, filler) = (Vec::new(), <[Share; 2]>::default());
+    let mut full = filler.each_ref().map(|share| budget.begin(share, 32 * MIB));
+    for frame in &mut full {
+        frame.extend(32 * MIB).await;
+    }
+    for share in &hostile {
+        on_overdrafts.extend(hoard(&budget, share, 2 * MIB).await);
+    }
+    drop(full);
+    assert_eq!(on_overdrafts[0].bytes(), 2 * MIB);
+
+    let mut larger_than_a_share = budget.begin(&truck, 60 * MIB);
+    tokio::select! {
+        () = larger_than_a_share.extend(60 * MIB) => panic!("it needs an overdraft"),
+        () = on_overdrafts[0].in_the_way() => {}
+        () = tokio::time::sleep(TEST_TIMEOUT) => panic!("they may stall for ever"),
+    }
+}
+
+#[tokio::test]
 async fn a_user_does_not_get_a_turn_for_each_of_its_connections() {
     let mut rig = Rig::secure(|_| {}).await;
-    let change = frame(&DeleteRecordsRequest::default(), 1, 0);
+    let change = frame(&DeleteTopicsRequest::default(), 1, 0);
     let mut connections = Vec::new();
     for user in [["mallory"; 40].as_slice(), &[rig.honest_user()]].concat() {
         connections.push(rig.logged_in(user));
