@@ -44,6 +44,8 @@ pub struct Forwarded {
     exchange: Exchange,
     /// What a DescribeConfigs has built of its answer.
     rows: Option<ConfigRows>,
+    /// The same for a DescribeAcls.
+    acls: Option<acls::Described>,
 }
 
 /// Leaves out the request's body, which may hold the hash of a password.
@@ -61,7 +63,8 @@ pub fn handle(
     body: RequestBody,
 ) -> Progress<Box<Forwarded>> {
     let (author, client, exchange) = (sender.user.clone(), sender.client, Exchange::default());
-    Box::new(Forwarded { author, client, rights, version, body, exchange, rows: None }).run(cx)
+    Box::new(Forwarded { author, client, rights, version, body, exchange, rows: None, acls: None })
+        .run(cx)
 }
 
 impl Forwarded {
@@ -112,7 +115,7 @@ impl Forwarded {
             ListPartitionReassignments(it) => {
                 list_partition_reassignments::handle(admin, it)?.into()
             }
-            DescribeAcls(it) => acls::describe(admin, it)?.into(),
+            DescribeAcls(it) => acls::describe(admin, it, &mut self.acls)?.into(),
             CreateAcls(it) => acls::create(admin, it)?.into(),
             DeleteAcls(it) => acls::delete(admin, it)?.into(),
             DescribeUserScramCredentials(it) => scram_credentials::describe(admin, it)?.into(),

@@ -9,6 +9,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 use std::num::NonZeroU32;
+use std::ops::Bound;
 use std::sync::Arc;
 
 use rpds::RedBlackTreeMapSync;
@@ -166,6 +167,13 @@ impl Access {
 
     pub fn acls(&self) -> impl Iterator<Item = Acl> {
         self.grants.iter().flat_map(|(user, grants)| grants.acls(user))
+    }
+
+    /// What [`Self::acls`] gives after `last`, which is one of them.
+    pub fn acls_after<'a>(&'a self, last: &'a Acl) -> impl Iterator<Item = Acl> {
+        let later = self.grants.range::<String, _>((Bound::Excluded(&last.user), Bound::Unbounded));
+        let own = self.grants[&last.user].acls_after(last);
+        own.chain(later.flat_map(|(user, grants)| grants.acls(user)))
     }
 }
 

@@ -128,6 +128,24 @@ impl Grants {
             })
         })
     }
+
+    /// What [`Self::acls`] gives after `last`, which is one of them.
+    pub(super) fn acls_after<'a>(&'a self, last: &'a Acl) -> impl Iterator<Item = Acl> {
+        let Acl { pattern: Pattern { kind, matching, name }, user, rule } = last;
+        let first = (*kind, *matching);
+        self.0.range(first..).flat_map(move |(&(kind, matching), names)| {
+            let is_first = (kind, matching) == first;
+            let from = if is_first { Bound::Included(name) } else { Bound::Unbounded };
+            names.range::<String, _>((from, Bound::Unbounded)).flat_map(move |(own, rules)| {
+                let after =
+                    if is_first && own == name { Bound::Excluded(rule) } else { Bound::Unbounded };
+                rules.range((after, Bound::Unbounded)).map(move |&rule| {
+                    let pattern = Pattern { kind, matching, name: own.clone() };
+                    Acl { pattern, user: user.clone(), rule }
+                })
+            })
+        })
+    }
 }
 
 /// The rules of each key that `name` starts with, longest first. It looks at no more keys than the
@@ -151,6 +169,28 @@ fn prefixes_of<'a>(name: &str, names: &'a RulesByName) -> impl Iterator<Item = &
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_listing_can_go_on_after_any_acl() {
+        use crate::metadata::{Access, AccessChange};
+        let mut access = Access::default();
+        for bits in 0..32 {
+            let bit = |place: usize| bits >> place & 1;
+            let pattern = Pattern {
+                kind: [ResourceKind::Topic, ResourceKind::Group][bit(0)],
+                matching: [Matching::Literal, Matching::Prefixed][bit(1)],
+                name: ["scans", "trips"][bit(2)].into(),
+            };
+            let operation = [Operation::Read, Operation::Write][bit(3)];
+            let rule = Rule { permission: Permission::Allow, operation, host: None };
+            let user = ["ann", "bob"][bit(4)].into();
+            access.apply(&AccessChange::AddAcl(Acl { pattern, user, rule }));
+        }
+        let all = Vec::from_iter(access.acls());
+        for (place, acl) in all.iter().enumerate() {
+            assert_eq!(Vec::from_iter(access.acls_after(acl)), all[place + 1..]);
+        }
+    }
 
     #[test]
     fn the_prefixes_that_are_found_are_exactly_those_that_a_name_starts_with() {

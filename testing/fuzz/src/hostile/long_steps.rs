@@ -71,9 +71,7 @@ fn the_metadata_of_all_topics_is_listed_in_slices() {
     });
 }
 
-// A known bug: journal/bugs/large-changes-and-listings-take-one-step.md
 #[test]
-#[should_panic(expected = "one step did it all")]
 fn all_acls_are_listed_in_slices() {
     let create_acls = |cluster: &mut Cluster, count| {
         let (read, allow) = (3, 3);
@@ -87,7 +85,7 @@ fn all_acls_are_listed_in_slices() {
         let acls = (0..count).map(|number| acl.clone().with_resource_name(numbered(number)));
         call(cluster, &CreateAclsRequest::default().with_creations(acls.collect()), 3);
     };
-    is_sliced(create_acls, |cluster, _| {
+    is_sliced(create_acls, |cluster, count| {
         let all = DescribeAclsRequest::default()
             .with_resource_type_filter(ANY)
             .with_resource_name_filter(None)
@@ -97,5 +95,7 @@ fn all_acls_are_listed_in_slices() {
             .with_operation(ANY)
             .with_permission_type(ANY);
         call(cluster, &all, 3);
+        let Some(Response::DescribeAcls(it)) = cluster.responses.pop() else { panic!() };
+        assert_eq!(it.resources.iter().filter(|it| it.acls.len() == 1).count(), count);
     });
 }

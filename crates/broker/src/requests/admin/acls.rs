@@ -2,9 +2,11 @@
 
 mod filter;
 
+use std::collections::BTreeMap;
+
 use hawser_access::Operation::{self, Alter, Describe};
 use hawser_access::Resource;
-use hawser_model::metadata::{AccessChange, Acl};
+use hawser_model::metadata::{Access, AccessChange, Acl, Pattern};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::messages::create_acls_request::AclCreation;
 use hawser_protocol::kafka::messages::create_acls_response::AclCreationResult;
@@ -26,6 +28,7 @@ use crate::requests::wire::text;
 
 /// The most comparisons of a filter with an ACL that one DeleteAcls request may cause.
 const MOST_COMPARISONS: usize = 10_000_000;
+const ACLS_PER_STEP: usize = 1000;
 
 /// DescribeAcls and DeleteAcls have filters with the same fields, but of different types.
 macro_rules! filter {
@@ -50,32 +53,62 @@ fn authorize(admin: &Admin, operation: Operation) -> Checked<()> {
     admin.rights.demand(operation, Resource::Cluster)
 }
 
-pub fn describe(admin: &mut Admin, request: &DescribeAclsRequest) -> Option<DescribeAclsResponse> {
-    let outcome = admin.if_up_to_date(authorize(admin, Describe))?;
-    let (code, message) = controller::on_the_wire(&outcome);
-    let (filter, acls) = (filter!(request), admin.view.cluster.access().acls());
-    let mut found: Vec<_> = acls.filter(|acl| outcome.is_ok() && filter.matches(acl)).collect();
-    found.sort_unstable();
-    let resources = found.chunk_by(|a, b| a.pattern == b.pattern).map(describe_resource);
-    let response = DescribeAclsResponse::default().with_resources(resources.collect());
-    Some(response.with_error_code(code).with_error_message(message))
+/// A DescribeAcls that is under way.
+pub struct Described {
+    /// As it was when the listing began, so that the answer is a picture of one moment.
+    access: Access,
+    last: Option<Acl>,
+    found: BTreeMap<Pattern, DescribeAclsResource>,
 }
 
-fn describe_resource(acls: &[Acl]) -> DescribeAclsResource {
-    let rules = acls.iter().map(|acl| {
-        let (principal, host) = filter::principal_and_host(acl);
-        AclDescription::default()
-            .with_principal(text(principal))
-            .with_host(text(host))
-            .with_operation(acl.rule.operation as i8)
-            .with_permission_type(acl.rule.permission as i8)
+pub fn describe(
+    admin: &mut Admin,
+    request: &DescribeAclsRequest,
+    built: &mut Option<Described>,
+) -> Option<DescribeAclsResponse> {
+    let outcome = admin.if_up_to_date(authorize(admin, Describe))?;
+    let (code, message) = controller::on_the_wire(&outcome);
+    let response =
+        DescribeAclsResponse::default().with_error_code(code).with_error_message(message);
+    if outcome.is_err() {
+        return Some(response);
+    }
+    let Described { access, last, found } = built.get_or_insert_with(|| {
+        let access = admin.view.cluster.access().clone();
+        Described { access, last: None, found: BTreeMap::new() }
     });
-    let pattern = &acls[0].pattern;
+    let slice = match last {
+        None => Vec::from_iter(access.acls().take(ACLS_PER_STEP)),
+        Some(last) => Vec::from_iter(access.acls_after(last).take(ACLS_PER_STEP)),
+    };
+    *last = slice.get(ACLS_PER_STEP - 1).cloned();
+    let filter = filter!(request);
+    for acl in slice.into_iter().filter(|acl| filter.matches(acl)) {
+        let rule = describe_rule(&acl);
+        found.entry(acl.pattern).or_insert_with_key(describe_resource).acls.push(rule);
+    }
+    if last.is_some() {
+        admin.pause();
+        return None;
+    }
+    Some(response.with_resources(std::mem::take(found).into_values().collect()))
+}
+
+fn describe_rule(acl: &Acl) -> AclDescription {
+    let (principal, host) = filter::principal_and_host(acl);
+    AclDescription::default()
+        .with_principal(text(principal))
+        .with_host(text(host))
+        .with_operation(acl.rule.operation as i8)
+        .with_permission_type(acl.rule.permission as i8)
+}
+
+fn describe_resource(pattern: &Pattern) -> DescribeAclsResource {
     DescribeAclsResource::default()
         .with_resource_type(pattern.kind as i8)
         .with_resource_name(text(&pattern.name))
         .with_pattern_type(pattern.matching as i8)
-        .with_acls(rules.collect())
+        .with_acls(Vec::with_capacity(1))
 }
 
 pub fn create(admin: &mut Admin, request: &CreateAclsRequest) -> Option<CreateAclsResponse> {
