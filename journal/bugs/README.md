@@ -117,6 +117,8 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 - [The reads of clients that had gone held up all others](abandoned-reads-hold-up-a-disk.md)
 - [A compacted topic's list of aborted transactions only grew](aborted-transactions-pile-up.md)
+- [Listing all ACLs held up writes for one long step](acls-listed-in-one-step.md)
+- [Large admin requests could pile up at the controller](admin-requests-pile-up-at-the-controller.md)
 - [aiokafka was refused for good if the leader changed right after a batch that was too large](aiokafka-refused-after-change-of-leader.md)
 - [aiokafka was refused for good after a batch that was too large](aiokafka-refused-for-good.md)
 - [A backfill crawled through offsets that compaction had emptied](backfill-crawls-through-removed-offsets.md)
@@ -157,6 +159,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A full disk put retention off by an hour](full-disk-delays-retention.md)
 - [Deleting a topic did not free a disk that had no space left at all](full-disk-has-no-room-to-sort.md)
 - [A full disk kept deleted records that were under an eighth of its journal](full-disk-keeps-small-deletions.md)
+- [Answers that were still being gathered were charged to no budget](gathered-answers-escape-the-budgets.md)
 - [A test of the benchmark failed now and then in a figure's last digit](generators-disagree-in-the-last-digit.md)
 - [Long group ids made one scrape of `/metrics` take hundreds of megabytes](group-names-blow-up-metrics.md)
 - [A large static group that restarted exhausted its coordinator](group-records-without-back-pressure.md)
@@ -258,7 +261,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A broker's death can still hang a librdkafka client that asks for all topics](dead-broker-leaves-a-listing-of-all-topics.md)
 - [Deleting a topic does not free a full disk whose journal files hold uncommitted batches](emergency-file-runs-out.md)
 - [A holder that is cut off keeps the lead, if the others crashed with a batch of an epoch that it lacks](cut-off-holder-keeps-the-lead.md)
-- [Creating many partitions, changing many configs, and listing all topics or ACLs each hold up writes for one long step](large-changes-and-listings-take-one-step.md)
+- [Creating many partitions, changing many configs, and listing all topics each hold up writes for one long step](large-changes-and-listings-take-one-step.md)
 - [A repair gets far less than its 16 MB/s on a busy machine, if journal files are small](small-journal-files-slow-a-repair.md)
 - [When every disk is slow, a follower that has a run of bad luck leaves the ISR](unlucky-follower-leaves-the-isr.md)
 - [Two histories of the metadata that both changed topics cannot be joined](diverged-metadata.md)

@@ -8,7 +8,7 @@
 //! | a request in the lane | is admitted while |
 //! |---|---|
 //! | `Write`: Produce | the unanswered writes fit the window |
-//! | `AdminRead` and `AdminChange`: those that wait for the controller | fewer than [`ADMIN_AT_ONCE`] of its lane are unanswered |
+//! | `AdminRead` and `AdminChange`: those that wait for the controller, or build an answer over many steps | fewer than [`ADMIN_AT_ONCE`] of its lane are unanswered |
 //! | `Bulk`: any other that is large or pipelined | the unanswered ones fit the request memory |
 //!
 //! Any other request is not queued at all. A write takes several steps to commit, so steps must stay
@@ -157,7 +157,9 @@ impl Demand {
                 | DescribeAcls
                 | DescribeClientQuotas
                 | DescribeUserScramCredentials
-                | ListPartitionReassignments,
+                | ListPartitionReassignments
+                | ListGroups
+                | ListTransactions,
             ) => Lane::AdminRead,
             Some(
                 CreateTopics

@@ -137,7 +137,7 @@ impl Requests {
         let place = item.place;
         self.purgatory.resume(cx, item, |cx, waiting| match waiting {
             Produce(it) => self.producers.resume(cx, it, place, outcome).map(Produce),
-            Fetch(it) => it.resume(cx, place, outcome).map(Fetch),
+            Fetch(it) => it.resume(cx, &mut self.fetches, place, outcome).map(Fetch),
             ListOffsets(it) => it.resume(cx, place, outcome).map(ListOffsets),
             OffsetForLeaderEpoch(it) => it.resume(cx, place, outcome).map(OffsetForLeaderEpoch),
             Metadata(it) => respond(self.metadata.resume(cx.view, *it, outcome.answer())),

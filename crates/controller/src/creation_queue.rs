@@ -12,7 +12,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use hawser_model::{Instant, NodeId};
-use hawser_protocol::peer::admin::Request;
+use hawser_protocol::peer::admin::{Edit, Layout, Request};
 use hawser_protocol::peer::control::AskId;
 
 /// Once this many records have been made, the brokers get time to apply them.
@@ -21,10 +21,15 @@ const RECORDS_AT_ONCE: usize = 1000;
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 /// Requests beyond this many are dropped, and their brokers send them again.
 const MOST_WAITING: usize = 1000;
+/// So are those that come while the waiting ones take this much memory.
+const MOST_WAITING_BYTES: usize = 64 << 20;
+/// The memory of a topic, a config or a partition in a request, apart from its text.
+const ITEM_BYTES: usize = 128;
 
 #[derive(Default)]
 pub struct CreationQueue {
-    waiting: VecDeque<Ask>,
+    /// Each with its size in memory.
+    waiting: VecDeque<(Ask, usize)>,
     records: usize,
     /// Requests wait until most brokers have applied this index, or until this time.
     pause: Option<(u64, Instant)>,
@@ -47,15 +52,18 @@ impl CreationQueue {
     }
 
     pub fn push(&mut self, ask: Ask) {
-        if self.waiting.len() < MOST_WAITING && self.waiting.iter().all(|it| it.id != ask.id) {
-            self.waiting.push_back(ask);
+        let waiting_bytes: usize = self.waiting.iter().map(|(_, bytes)| bytes).sum();
+        let has_room = self.waiting.len() < MOST_WAITING && waiting_bytes < MOST_WAITING_BYTES;
+        if has_room && self.waiting.iter().all(|(it, _)| it.id != ask.id) {
+            let bytes = memory_bytes(&ask.request);
+            self.waiting.push_back((ask, bytes));
         }
     }
 
     pub fn next(&mut self, now: Instant, is_applied: impl Fn(u64) -> bool) -> Option<Ask> {
         self.waiting.front()?;
         self.pause.take_if(|&mut (index, until)| now >= until || is_applied(index));
-        self.waiting.pop_front_if(|_| self.pause.is_none())
+        self.waiting.pop_front_if(|_| self.pause.is_none()).map(|(ask, _)| ask)
     }
 
     /// The last request made this many records, which will be in the log at `index`.
@@ -64,5 +72,56 @@ impl CreationQueue {
         if self.records >= RECORDS_AT_ONCE {
             (self.records, self.pause) = (0, Some((index, now + LONGEST_PAUSE)));
         }
+    }
+}
+
+fn memory_bytes(request: &Request) -> usize {
+    let of_text = |name: &str, value: &str| ITEM_BYTES + name.len() + value.len();
+    let of_lists = |lists: &Vec<Vec<NodeId>>| -> usize {
+        lists.iter().map(|brokers| ITEM_BYTES + size_of_val(&brokers[..])).sum()
+    };
+    let of_edit = |(name, edit): &(String, Edit)| match edit {
+        Edit::Set(value) | Edit::Append(value) | Edit::Subtract(value) => of_text(name, value),
+        Edit::Delete => of_text(name, ""),
+    };
+    match request {
+        Request::CreateTopics { topics, .. } => (topics.iter())
+            .map(|topic| {
+                let configs = topic.settings.iter().map(|(name, value)| of_text(name, value));
+                let layout =
+                    if let Layout::Assigned(it) = &topic.layout { of_lists(it) } else { 0 };
+                of_text(&topic.name, "") + configs.sum::<usize>() + layout
+            })
+            .sum(),
+        Request::CreatePartitions { topics, .. } => {
+            topics.iter().map(|it| ITEM_BYTES + it.assigned.as_ref().map_or(0, of_lists)).sum()
+        }
+        Request::AlterTopics { topics, .. } => {
+            topics.iter().map(|it| ITEM_BYTES + it.edits.iter().map(of_edit).sum::<usize>()).sum()
+        }
+        _ => unreachable!("no other request waits here"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hawser_model::{Nonce, TopicId};
+    use hawser_protocol::peer::admin::ConfigChange;
+
+    use super::*;
+
+    #[test]
+    fn large_requests_wait_only_while_there_is_memory_for_them() {
+        let (mut queue, now) = (CreationQueue::default(), Instant::default());
+        let edits = vec![("retention.ms".to_owned(), Edit::Set("1".repeat(32_000))); 250];
+        let change = ConfigChange { topic: TopicId::new(1), replace_all: false, edits };
+        for serial in 0..20 {
+            let request =
+                Request::AlterTopics { topics: vec![change.clone()], validate_only: false };
+            let id = AskId { boot: Nonce::new(1), serial };
+            queue.push(Ask { from: NodeId::new(1), id, request });
+        }
+
+        assert_eq!(std::iter::from_fn(|| queue.next(now, |_| true)).count(), 9);
     }
 }

@@ -101,6 +101,7 @@ impl ControllerLoop {
             if events.iter().any(|event| matches!(event, Event::Stop)) {
                 stop_by = Some(now.instant + HAND_OVER_TIMEOUT);
             }
+            self.peers.note_controller_step();
             let next = controller.step(now, events.drain(..), &mut effects);
             effects.drain(..).for_each(|effect| self.carry_out(effect, writes));
             if let Some(reason) = controller.refusal() {

@@ -71,6 +71,8 @@ pub struct Peers {
     refusals: LogThrottle,
     known: Mutex<Map<NodeId, Peer>>,
     live_links_started: AtomicU64,
+    /// How many large admin requests have come for the controller since it began its last step.
+    large_asks: AtomicU64,
     /// Why this process must exit, once it is known that another process has the same node id.
     refusal: watch::Sender<Option<String>>,
 }
@@ -118,8 +120,14 @@ impl Peers {
             refusals: LogThrottle::default(),
             known: Mutex::new(known.collect()),
             live_links_started: AtomicU64::new(0),
+            large_asks: AtomicU64::new(0),
             refusal: watch::Sender::default(),
         })
+    }
+
+    /// The controller has emptied its mailbox, so there is room for large admin requests again.
+    pub fn note_controller_step(&self) {
+        self.large_asks.store(0, Ordering::Relaxed);
     }
 
     /// A peer has answered one of our links with the [`Hello`] of another process that has our id.

@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::BytesMut;
 use hawser_access::{Rights, User};
 use hawser_broker::{Broker, Config, ConnectionId, DiskEvent, DiskSlot, Effect, Event};
-use hawser_broker::{ProducerIdKey, RecoveredDisk, RequestId, Security};
+use hawser_broker::{ProducerIdKey, RecoveredDisk, RequestId, Security, Settings};
 use hawser_controller::{Controller, Store};
 use hawser_model::metadata::{self, Address};
 use hawser_model::{DiskId, Instant, NodeId, Nonce, Now, Timestamp};
@@ -60,6 +60,10 @@ impl Cluster {
     }
 
     pub fn with_room(brokers: u32, max_replicas: usize) -> Self {
+        Self::with(brokers, max_replicas, |_| {})
+    }
+
+    pub fn with(brokers: u32, max_replicas: usize, adjust: fn(&mut Settings)) -> Self {
         let now = Now { instant: Instant::default(), wall: Timestamp::new(1_800_000_000_000) };
         let settings = hawser_controller::Settings {
             default_replication_factor: (brokers as u16 - 1).max(1),
@@ -73,7 +77,10 @@ impl Cluster {
             now,
             controller: Controller::new(CONTROLLER, voters, settings, stored, 0, now),
             for_controller: Vec::new(),
-            brokers: (1..=brokers).map(NodeId::new).map(|id| (id, Machine::new(id, now))).collect(),
+            brokers: (1..=brokers)
+                .map(NodeId::new)
+                .map(|id| (id, Machine::new(id, now, adjust)))
+                .collect(),
             in_transit: VecDeque::new(),
             requests: Vec::new(),
             responses: Vec::new(),
@@ -92,14 +99,22 @@ impl Cluster {
         cluster.ask(admin::Request::CreateTopics { topics: vec![topic], validate_only: false });
         assert!(cluster.controller.cluster().topic_named(NAME).is_some(), "{:?}", cluster.replies);
         let (client, user) = (Ipv4Addr::LOCALHOST.into(), User::anonymous());
-        cluster.tell(Event::Connected { connection: CLIENT, client, user });
+        cluster.tell([Event::Connected { connection: CLIENT, client, user }]);
         cluster
     }
 
     pub fn request(&mut self, request: Request) {
-        let id = RequestId { connection: CLIENT, serial: self.requests.len() as u64 };
-        self.requests.push(Some(request.header.clone()));
-        self.tell(Event::Request { id, request });
+        self.request_together([request]);
+    }
+
+    /// The requests reach the broker in the same step.
+    pub fn request_together(&mut self, requests: impl IntoIterator<Item = Request>) {
+        let events = Vec::from_iter(requests.into_iter().map(|request| {
+            let id = RequestId { connection: CLIENT, serial: self.requests.len() as u64 };
+            self.requests.push(Some(request.header.clone()));
+            Event::Request { id, request }
+        }));
+        self.tell(events);
     }
 
     /// Runs until every request is answered, or for as long as a group's member may stay silent.
@@ -114,11 +129,11 @@ impl Cluster {
 
     pub fn ask(&mut self, request: admin::Request) {
         let id = self.now.wall.get() as u64;
-        self.tell(Event::Ask { id, rights: Rights::UNLIMITED, request });
+        self.tell([Event::Ask { id, rights: Rights::UNLIMITED, request }]);
     }
 
-    fn tell(&mut self, event: Event) {
-        self.brokers.get_mut(&FIRST).expect("there is a broker").inbox.push(event);
+    fn tell(&mut self, events: impl IntoIterator<Item = Event>) {
+        self.brokers.get_mut(&FIRST).expect("there is a broker").inbox.extend(events);
         self.run_for(2 * TICK);
     }
 
@@ -205,10 +220,11 @@ impl Cluster {
 }
 
 impl Machine {
-    fn new(id: NodeId, now: Now) -> Self {
-        let mut settings = hawser_broker::Settings::default();
+    fn new(id: NodeId, now: Now, adjust: fn(&mut Settings)) -> Self {
+        let mut settings = Settings::default();
         settings.coordinator.partitions = 1;
         settings.coordinator.initial_rebalance_delay = TICK;
+        adjust(&mut settings);
         let (mut disks, mut inbox) = (Vec::new(), Vec::new());
         for slot in 0..DISKS_PER_BROKER {
             let (files, disk_id) = (Arc::new(MemoryFileSystem::new()), DiskId::new(slot.into()));

@@ -4,6 +4,7 @@
 //! a step is counted in allocations, and the memory that is held in bytes.
 
 mod extremes;
+mod gathering;
 mod long_steps;
 
 use std::io::{Read, Write};

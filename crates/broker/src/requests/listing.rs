@@ -20,6 +20,9 @@ use crate::coordinators::{Intent, Kind, partitions_led};
 use crate::waiter::Outcome;
 
 const PAUSE_BETWEEN_SLICES: Duration = Duration::from_millis(1);
+/// A longer listing is refused. A row counts as its name and [`ROW_BYTES`].
+const MOST_BYTES: usize = 128 << 20;
+const ROW_BYTES: usize = 64;
 
 #[derive(Debug)]
 pub struct Listing {
@@ -27,7 +30,8 @@ pub struct Listing {
     rows: Rows,
     /// The partitions of the internal topic that have more to list.
     cursors: Vec<(u32, Cursor)>,
-    has_failed: bool,
+    bytes: usize,
+    error: Option<ErrorCode>,
 }
 
 #[derive(Debug)]
@@ -58,14 +62,24 @@ pub fn transactions(
 impl Listing {
     fn begin<M: Kind>(cx: &mut Context, rights: Rights, rows: Rows) -> Progress<Self> {
         let cursors = partitions_led::<M>(cx.view).map(|index| (index, Cursor::Start)).collect();
-        Self { rights, rows, cursors, has_failed: false }.resume(cx, Outcome::Due)
+        Self { rights, rows, cursors, bytes: 0, error: None }.resume(cx, Outcome::Due)
     }
 
     pub fn resume(mut self, cx: &mut Context, outcome: Outcome) -> Progress<Self> {
-        self.has_failed |= matches!(outcome, Outcome::Released(Err(_)));
-        if matches!(outcome, Outcome::Due) && !self.has_failed {
+        // This is the only error after which every client retries on the same broker.
+        const RETRY: Option<ErrorCode> = Some(ErrorCode::CoordinatorLoadInProgress);
+        if matches!(outcome, Outcome::Released(Err(_))) {
+            self.error = self.error.or(RETRY);
+        }
+        if matches!(outcome, Outcome::Due) && self.error.is_none() {
             for (index, cursor) in &mut self.cursors {
-                self.has_failed |= self.rows.extend(cx, &self.rights, *index, cursor).is_err();
+                match self.rows.extend(cx, &self.rights, *index, cursor) {
+                    Ok(bytes) => self.bytes += bytes,
+                    Err(_) => self.error = RETRY,
+                }
+            }
+            if self.bytes > MOST_BYTES {
+                self.error = Some(ErrorCode::PolicyViolation);
             }
             self.cursors.retain(|(_, cursor)| *cursor != Cursor::End);
             if !self.cursors.is_empty() {
@@ -76,49 +90,53 @@ impl Listing {
     }
 
     fn into_response(self) -> Response {
-        // This is the only error after which every client retries on the same broker.
-        let code = ErrorCode::CoordinatorLoadInProgress.code();
-        match self.rows {
-            Rows::Groups(..) if self.has_failed => {
-                ListGroupsResponse::default().with_error_code(code).into()
+        match (self.rows, self.error) {
+            (Rows::Groups(..), Some(code)) => {
+                ListGroupsResponse::default().with_error_code(code.code()).into()
             }
-            Rows::Transactions(..) if self.has_failed => {
-                ListTransactionsResponse::default().with_error_code(code).into()
+            (Rows::Transactions(..), Some(code)) => {
+                ListTransactionsResponse::default().with_error_code(code.code()).into()
             }
-            Rows::Groups(_, response) => response.into(),
-            Rows::Transactions(_, response) => response.into(),
+            (Rows::Groups(_, response), None) => response.into(),
+            (Rows::Transactions(_, response), None) => response.into(),
         }
     }
 }
 
 impl Rows {
-    /// Adds the next slice of one shard.
+    /// Adds the next slice of one shard, and returns its size.
     fn extend(
         &mut self,
         cx: &mut Context,
         rights: &Rights,
         index: u32,
         cursor: &mut Cursor,
-    ) -> Result<(), ErrorCode> {
+    ) -> Result<usize, ErrorCode> {
         let shard = (index, Intent::Read);
         match self {
             Self::Groups(request, response) => {
                 cx.call_shard(0, shard, |it: &mut Groups, context| {
                     let sees_all = rights.allows(Describe, Resource::Cluster);
+                    let before = response.groups.len();
                     response.groups.extend(it.list(cursor, context.workload).filter(|group| {
                         passes(&request.states_filter, &group.group_state)
                             && passes(&request.types_filter, &group.group_type)
                             && (sees_all
                                 || rights.allows(Describe, Resource::Group(&group.group_id)))
                     }));
+                    let rows = response.groups[before..].iter();
+                    rows.map(|it| ROW_BYTES + it.group_id.len() + it.protocol_type.len()).sum()
                 })
             }
             Self::Transactions(filter, response) => {
                 cx.call_shard(0, shard, |it: &mut Transactions, context| {
                     let listed = it.list(context, cursor, filter).into_iter();
+                    let before = response.transaction_states.len();
                     response.transaction_states.extend(listed.filter(|it| {
                         rights.allows(Describe, Resource::TransactionalId(&it.transactional_id))
                     }));
+                    let rows = response.transaction_states[before..].iter();
+                    rows.map(|it| ROW_BYTES + it.transactional_id.len()).sum()
                 })
             }
         }

@@ -11,10 +11,13 @@ use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytes::{Bytes, BytesMut};
+use hawser_protocol::peer::admin::Request;
+use hawser_protocol::peer::control::FromBroker;
 use hawser_protocol::peer::{BadFrame, Channel, Hello, Message};
 use tokio::io::AsyncReadExt;
 use tokio::net::TcpListener;
@@ -32,6 +35,9 @@ const CHUNK_BYTES: usize = 64 << 10;
 /// The most memory that is allocated up front for a frame, whose length no checksum has verified
 /// yet.
 const TRUSTED_BYTES: usize = 16 << 20;
+/// How many admin requests of over [`CHUNK_BYTES`] may wait for one step of the controller, however
+/// many brokers send them. The others are dropped, and their brokers send them again.
+const MOST_LARGE_ASKS: u64 = 4;
 
 struct Link {
     hello: Hello,
@@ -130,9 +136,19 @@ impl Peers {
             }
             // If the sender is alive, it reconnects and goes through admission again.
             ensure!(self.is_heard(&hello), "its node has moved, or has another process now");
-            self.roles.deliver(hello.node, message);
+            let is_shed = memory_bytes > CHUNK_BYTES
+                && is_clients_ask(&message)
+                && self.large_asks.fetch_add(1, Ordering::Relaxed) >= MOST_LARGE_ASKS;
+            if !is_shed {
+                self.roles.deliver(hello.node, message);
+            }
         }
     }
+}
+
+fn is_clients_ask(message: &Message) -> bool {
+    matches!(message, Message::ToController(FromBroker::Ask { request, .. })
+        if !matches!(request, Request::AdvanceLogStarts(_)))
 }
 
 /// A large frame is read straight into memory of its own.

@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use hawser_controller::Event;
-use hawser_model::{FeatureLevel, FeatureLevels};
+use hawser_model::{FeatureLevel, FeatureLevels, TopicId};
 use hawser_protocol::peer::Greeting;
-use hawser_protocol::peer::control::FromController;
+use hawser_protocol::peer::admin::Request;
+use hawser_protocol::peer::control::{AskId, FromBroker, FromController};
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::timeout;
@@ -108,6 +109,31 @@ async fn messages_arrive_in_order_and_the_hello_tells_where_to_answer() {
     }
     b.say(A, "thanks");
     assert_eq!(a.hear().await, (B, "thanks".into()));
+}
+
+#[tokio::test]
+async fn only_a_few_large_admin_requests_wait_for_one_step_of_the_controller() {
+    let (a, mut b) = (Node::start("depot", A).await, Node::start("depot", B).await);
+    a.peers.locate(B, &b.peers.address);
+    let ask = |serial, topics| {
+        let request = Request::DeleteTopics(vec![TopicId::new(1); topics]);
+        let id = AskId { boot: Nonce::new(1), serial };
+        a.peers.send(B, Message::ToController(FromBroker::Ask { id, request, witness: None }));
+    };
+    for _step in 0..2 {
+        (0..10).for_each(|serial| ask(serial, 100_000));
+        ask(10, 1);
+        for expected in [0, 1, 2, 3, 10] {
+            let Event::Message {
+                message: Message::ToController(FromBroker::Ask { id, .. }), ..
+            } = b.next().await
+            else {
+                panic!("it is no request")
+            };
+            assert_eq!(id.serial, expected);
+        }
+        b.peers.note_controller_step();
+    }
 }
 
 #[tokio::test]

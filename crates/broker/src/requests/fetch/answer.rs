@@ -4,6 +4,9 @@
 //!
 //! The response keeps within the client's size limits, except that the first partition with records
 //! returns at least one batch, so that a large batch cannot block a consumer for ever.
+//!
+//! What a response gathers while it waits for a disk is charged to its client. When that memory is used
+//! up, a fetch reads a single partition, and so is answered as soon as it has any records.
 
 use std::collections::BTreeMap;
 
@@ -14,10 +17,16 @@ use hawser_protocol::kafka::fetch::{Bounds, Fetched, PartitionResult, Refusal, R
 use hawser_storage::ReadError;
 
 use super::look::{Look, Records, look};
+use super::memory::Grant;
 use super::session::{Fetches, Open, Place, Reader, Session, Wanted};
 use crate::disks::Query;
 use crate::requests::context::{Context, Progress};
 use crate::waiter::{Outcome, SessionKey};
+
+/// The memory for all responses that wait for disks.
+const READING_BYTES: usize = 256 << 20;
+/// A fetch may always read this much of one partition. A disk does only a few such reads at a time.
+const UNCHARGED_READ_BYTES: usize = 1 << 20;
 
 /// A response that waits for reads from disk, or for leaders to be confirmed.
 #[derive(Debug)]
@@ -26,6 +35,8 @@ pub struct Answer {
     committed_only: bool,
     /// The partitions that are being read, by their place in the response.
     reads: BTreeMap<usize, (Records, Share)>,
+    /// For the records that it has, and the shares of those reads.
+    grant: Grant,
 }
 
 /// Where one partition's part of the response comes from.
@@ -66,7 +77,8 @@ impl Answer {
     ) -> Progress<Self> {
         cx.out().cancel(open.timer);
         let session_id = fetches.get(key).id;
-        let sources = choose_sources(cx, fetches, key, &open, in_doubt);
+        let mut grant = fetches.get(key).new_grant();
+        let sources = choose_sources(cx, fetches, key, &open, &mut grant, in_doubt);
         if session_id == 0 {
             fetches.close(key);
         }
@@ -101,17 +113,32 @@ impl Answer {
         });
         let response =
             Response { session_id, partitions: partitions.collect(), ..Response::default() };
-        cx.complete(Self { response, committed_only, reads }, |it| it.response)
+        Self { response, committed_only, reads, grant }.complete(cx, fetches)
     }
 
-    pub fn resume(mut self, cx: &mut Context, place: usize, outcome: Outcome) -> Progress<Self> {
+    pub fn resume(
+        mut self,
+        cx: &mut Context,
+        fetches: &mut Fetches,
+        place: usize,
+        outcome: Outcome,
+    ) -> Progress<Self> {
         let result = &mut self.response.partitions[place].result;
         match (self.reads.remove(&place), outcome) {
             (Some((records, share)), Outcome::Read(mut chunk)) => {
                 if chunk.batches.is_empty() {
                     chunk.batches.extend(empty_batch_before(cx, &records, chunk.range.end));
                 }
-                *result = Ok(fetched(cx, &records, share.of(chunk.batches), self.committed_only));
+                let mut batches = share.of(chunk.batches);
+                // A first batch may be larger than its share.
+                let excess =
+                    batches.iter().map(Batch::size).sum::<usize>().saturating_sub(share.bytes);
+                let bytes = self.grant.bytes() + excess;
+                if cx.waits() > 0 && !fetches.reading.resize(&mut self.grant, bytes, READING_BYTES)
+                {
+                    batches.clear();
+                }
+                *result = Ok(fetched(cx, &records, batches, self.committed_only));
             }
             // The range was deleted, or the replica is gone. The next fetch will get the right
             // error.
@@ -121,6 +148,13 @@ impl Answer {
             (Some(_), Outcome::ReadFailed(ReadError::Missing))
             | (None, Outcome::Confirmed(true)) => {}
             _ => *result = Err(ErrorCode::NotLeaderOrFollower.into()),
+        }
+        self.complete(cx, fetches)
+    }
+
+    fn complete(mut self, cx: &Context, fetches: &mut Fetches) -> Progress<Self> {
+        if cx.waits() == 0 {
+            fetches.reading.release(&mut self.grant);
         }
         cx.complete(self, |it| it.response)
     }
@@ -133,6 +167,7 @@ fn choose_sources(
     fetches: &mut Fetches,
     key: SessionKey,
     open: &Open,
+    grant: &mut Grant,
     in_doubt: bool,
 ) -> Vec<(Wanted, Source)> {
     let (mut remaining_bytes, mut first_served) = (open.max_bytes, None);
@@ -147,7 +182,13 @@ fn choose_sources(
         if let Look::Nothing { partition, bounds, .. } = look {
             idle.push((place, partition, Some(bounds)));
         }
-        let source = source_for(cx, look, share, in_doubt);
+        let mut source = source_for(cx, look, share, in_doubt);
+        let bytes = open.max_bytes - remaining_bytes + source.bytes();
+        if (matches!(source, Source::Disk(..)) || grant.bytes() > 0)
+            && !fetches.reading.resize(grant, bytes, READING_BYTES)
+        {
+            (source, remaining_bytes) = (source.uncharged(), 0);
+        }
         let has_new_bounds = fetches.session(key).tell(place, source.bounds());
         if let bytes @ 1.. = source.bytes() {
             remaining_bytes = remaining_bytes.saturating_sub(bytes);
@@ -204,6 +245,20 @@ fn source_for(cx: &Context, look: Look, share: Share, in_doubt: bool) -> Source 
 }
 
 impl Source {
+    /// What is left of it when there is no memory to wait with.
+    fn uncharged(self) -> Self {
+        match self {
+            Self::Disk(records, Share { bytes, is_first: true }) => Self::Disk(
+                records,
+                Share { bytes: bytes.min(UNCHARGED_READ_BYTES), is_first: true },
+            ),
+            Self::Disk(records, _) | Self::Memory(records, _) => {
+                Self::Known(Ok(Fetched { bounds: records.bounds, ..Fetched::default() }))
+            }
+            other => other,
+        }
+    }
+
     fn bounds(&self) -> Option<Bounds> {
         match self {
             Self::Known(result) | Self::IfLeading(_, result) => Some(result.as_ref().ok()?.bounds),

@@ -1,4 +1,4 @@
-//! The memory that fetch sessions have been granted, in all and for each client.
+//! A budget of memory for fetches, and what each client has of it.
 //!
 //! # Invariant
 //!
@@ -17,28 +17,47 @@ pub struct Memory {
     bytes_of: BTreeMap<Payer, usize>,
 }
 
+/// What one session or response has been granted. It must be given to [`Memory::release`].
+#[derive(Debug)]
+pub struct Grant {
+    payer: Payer,
+    bytes: usize,
+}
+
+impl Grant {
+    pub fn empty(payer: Payer) -> Self {
+        Self { payer, bytes: 0 }
+    }
+
+    pub fn payer(&self) -> &Payer {
+        &self.payer
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+}
+
 impl Memory {
-    /// Changes one of the client's grants to `bytes`, unless that is more and does not fit the limit.
-    pub fn regrant(
-        &mut self,
-        payer: &Payer,
-        granted_bytes: &mut usize,
-        bytes: usize,
-        limit_bytes: usize,
-    ) -> bool {
-        if bytes == *granted_bytes {
+    /// Returns false, and changes nothing, if the grant would grow and not fit the limit.
+    pub fn resize(&mut self, grant: &mut Grant, bytes: usize, limit_bytes: usize) -> bool {
+        if bytes == grant.bytes {
             return true;
         }
-        let total = self.total_bytes - *granted_bytes + bytes;
-        let own = self.bytes_of.get(payer).unwrap_or(&0) - *granted_bytes + bytes;
-        if bytes > *granted_bytes && own > HELD_PER_FREE * limit_bytes.saturating_sub(total) {
+        let total = self.total_bytes - grant.bytes + bytes;
+        let own = self.bytes_of.get(&grant.payer).unwrap_or(&0) - grant.bytes + bytes;
+        if bytes > grant.bytes && own > HELD_PER_FREE * limit_bytes.saturating_sub(total) {
             return false;
         }
-        (self.total_bytes, *granted_bytes) = (total, bytes);
+        (self.total_bytes, grant.bytes) = (total, bytes);
         match own {
-            0 => self.bytes_of.remove(payer),
-            _ => self.bytes_of.insert(payer.clone(), own),
+            0 => self.bytes_of.remove(&grant.payer),
+            _ => self.bytes_of.insert(grant.payer.clone(), own),
         };
         true
+    }
+
+    pub fn release(&mut self, grant: &mut Grant) {
+        self.resize(grant, 0, 0);
     }
 }

@@ -15,7 +15,7 @@ use hawser_model::{LeaderEpoch, Map, Nonce, PartitionId};
 use hawser_protocol::kafka::fetch::Bounds;
 use hawser_protocol::kafka::{ErrorCode, StrBytes, TopicRef};
 
-use super::memory::Memory;
+use super::memory::{Grant, Memory};
 use crate::event::{ConnectionId, RequestId};
 use crate::outbox::Timer;
 use crate::requests::connections::Payer;
@@ -44,13 +44,14 @@ pub struct Fetches {
     woken: Vec<SessionKey>,
     last_serial: u64,
     memory: Memory,
+    /// What the responses that wait for disks have been granted.
+    pub(super) reading: Memory,
 }
 
 pub struct Session {
     /// The session id, or 0 for a temporary session that lasts for one request.
     pub id: i32,
     pub open: Option<Open>,
-    payer: Payer,
     last_epoch: i32,
     entries: BTreeMap<Place, Entry>,
     places: BTreeMap<(TopicRef, i32), Place>,
@@ -58,7 +59,7 @@ pub struct Session {
     due: VecDeque<Place>,
     is_woken: bool,
     bytes: usize,
-    granted_bytes: usize,
+    grant: Grant,
 }
 
 /// A request that has not been answered yet.
@@ -110,7 +111,6 @@ impl Session {
         Self {
             id,
             open: None,
-            payer,
             last_epoch: 0,
             entries: BTreeMap::new(),
             places: BTreeMap::new(),
@@ -118,12 +118,17 @@ impl Session {
             due: VecDeque::new(),
             is_woken: false,
             bytes: 0,
-            granted_bytes: 0,
+            grant: Grant::empty(payer),
         }
     }
 
     fn grant_from(&mut self, memory: &mut Memory, limit_bytes: usize) -> bool {
-        memory.regrant(&self.payer, &mut self.granted_bytes, self.bytes, limit_bytes)
+        memory.resize(&mut self.grant, self.bytes, limit_bytes)
+    }
+
+    /// For something else that the session's client holds.
+    pub fn new_grant(&self) -> Grant {
+        Grant::empty(self.grant.payer().clone())
     }
 
     pub fn want(&mut self, wanted: Wanted) {
@@ -189,6 +194,7 @@ impl Fetches {
             woken: Vec::new(),
             last_serial: boot.get() >> 32,
             memory: Memory::default(),
+            reading: Memory::default(),
         }
     }
 
@@ -280,7 +286,7 @@ impl Fetches {
     /// Ends a session, and returns its unanswered request if it had one.
     pub fn close(&mut self, key: SessionKey) -> Option<Open> {
         let mut session = self.sessions.remove(&key)?;
-        self.memory.regrant(&session.payer, &mut session.granted_bytes, 0, 0);
+        self.memory.release(&mut session.grant);
         for partition in session.entries.values().filter_map(|entry| entry.watched) {
             if let Some(watchers) = self.watchers.get_mut(&partition) {
                 watchers.retain(|&(watcher, _)| watcher != key);

@@ -204,6 +204,16 @@ async fn large_requests_that_wait_behind_their_own_long_polls_hold_no_memory_tha
 }
 
 #[tokio::test]
+async fn only_a_few_listings_of_groups_are_gathered_at_once() {
+    let mut rig = Rig::new(|_| {}).await;
+    (0..20).for_each(|_| rig.send_meanwhile(frame(&ListGroupsRequest::default(), 0, 0)));
+    for _ in 0..hawser_broker::admission::ADMIN_AT_ONCE {
+        rig.request().await;
+    }
+    rig.expect_no_request().await;
+}
+
+#[tokio::test]
 async fn only_a_few_requests_wait_for_the_controller_at_once_and_changes_hold_up_no_reads() {
     let mut rig = Rig::new(|_| {}).await;
     (0..20).for_each(|_| rig.send_meanwhile(frame(&ElectLeadersRequest::default(), 2, 0)));

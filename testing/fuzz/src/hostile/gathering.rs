@@ -1,0 +1,63 @@
+//! An answer that is gathered over several steps holds memory before any connection is charged for it.
+
+use hawser_protocol::kafka::ErrorCode;
+use hawser_protocol::kafka::messages::create_topics_request::CreatableTopic;
+use hawser_protocol::kafka::messages::fetch_request::{FetchPartition, FetchTopic};
+
+use super::*;
+
+#[test]
+fn fetches_that_wait_for_the_disks_together_gather_only_so_much_and_each_gets_records() {
+    const PARTITIONS: i32 = 16;
+    const BATCH_BYTES: usize = 1_000_000;
+    let mut cluster = Cluster::with(1, 100, |settings| settings.tail_bytes = 0);
+    let topic = CreatableTopic::default().with_name(name(HONEST)).with_num_partitions(PARTITIONS);
+    let topics = vec![topic.with_replication_factor(1)];
+    answer_to(&mut cluster, &CreateTopicsRequest::default().with_topics(topics), 7);
+    let batch = Builder::new().record(Timestamp::new(1), None, Some(&[7; BATCH_BYTES])).finish();
+    let write = client::produce_request(HONEST, (0..PARTITIONS).map(|index| (index, &batch)));
+    answer_to(&mut cluster, &write, 9);
+    let fetch = |&partition_bytes: &i32| {
+        let partition = FetchPartition::default().with_partition_max_bytes(partition_bytes);
+        let partitions = (0..PARTITIONS).map(|index| partition.clone().with_partition(index));
+        let topic = FetchTopic::default().with_topic(name(HONEST));
+        let topics = vec![topic.with_partitions(partitions.collect())];
+        Request::decode(frame(&FetchRequest::default().with_topics(topics), 11).into()).unwrap()
+    };
+    let mut fetch_together = |partition_bytes: &[i32]| {
+        cluster.request_together(partition_bytes.iter().map(fetch));
+        Vec::from_iter(cluster.responses.drain(..).map(|response| match response {
+            Response::Fetch(it) => it.record_bytes() / BATCH_BYTES,
+            other => panic!("{other:?}"),
+        }))
+    };
+
+    let batches = fetch_together(&[1 << 20; 20]);
+    assert_eq!((batches.iter().sum::<usize>(), batches.iter().min()), (200, Some(&1)));
+    // A first batch is read whatever its share, and must then find memory to wait in.
+    assert!(fetch_together(&[500_000; 30]).contains(&0));
+    assert_eq!(fetch_together(&[1 << 20]), [16]);
+}
+
+#[test]
+fn a_listing_that_would_be_huge_is_refused() {
+    let mut cluster = Cluster::with(1, 100, |settings| settings.coordinator.memory_bytes = 1 << 30);
+    let find = FindCoordinatorRequest::default().with_key(name(NAME)).with_key_type(1);
+    answer_to(&mut cluster, &find, 1);
+    let mut list_after = |numbers: std::ops::Range<usize>| {
+        for number in numbers {
+            let id = StrBytes::from(format!("{number:032000}")).into();
+            let init = InitProducerIdRequest::default().with_transactional_id(Some(id));
+            answer_to(&mut cluster, &init.with_transaction_timeout_ms(1000), 4);
+        }
+        cluster.request(
+            Request::decode(frame(&ListTransactionsRequest::default(), 0).into()).unwrap(),
+        );
+        cluster.await_answers();
+        let Some(Response::ListTransactions(it)) = cluster.responses.pop() else { panic!() };
+        (it.error_code, it.transaction_states.len())
+    };
+
+    assert_eq!(list_after(0..4100), (0, 4100));
+    assert_eq!(list_after(4100..4200), (ErrorCode::PolicyViolation.code(), 0));
+}
