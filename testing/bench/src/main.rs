@@ -14,6 +14,7 @@ mod host;
 mod link;
 mod load;
 mod measurement;
+mod memory;
 mod moves;
 mod overload;
 mod page_cache;
@@ -88,6 +89,8 @@ enum Benchmark {
     Group(group::Group),
     /// What it costs for every producer to write to every partition.
     Crowd(crowd::Crowd),
+    /// The most memory that hostile clients make a broker and a controller use.
+    Memory(memory::Memory),
     /// Tidewater's 150 brokers on this machine, through one trouble after another.
     Scale(scale::Scale),
     /// A share of Tidewater's load, for a cluster that runs elsewhere.
@@ -112,6 +115,7 @@ fn main() -> Result<()> {
         Benchmark::ScaleSum(sum) => sum.run(&out),
         Benchmark::ScaleGrowth(growth) => growth.run(&out),
         Benchmark::Crowd(crowd) => crowd.run(&out),
+        Benchmark::Memory(memory) => memory.run(&out),
         Benchmark::Move(moving) => moving.run(&out),
         Benchmark::Backfill(backfill) => backfill.run(&out),
         Benchmark::Overload(overload) => overload.run(&out),
