@@ -129,7 +129,7 @@ Two of those four kinds were weaknesses of storage, which we had written down as
 
 - **A full disk's state.** It now keeps the headers of what it frees early ([the options](disk-recovery.md#choices)). The storage
   model and a story had excused this loss, and no longer do. Without the cure the model fails by its sixth seed.
-  Test: `a_crash_costs_no_state_although_a_full_disk_has_freed_the_batches_that_it_rests_on`.
+  Its test went with that mechanism: a full disk no longer frees the batches that its state rests on.
 - **Rot just after a recovery.** Recovery queued its sealing round, but reported what it held before that was written.
   It now writes it first. Test: `nor_is_rot_in_what_a_recovery_has_reported`.
 

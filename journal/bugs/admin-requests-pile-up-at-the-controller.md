@@ -10,4 +10,4 @@ Fixed. Exhausted memory. Found while the bound in `docs/limits.md` was derived.
 
 **Cost.** A dropped request waits a second for its repeat. Under a flood of large admin requests, another large one may time out.
 
-**Tests.** `large_requests_wait_only_while_there_is_memory_for_them` and `only_a_few_large_admin_requests_wait_for_one_step_of_the_controller`.
+**Tests.** `large_requests_wait_only_while_there_is_memory_for_them` and `only_a_few_large_admin_requests_wait_for_one_step_of_the_controller`, each seen to fail with its limit taken out.

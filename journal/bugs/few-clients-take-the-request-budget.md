@@ -13,4 +13,4 @@ and it is in the way whenever none is left. Clients get the overdrafts in turn. 
 **Cost.** 69 MiB more for requests that are arriving. A frame on an overdraft needs from its start the rate that it used to need for its second half.
 Others still wait for their turn, up to 32 s, behind every 64 clients that trickle ordinary requests, or every four that trickle larger ones.
 
-**Tests.** `four_users_requests_leave_memory_for_a_fifth_user` was an expected failure. Also `frames_on_the_last_overdrafts_must_keep_up_with_their_whole_size_or_make_way`.
+**Tests.** `four_users_requests_leave_memory_for_a_fifth_user` was an expected failure. Also `frames_on_the_last_overdrafts_must_keep_up_with_their_whole_size_or_make_way`. Both were seen to fail with their rules taken out.

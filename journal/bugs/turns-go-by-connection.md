@@ -17,4 +17,4 @@ Turns are counted in requests, so a client with larger ones gets more bytes. The
 **Tests.** `a_user_does_not_get_a_turn_for_each_of_its_connections` and `one_clients_sessions_leave_room_for_a_newcomers` were expected failures. The first sent DeleteRecords, which is not queued at all, and now sends DeleteTopics.
 The second now fills the memory with many sessions, since a single one that large is refused.
 Also `a_client_that_opens_a_connection_for_each_request_leaves_another_a_quarter`, `new_connections_pass_another_clients_request_only_as_fast_as_the_queue_moves` and
-`a_listing_does_not_wait_for_one_of_each_of_another_clients_connections`.
+`a_listing_does_not_wait_for_one_of_each_of_another_clients_connections`. All five were seen to fail with their rules taken out.
