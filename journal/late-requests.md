@@ -29,6 +29,8 @@ A repeat is weaker proof than a new connection, because a client may repeat a wr
 One is records from librdkafka on a connection that is under 20 s old; it replaces an older one at once. That is safe because the answer to its abort makes it take a new epoch. The other is offsets from a client that gives no name, since KafkaJS does not send them again on a new connection.
 A copy that comes within 50 ms closes the connection, and the refusal of records is held back for that long.
 
+An abort leaves the connection for offsets trusted if [each AddOffsetsToTxn was followed by offsets that were answered there](bugs/kafka-python-2-hangs-after-an-abort.md), and its client gives no name.
+
 None of this is stored, since a connection does not outlive its broker. A coordinator or leader that has just taken over cannot know what happened elsewhere,
 so it does not trust the connections that were open before.
 

@@ -229,6 +229,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [An uncommitted change in a controller's backup passed for a second history](uncommitted-change-in-a-backup.md)
 - [Batches were stored that stock consumers cannot read](unreadable-batches-are-stored.md)
 - [franz-go was taken for KafkaJS, and its transactions failed](franz-go-taken-for-kafkajs.md)
+- [kafka-python 2.2 and 2.3 hung when they sent offsets after an abort](kafka-python-2-hangs-after-an-abort.md)
 - [A test read a transaction before its marker was written](test-reads-before-the-marker.md)
 - [A coordinator that met a record which it could not read stopped for good](unreadable-record-stopped-a-coordinator.md)
 - [The end of a second process passed for the end of the paused broker whose id it wanted](second-process-end-frees-an-id.md)
@@ -245,7 +246,6 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 ## Open
 
 - [An abort after a lost AddPartitionsToTxn is fatal to librdkafka, if its last transaction was committed](empty-abort-kills-librdkafka.md)
-- [kafka-python 2.2 and 2.3 hang when they send offsets after an abort](kafka-python-2-hangs-after-an-abort.md)
 - [A bad sector costs the rest of a journal file of feature level 2 that has no outline](journal-of-level-2-is-not-read-past-damage.md)
 - [Restored controllers use offsets again that a single absent holder had gone on to commit](one-absent-holder-may-have-gone-on.md)
 - [Replicas that have all lost uncommitted batches or journal entries do not repair one another](damaged-replicas-do-not-repair-one-another.md)

@@ -1,13 +1,21 @@
-# kafka-python 2.2 and 2.3 hang when they send offsets after an abort
+# kafka-python 2.2 and 2.3 hung when they sent offsets after an abort
 
-Open. A stall of a stock client, with no fault. It came with [the cure for late requests](../late-requests.md).
+Fixed. A stall of a stock client, with no fault. It came with [the cure for late requests](../late-requests.md).
 
-**How it shows.** A producer of kafka-python 2.2.21 or 2.3.3 sends offsets in a transaction, aborts it, and sends offsets in the next. That call never returns. Version 3.0.12 is not affected.
-By reading, franz-go gives up at the same point if `MaxVersions` holds it to Kafka 2.0 or older.
+**How it showed.** A producer of kafka-python 2.2.21 or 2.3.3 sent offsets in a transaction, aborted it, and sent offsets in the next. That call never returned. Version 3.0.12 was not affected.
+By reading, franz-go gave up at the same point if `MaxVersions` held it to Kafka 2.0 or older. It sends offsets only on its way to a commit, so a plain abort did not show that.
 
-**Cause.** After an abort, offsets on an older connection may be the aborted transaction's, so the broker asks for a repeat. These versions raise an `AttributeError` in their own thread at any error code in that answer.
+**Cause.** After an abort, offsets on an older connection may be the aborted transaction's, so the broker asked for a repeat. These versions raise an `AttributeError` in their own thread at any error code in that answer.
+Closing the connection is no better, since they never reconnect to a coordinator.
 
-**Why it is open.** Closing the connection instead was tried, and 2.3.3 hung after that too. Taking the offsets on trust would bring back [the worse bug](late-request-acts-on-next-transaction.md), in which aborted offsets are committed.
-One way has not been tried: asking for no repeat when every AddOffsetsToTxn of the aborted transaction was followed by offsets that were answered.
+**Fix.** The transaction coordinator counts each transaction's AddOffsetsToTxn, and sends the count with the marker. The group's coordinator counts the offsets that it has stored and answered without any error, on the connection that brought the last.
+If the two are equal, nothing can still be on its way there, and the abort leaves that connection trusted. Any other is treated as before, and so is this one if a count is unknown or differs.
 
-**Tests.** `a_client_that_never_repeats_its_offsets_sends_them_after_an_abort` is expected to fail.
+That rests on a client sending AddOffsetsToTxn before any offsets that it may abandon, and repeating none on one connection unless they were refused. librdkafka may repeat them, so the rule is only for clients that give no name.
+
+**Cost.** A field in the message that carries a marker, which a broker of the previous release is not sent. Both counts are in memory, so a change of either coordinator still earns a refusal.
+kafka-python 2 cannot follow a group's coordinator under Kafka either. franz-go, held to Kafka 2.0, then fails one transaction.
+
+**Tests.** `a_client_that_never_repeats_its_offsets_sends_them_after_an_abort` was an expected failure. Its controls are `late_offsets_are_kept_out_although_earlier_ones_were_answered_on_their_connection`,
+`the_late_retry_of_offsets_that_were_refused_in_part_is_kept_out` and `librdkafkas_late_copy_of_offsets_that_were_answered_is_kept_out`.
+By hand, both versions hung before the fix, and commit after it.

@@ -245,7 +245,8 @@ impl Coordinators {
         marker: Marker,
         waiter: Waiter,
     ) {
-        self.markers.append(env, replicas, &mut self.shards.groups, partition, marker, waiter);
+        let groups = &mut self.shards.groups;
+        self.markers.append(env, replicas, groups, partition, (marker, None), waiter);
     }
 
     pub fn receive(

@@ -16,6 +16,10 @@
 //! connection is closed, unless closing would harm its client and a repeat can do none: see
 //! `may_repeat`. And no repeat counts that comes too soon to follow from the refusal.
 //!
+//! An abort leaves one connection trusted, if nothing can still be on its way there: that on which
+//! offsets were stored and answered once for each of the transaction's AddOffsetsToTxn. kafka-python 2
+//! needs that, since it survives neither a refusal nor a closure.
+//!
 //! Nothing here is written to the log. A new leader takes its election for everybody's barrier.
 
 use std::collections::BTreeMap;
@@ -25,7 +29,9 @@ use hawser_coordinator::transactions::{MAY_BE_LATE, Software, Source};
 use hawser_model::{
     Instant, LeaderEpoch, ProducerEpoch, ProducerId, ProducerIdentity, ReplicaId, Sequence,
 };
+use hawser_protocol::batch::Outcome;
 use hawser_protocol::kafka::ErrorCode;
+use hawser_protocol::peer::transaction::Marker;
 
 use crate::replicas::Leading;
 
@@ -72,7 +78,15 @@ enum Since {
     /// These writes were refused on this connection, at these times.
     Refused(u64, Vec<(Contents, Instant)>),
     /// The last write was admitted on this connection.
-    Admitted(u64),
+    Admitted(u64, Tally),
+}
+
+/// The open transaction's commits of offsets on one connection.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+struct Tally {
+    answered: u32,
+    /// Whether the latest has failed, or is still being stored.
+    is_pending: bool,
 }
 
 /// Whether a client is asked to repeat a write on its connection, which is closed otherwise.
@@ -88,9 +102,41 @@ fn may_repeat(software: Software, connection_age: Duration, contents: Contents) 
 }
 
 impl LateWrites {
-    pub fn note_abort(&mut self, leading: Leading, producer: ProducerIdentity, now: Instant) {
-        let barrier = self.barrier(leading, producer, now);
-        (barrier.at, barrier.since) = (Some(now), Since::Nothing);
+    /// `offset_adds` counts the transaction's AddOffsetsToTxn for this partition.
+    pub fn note_marker(
+        &mut self,
+        leading: Leading,
+        Marker { producer, outcome, .. }: Marker,
+        offset_adds: Option<u32>,
+        now: Instant,
+    ) {
+        let tally = self.tally(leading, producer.id).map(|it| std::mem::take(it.1));
+        if outcome == Outcome::Abort {
+            let complete = offset_adds.map(|answered| Tally { answered, is_pending: false });
+            let barrier = self.barrier(leading, producer, now);
+            barrier.at = Some(now);
+            if complete.is_none() || tally != complete {
+                barrier.since = Since::Nothing;
+            }
+        }
+    }
+
+    /// The client is being told that all the offsets of its last admitted write are stored.
+    pub fn note_answer(&mut self, leading: Leading, producer: ProducerId, source: Source) {
+        // Other clients lose nothing by a closure, and librdkafka may have sent a copy meanwhile.
+        if source.software == Software::Unnamed
+            && let Some((connection, tally)) = self.tally(leading, producer)
+            && connection == source.connection
+        {
+            tally.answered += u32::from(std::mem::take(&mut tally.is_pending));
+        }
+    }
+
+    fn tally(&mut self, leading: Leading, producer: ProducerId) -> Option<(u64, &mut Tally)> {
+        match &mut self.barriers.get_mut(&(leading.replica_id, producer))?.since {
+            Since::Admitted(connection, tally) => Some((*connection, tally)),
+            Since::Nothing | Since::Refused(..) => None,
+        }
     }
 
     /// Fails with a retriable error if the client must repeat the write, and with [`MAY_BE_LATE`]
@@ -105,7 +151,7 @@ impl LateWrites {
         let barrier = self.barrier(leading, producer, now);
         match &mut barrier.since {
             _ if Some(opened_at) > barrier.at => {}
-            Since::Admitted(last) if *last == connection => {}
+            Since::Admitted(last, _) if *last == connection => {}
             _ if !may_repeat(software, now - opened_at, contents) => return Err(MAY_BE_LATE),
             Since::Refused(last, refused) if *last == connection => {
                 match refused.iter().find(|(it, _)| *it == contents) {
@@ -125,9 +171,13 @@ impl LateWrites {
                 barrier.since = Since::Refused(connection, vec![(contents, now)]);
                 return Err(REPEAT);
             }
-            Since::Admitted(_) | Since::Refused(..) => return Err(MAY_BE_LATE),
+            Since::Admitted(..) | Since::Refused(..) => return Err(MAY_BE_LATE),
         }
-        barrier.since = Since::Admitted(connection);
+        let answered = match barrier.since {
+            Since::Admitted(last, tally) if last == connection => tally.answered,
+            _ => 0,
+        };
+        barrier.since = Since::Admitted(connection, Tally { answered, is_pending: true });
         if let Contents::Offsets { .. } = contents {
             barrier.at = Some(now);
         }

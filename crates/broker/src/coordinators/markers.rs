@@ -12,7 +12,6 @@ use std::time::Duration;
 use hawser_coordinator::{Entry, Groups};
 use hawser_model::metadata::Topic;
 use hawser_model::{NodeId, PartitionId};
-use hawser_protocol::batch;
 use hawser_protocol::peer::transaction::{Delivery, EarlierMarker, Marker, Message};
 use slab::Slab;
 
@@ -57,7 +56,7 @@ struct Received {
 /// Sends a coordinator's marker to the leaders of its partitions.
 pub fn deliver(
     env: &mut Env,
-    Delivery { transactional_id, marker, partitions, earlier }: Delivery,
+    Delivery { transactional_id, marker, partitions, earlier, offset_adds }: Delivery,
 ) {
     let mut by_leader = BTreeMap::<_, (Vec<_>, Vec<_>)>::new();
     for partition in partitions {
@@ -71,8 +70,8 @@ pub fn deliver(
         }
     }
     for (leader, (partitions, earlier)) in by_leader {
-        let delivery =
-            Delivery { transactional_id: transactional_id.clone(), marker, partitions, earlier };
+        let (transactional_id, offset_adds) = (transactional_id.clone(), offset_adds.clone());
+        let delivery = Delivery { transactional_id, marker, partitions, earlier, offset_adds };
         env.out.send(leader, Message::WriteMarker(delivery).into());
     }
 }
@@ -111,7 +110,10 @@ impl Markers {
                 {
                     replicas.await_commit(env, replica_id, last(log.end()), COMMIT_TIMEOUT, waiter);
                 }
-                _ => self.append(env, replicas, groups, partition, marker, waiter),
+                _ => {
+                    let offset_adds = delivery.offset_adds.get(&partition).copied();
+                    self.append(env, replicas, groups, partition, (marker, offset_adds), waiter);
+                }
             }
         }
         self.received.insert(Received {
@@ -137,7 +139,7 @@ impl Markers {
             let partition = earlier.partition;
             match lost_markers::need(env.view, replicas.replicas(), earlier) {
                 Some(Need::Marker(marker)) => {
-                    self.append(env, replicas, groups, partition, marker, Waiter::Nobody);
+                    self.append(env, replicas, groups, partition, (marker, None), Waiter::Nobody);
                 }
                 Some(Need::ArchiveRead) => {
                     replicas.want_last_marker(env.view, partition, earlier.marker.producer.id);
@@ -173,7 +175,7 @@ impl Markers {
         replicas: &mut ReplicaManager,
         groups: &mut Shards<Groups>,
         partition: PartitionId,
-        marker: Marker,
+        (marker, offset_adds): (Marker, Option<u32>),
         waiter: Waiter,
     ) {
         let (view, entry, failure) =
@@ -188,9 +190,7 @@ impl Markers {
                 Err(_) => return env.out.wake(waiter, failure),
             }
         }
-        if marker.outcome == batch::Outcome::Abort {
-            self.late_writes.note_abort(leading, marker.producer, view.now());
-        }
+        self.late_writes.note_marker(leading, marker, offset_adds, view.now());
         let end = shard::append(view, replicas, replica_id, &entry);
         replicas.await_commit(env, replica_id, last(end), COMMIT_TIMEOUT, waiter);
     }
@@ -203,6 +203,7 @@ fn leading<'a>(view: &View, replicas: &'a ReplicaManager, id: PartitionId) -> Op
 #[cfg(test)]
 mod tests {
     use hawser_model::ProducerIdentity;
+    use hawser_protocol::batch;
 
     use super::*;
     use crate::fixtures::{OWN, SCANS, manager, shared};
@@ -217,6 +218,7 @@ mod tests {
                 Marker { producer, serial: Default::default(), outcome: batch::Outcome::Abort };
             let delivery = Delivery {
                 earlier: Vec::new(),
+                offset_adds: BTreeMap::new(),
                 transactional_id: "truck".into(),
                 marker,
                 partitions: vec![SCANS; count],

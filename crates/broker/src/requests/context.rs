@@ -308,6 +308,20 @@ impl Context<'_> {
         self.coordinators.late_writes().admit(leading, producer, write, self.view.now())
     }
 
+    /// A transaction's offsets are stored, and their client is being told so.
+    pub fn note_offsets_answered(
+        &mut self,
+        log: PartitionId,
+        producer: ProducerId,
+        source: Source,
+    ) {
+        if let Some(partition) = self.view.cluster.partition(log)
+            && let Ok(leading) = self.replicas.replicas().leading(self.view.config.id, partition)
+        {
+            self.coordinators.late_writes().note_answer(leading, producer, source);
+        }
+    }
+
     pub fn append_marker(&mut self, place: usize, partition: PartitionId, marker: Marker) {
         let waiter = self.begin_wait(place).into();
         self.coordinators.append_marker(&mut self.env, self.replicas, partition, marker, waiter);

@@ -9,7 +9,7 @@ use hawser_access::{Resource, Rights};
 use hawser_coordinator::Groups;
 use hawser_coordinator::groups::{Commit, Committed, Committer};
 use hawser_coordinator::transactions::{MAY_BE_LATE, Software, Source};
-use hawser_model::{LeaderEpoch, PartitionId, ProducerIdentity};
+use hawser_model::{LeaderEpoch, PartitionId, ProducerId, ProducerIdentity};
 use hawser_protocol::kafka::messages::offset_commit_response::{
     OffsetCommitResponsePartition, OffsetCommitResponseTopic,
 };
@@ -48,6 +48,8 @@ pub struct OffsetCommit {
     stored: Result<(), ErrorCode>,
     /// A transaction's offsets, while they wait for the group's partition to be added to it.
     joining: Option<Joining>,
+    /// Where a transaction's offsets are being stored and by whom, if all of them are valid.
+    storing: Option<(PartitionId, ProducerId, Source)>,
 }
 
 #[derive(Debug)]
@@ -60,6 +62,7 @@ struct Joining {
     /// The group's partition of `__consumer_offsets`.
     partition: PartitionId,
     offsets: Vec<(PartitionId, Committed)>,
+    are_all_valid: bool,
 }
 
 /// Sorts out a request's valid offsets, which are to be stored.
@@ -141,7 +144,10 @@ pub fn handle(
         offsets: offsets.valid,
     };
     let stored = offsets.permitted.and_then(|()| store_unless_late(cx, rights, source, commit));
-    cx.complete(OffsetCommit { response, stored, joining: None }, OffsetCommit::into_response)
+    cx.complete(
+        OffsetCommit { response, stored, joining: None, storing: None },
+        OffsetCommit::into_response,
+    )
 }
 
 /// This broker knows nothing of the connections on which a client committed at other coordinators.
@@ -179,6 +185,7 @@ pub fn in_transaction(
 ) -> Progress<OffsetCommit> {
     let mut offsets =
         Offsets::new(cx.view, rights, &request.group_id, Some(&request.transactional_id));
+    let count: usize = request.topics.iter().map(|it| it.partitions.len()).sum();
     let topics = request.topics.drain(..).map(|topic| {
         let named = TopicRef::Name(topic.name.0.clone());
         let partitions = topic.partitions.iter().map(|it| {
@@ -208,12 +215,13 @@ pub fn in_transaction(
             source,
             producer,
             partition,
+            are_all_valid: offsets.valid.len() == count,
             offsets: offsets.valid,
         })
     });
     let stored = joining.as_ref().map(drop).map_err(|&code| code);
     cx.complete(
-        OffsetCommit { response, stored, joining: joining.ok() },
+        OffsetCommit { response, stored, joining: joining.ok(), storing: None },
         OffsetCommit::into_response,
     )
 }
@@ -222,8 +230,17 @@ impl OffsetCommit {
     pub fn resume(mut self, cx: &mut Context, outcome: Outcome) -> Progress<Self> {
         self.stored = match (self.joining.take(), outcome) {
             (Some(joining), Outcome::Admitted(admission)) => {
-                let Joining { request, rights, version, source, producer, partition, offsets } =
-                    joining;
+                let Joining {
+                    request,
+                    rights,
+                    version,
+                    source,
+                    producer,
+                    partition,
+                    offsets,
+                    are_all_valid,
+                } = joining;
+                self.storing = are_all_valid.then_some((partition, producer.id, source));
                 let write = (source, contents(&request.group_id, &offsets));
                 let admission =
                     admission.and_then(|()| cx.refuse_if_late(partition, producer, write));
@@ -245,6 +262,10 @@ impl OffsetCommit {
             (None, Outcome::Released(safety)) => safety.and(self.stored),
             (_, other) => unreachable!("a commit of offsets does not wait for {other:?}"),
         };
+        if let (Some((log, producer, source)), Ok(()), 0) = (self.storing, self.stored, cx.waits())
+        {
+            cx.note_offsets_answered(log, producer, source);
+        }
         cx.complete(self, Self::into_response)
     }
 

@@ -1,8 +1,10 @@
 //! One transactional id: its state, its timers, and the calls that wait for its markers.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use hawser_model::{Instant, Timestamp};
+use hawser_model::metadata::Topic;
+use hawser_model::{Instant, PartitionId, Timestamp};
 use hawser_protocol::batch::Outcome;
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::transaction::{Delivery, Protocol};
@@ -55,14 +57,28 @@ pub struct Transaction {
     /// known only here, a skip could lose it, and the producer's next transaction would take over the
     /// aborted records.
     held_aborts: Vec<(Instant, Ticket, Reply)>,
+    /// See [`Delivery::offset_adds`]. It lacks a partition that was added under another coordinator.
+    offset_adds: BTreeMap<PartitionId, u32>,
     flight: Flight,
     account: Account,
 }
 
 impl Transaction {
     pub fn new(id: Name, state: State, late_calls: LateCalls) -> Self {
-        let (due_at, timed_since, waiting, held_aborts, flight, account) = Default::default();
-        Self { id, state, late_calls, due_at, timed_since, waiting, held_aborts, flight, account }
+        let (due_at, timed_since, waiting, held_aborts, offset_adds, flight, account) =
+            Default::default();
+        Self {
+            id,
+            state,
+            late_calls,
+            due_at,
+            timed_since,
+            waiting,
+            held_aborts,
+            offset_adds,
+            flight,
+            account,
+        }
     }
 
     pub fn state(&self) -> &State {
@@ -134,6 +150,9 @@ impl Transaction {
             return Err(ErrorCode::PolicyViolation);
         }
         let verdict = self.state.decide(context, call)?;
+        if let (Some(_), Call::Add { partitions, .. }) = (source, call) {
+            self.count_offset_add(context, partitions, verdict);
+        }
         self.state.owner = self.state.owner.take().or_else(|| context.user.clone());
         // A repeated EndTxn changes nothing else, but it shows that the id is still in use.
         let could_expire = matches!(self.state.phase, Phase::Idle { .. });
@@ -141,6 +160,17 @@ impl Transaction {
             self.save(context, shared);
         }
         Ok(verdict)
+    }
+
+    fn count_offset_add(&mut self, context: &Context, added: &[PartitionId], verdict: Verdict) {
+        let &[partition] = added else { return };
+        if context.cluster.topic(partition.topic).is_some_and(|it| it.name == Topic::GROUPS) {
+            match (verdict, self.offset_adds.get_mut(&partition)) {
+                (Verdict::Changed, _) => _ = self.offset_adds.insert(partition, 1),
+                (Verdict::Unchanged, Some(count)) => *count = count.saturating_add(1),
+                _ => {}
+            }
+        }
     }
 
     pub fn delivered(&mut self, context: &mut Context, shared: &mut Shared, receipt: &Delivery) {
@@ -165,7 +195,8 @@ impl Transaction {
         };
         let partitions = shared.window.take_off(&mut self.flight, unmarked);
         let (transactional_id, earlier) = (self.id.clone(), self.state.markers.before(&partitions));
-        let delivery = Delivery { transactional_id, marker: *marker, partitions, earlier };
+        let (marker, offset_adds) = (*marker, self.offset_adds.clone());
+        let delivery = Delivery { transactional_id, marker, partitions, earlier, offset_adds };
         context.out.deliveries.push(delivery);
         self.due_at = context.now.instant + REDELIVERY_INTERVAL;
         shared.alarms.ring_by(&self.id, self.due_at);
@@ -174,6 +205,7 @@ impl Transaction {
     fn finish_if_delivered(&mut self, context: &mut Context, shared: &mut Shared) -> bool {
         let is_finished = self.state.finish(context.cluster);
         if is_finished {
+            self.offset_adds.clear();
             self.save(context, shared);
             context.out.replies.extend(self.held_aborts.drain(..).map(|it| (it.1, it.2)));
             for (_, caller, call) in std::mem::take(&mut self.waiting) {

@@ -52,6 +52,7 @@ impl Stage<Transactions> {
             marker,
             partitions: partitions.to_vec(),
             earlier: Vec::new(),
+            offset_adds: Default::default(),
         };
         self.act(|transactions, context| transactions.delivered(context, &receipt));
     }

@@ -60,6 +60,9 @@ pub struct Delivery {
     pub partitions: Vec<PartitionId>,
     /// The markers that this one must follow, oldest first.
     pub earlier: Vec<EarlierMarker>,
+    /// How many AddOffsetsToTxn the transaction had for each partition of `__consumer_offsets`, where
+    /// that is known.
+    pub offset_adds: BTreeMap<PartitionId, u32>,
 }
 
 /// A marker that a partition should have already. One that has lost it appends it again.
@@ -117,6 +120,7 @@ hawser_format::schema! {
     struct Delivery {
         0 transactional_id: Arc<str>, 1 marker: Marker, 2 partitions: Vec<PartitionId>,
         3 earlier: Vec<EarlierMarker> [since 3],
+        4 offset_adds: BTreeMap<PartitionId, u32> [since 3, ignorable],
     }
     struct EarlierMarker {
         0 partition: PartitionId, 1 marker: Marker, 2 last_abort: TransactionSerial,

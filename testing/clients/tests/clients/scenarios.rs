@@ -168,7 +168,6 @@ pub fn transactions_go_on_through_aborts_and_moves(client: Client) -> Result<()>
     cluster.finish()
 }
 
-/// After an abort, the broker asks for the next offsets twice, in case they are late ones.
 #[test]
 fn kafkajs_commits_offsets_in_the_transaction_after_an_abort() -> Result<()> {
     let cluster = Subject::start(3)?;

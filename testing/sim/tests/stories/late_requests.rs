@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use hawser_model::ProducerIdentity;
 use hawser_model::metadata::Topic;
-use hawser_protocol::batch::Outcome::{Abort, Commit};
+use hawser_protocol::batch::Outcome::{self, Abort, Commit};
 use hawser_protocol::kafka::ErrorCode::{
     CoordinatorLoadInProgress, NetworkException, NotEnoughReplicas,
 };
@@ -290,26 +290,90 @@ fn librdkafka_may_abort_a_transaction_of_which_nothing_was_heard_since_a_commit(
     assert_ne!(result(ended.error_code), Err(ErrorCode::InvalidTxnState), "the abort is fatal");
 }
 
-// A known bug: journal/bugs/kafka-python-2-hangs-after-an-abort.md
-#[test]
-#[should_panic(expected = "the only try to send offsets after an abort is refused")]
-fn a_client_that_never_repeats_its_offsets_sends_them_after_an_abort() {
-    let (mut sim, truck) = under_way();
-    let offsets = coordinate(&mut sim, Topic::GROUPS);
-    let [control, group] = [truck.log, offsets].map(|it| connect(&mut sim, it));
-    let send = |sim: &mut Sim, truck: &Truck, offset| {
-        let added = sim.request_on(&control, &truck.add_offsets_request(), 3);
+/// A client that gives no name, with one connection to each of its coordinators.
+struct Unnamed {
+    sim: Sim,
+    truck: Truck,
+    control: Connection,
+    group: Connection,
+}
+
+impl Unnamed {
+    fn new() -> Self {
+        let (mut sim, truck) = under_way();
+        let offsets = coordinate(&mut sim, Topic::GROUPS);
+        let [control, group] = [truck.log, offsets].map(|it| connect(&mut sim, it));
+        Self { sim, truck, control, group }
+    }
+
+    fn add_offsets(&mut self) {
+        let added = self.sim.request_on(&self.control, &self.truck.add_offsets_request(), 3);
         assert_eq!(added.unwrap().error_code, 0);
-        let request = truck.offset_request(sim, offset);
-        commit(sim, &group, &request)
+    }
+
+    fn send_offset(&mut self, offset: i64) -> Result<(), ErrorCode> {
+        self.add_offsets();
+        let request = self.truck.offset_request(&self.sim, offset);
+        commit(&mut self.sim, &self.group, &request)
+    }
+
+    fn end(&mut self, outcome: Outcome) {
+        let ended = self.sim.request_on(&self.control, &self.truck.end_request(outcome), 3);
+        assert_eq!(ended.unwrap().error_code, 0);
+    }
+}
+
+#[test]
+fn a_client_that_never_repeats_its_offsets_sends_them_after_an_abort() {
+    let mut client = Unnamed::new();
+    for (sends, outcome) in [(1, Abort), (2, Abort), (1, Commit), (1, Abort), (1, Commit)] {
+        for _ in 0..sends {
+            assert_eq!(client.send_offset(73), Ok(()), "the only try to send offsets is refused");
+        }
+        client.end(outcome);
+    }
+}
+
+#[test]
+fn late_offsets_are_kept_out_although_earlier_ones_were_answered_on_their_connection() {
+    let ends_before: fn(&mut Unnamed) = |client| client.end(Commit);
+    let moves: fn(&mut Unnamed) = |client| {
+        lead_elsewhere(&mut client.sim, client.truck.log, |_| {});
+        client.control = connect(&mut client.sim, client.truck.log);
     };
-    send(&mut sim, &truck, 73).unwrap();
-    assert_eq!(sim.request_on(&control, &truck.end_request(Abort), 3).unwrap().error_code, 0);
-    sim.run_for(seconds(1));
+    for meanwhile in [|_: &mut Unnamed| {}, ends_before, moves] {
+        let mut client = Unnamed::new();
+        client.send_offset(72).unwrap();
+        meanwhile(&mut client);
+        client.add_offsets();
+        client.end(Abort);
 
-    let sent = send(&mut sim, &truck, 101);
+        assert_eq!(client.send_offset(73), Err(CoordinatorLoadInProgress));
+    }
+}
 
-    assert_eq!(sent, Ok(()), "the only try to send offsets after an abort is refused");
+#[test]
+fn the_late_retry_of_offsets_that_were_refused_in_part_is_kept_out() {
+    let mut client = Unnamed::new();
+    client.add_offsets();
+    let mut request = client.truck.offset_request(&client.sim, 73);
+    let unknown = request.topics[0].partitions[0].clone().with_partition_index(1);
+    request.topics[0].partitions.push(unknown);
+    commit(&mut client.sim, &client.group, &request).unwrap();
+    client.end(Abort);
+
+    assert_eq!(client.send_offset(73), Err(CoordinatorLoadInProgress));
+}
+
+#[test]
+fn librdkafkas_late_copy_of_offsets_that_were_answered_is_kept_out() {
+    let mut client = Unnamed::new();
+    let offsets = coordinate(&mut client.sim, Topic::GROUPS);
+    client.group = connect_librdkafka(&mut client.sim, offsets);
+    client.send_offset(73).unwrap();
+    client.end(Abort);
+
+    assert_eq!(client.send_offset(73), Err(NetworkException));
 }
 
 #[test]
