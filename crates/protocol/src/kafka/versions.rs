@@ -11,10 +11,13 @@ use super::{ErrorCode, SERVED};
 /// Clients use transactions v2 and the KIP-848 consumer protocol only if they see these.
 const FEATURES: [(&str, i16); 2] = [("group.version", 1), ("transaction.version", 2)];
 
-/// The answer to an ApiVersions of `version`. One that is too new gets an error and the list all
-/// the same, encoded as version 0, so that the client can ask again.
+/// The answer to an ApiVersions of `version`. One that is too new gets an error, encoded as
+/// version 0, and only the versions of ApiVersions itself. Given the whole list, franz-go would not ask
+/// again, and so would neither give its name nor see the features.
 pub fn api_versions(version: i16) -> ApiVersionsResponse {
-    let ranges = SERVED.iter().map(|(key, versions)| {
+    let error = (!is_served(ApiKey::ApiVersions, version)).then_some(ErrorCode::UnsupportedVersion);
+    let listed = SERVED.iter().filter(|(key, _)| error.is_none() || *key == ApiKey::ApiVersions);
+    let ranges = listed.map(|(key, versions)| {
         // As Kafka does: librdkafka before 2.11 compresses only if it sees Produce 0 offered,
         // though it then sends the newest version.
         let min = if *key == ApiKey::Produce { 0 } else { *versions.start() };
@@ -31,7 +34,6 @@ pub fn api_versions(version: i16) -> ApiVersionsResponse {
         let feature = FinalizedFeatureKey::default().with_name(name.into());
         feature.with_min_version_level(level).with_max_version_level(level)
     });
-    let error = (!is_served(ApiKey::ApiVersions, version)).then_some(ErrorCode::UnsupportedVersion);
     ApiVersionsResponse::default()
         .with_error_code(error.map_or(0, |error| error.code()))
         .with_api_keys(ranges.collect())

@@ -169,7 +169,7 @@ fn a_fetch_is_answered_in_every_version() {
 }
 
 #[test]
-fn a_client_from_the_future_learns_our_versions_in_the_oldest_format() {
+fn a_client_from_the_future_learns_how_to_ask_again_in_the_oldest_format() {
     let frame = Bytes::from_static(b"\0\x12\0\x63\0\0\0\x2a and a header that we cannot know");
     let Request { header, .. } = Request::decode(frame).unwrap();
     let mut out = BytesMut::new();
@@ -178,7 +178,8 @@ fn a_client_from_the_future_learns_our_versions_in_the_oldest_format() {
     let frame = client::split_response(&mut out).unwrap();
     let (_, seen) = client::decode_response::<ApiVersionsRequest>(frame, 0).unwrap();
     assert_eq!(seen.error_code, ErrorCode::UnsupportedVersion.code());
-    assert_eq!(seen.api_keys.len(), SERVED.len());
+    let listed = seen.api_keys.iter().map(|it| (it.api_key, it.min_version, it.max_version));
+    assert_eq!(Vec::from_iter(listed), [(ApiKey::ApiVersions as i16, 0, 4)]);
 }
 
 #[test]
