@@ -13,6 +13,7 @@ mod late_calls;
 mod marker_history;
 mod marker_window;
 mod record;
+mod retired;
 mod state;
 mod transaction;
 
@@ -106,7 +107,7 @@ impl Transactions {
         let mut markers = Vec::new();
         for history in self.ids.values().map(|it| &it.state().markers) {
             markers.extend(history.last().filter(|it| asked.contains_key(&it.marker.producer.id)));
-            let skipped = history.stands_in_for().and_then(|id| asked.get(&id));
+            let skipped = history.producer().and_then(|id| asked.get(&id));
             markers.extend(history.before(skipped.into_iter().flatten()));
         }
         context.out.replies.push((ticket, Reply::Unfinished(found, markers)));
@@ -122,6 +123,12 @@ impl Transactions {
 
     /// Ends each event: sends as many markers as the window has room for.
     fn send_markers(&mut self, context: &mut Context) {
+        for (id, retired) in std::mem::take(&mut self.shared.retired) {
+            // A crash may have cut the log between the two records of an earlier try.
+            if let Some(mut earlier) = self.ids.insert(id, retired) {
+                earlier.release(&mut self.shared);
+            }
+        }
         while let Some(id) = self.shared.window.pop() {
             let transaction = self.ids.get_mut(&id).expect("only an idle id expires");
             transaction.send_markers(context, &mut self.shared);
@@ -131,7 +138,7 @@ impl Transactions {
 
 fn check(context: &Context, id: &str, call: &Call) -> Result<(), ErrorCode> {
     match call {
-        _ if id.is_empty() => Err(ErrorCode::InvalidRequest),
+        _ if id.is_empty() || retired::is_reserved(id) => Err(ErrorCode::InvalidRequest),
         Call::Init { timeout, .. }
             if timeout.is_zero() || *timeout > context.settings.max_transaction_timeout =>
         {

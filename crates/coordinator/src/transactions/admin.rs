@@ -11,8 +11,8 @@ use hawser_protocol::kafka::messages::{
 };
 use hawser_protocol::kafka::{ErrorCode, StrBytes};
 
-use super::Transactions;
 use super::state::{STATUS_NAMES, State};
+use super::{Transactions, retired};
 use crate::memory_budget::TRANSACTION_PARTITION_BYTES;
 use crate::pattern::{BadPattern, Pattern};
 use crate::wire::{milliseconds, text};
@@ -53,7 +53,8 @@ impl Filter {
     fn matches(&self, id: &str, state: &State, now: Timestamp) -> bool {
         let (states, producers) = (&self.states, &self.producers);
         let age = state.unfinished().map(|(since, _)| now - since);
-        (states.is_empty() || states.iter().any(|name| name == state_name(state)))
+        !retired::is_reserved(id)
+            && (states.is_empty() || states.iter().any(|name| name == state_name(state)))
             && (producers.is_empty() || producers.contains(&state.producer.id.to_wire()))
             && self.open_longer_than.is_none_or(|least| age.is_some_and(|age| age > least))
             && self.pattern.as_ref().is_none_or(|pattern| pattern.matches(id))

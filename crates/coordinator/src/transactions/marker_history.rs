@@ -6,6 +6,11 @@
 //! A transaction's writes and its marker follow these markers in every partition, so no marker ends
 //! two transactions. What a partition is told does not change while a transaction is open there. A
 //! transaction whose outcome is not known counts as aborted.
+//!
+//! Before a transaction writes to a partition that is not remembered, the partition takes the
+//! stand-in of that moment. So the stand-in cannot end that transaction, even if the coordinator then
+//! loses its record, as long as the stand-in stays as it was. It is therefore *sealed* wherever
+//! records may have been lost, and the markers that were remembered there are not forgotten.
 
 use std::collections::BTreeMap;
 
@@ -31,6 +36,8 @@ pub struct MarkerHistory {
     /// Aborts those, once the next transaction has begun.
     sweep: Option<Marker>,
     forgotten: Option<Forgotten>,
+    /// What had been forgotten at each skip, oldest first, and the serial of the sweep before it.
+    sealed: Vec<(Forgotten, TransactionSerial)>,
 }
 
 /// What is still known of one producer id's markers in the partitions that are not remembered.
@@ -47,13 +54,33 @@ hawser_format::schema! {
         1 forgotten: Option<Forgotten>,
         2 may_lack_transactions: bool,
         3 sweep: Option<Marker>,
+        4 sealed: Vec<(Forgotten, TransactionSerial)> [since 3],
     }
     struct Forgotten { 0 latest: Marker, 1 aborts: BTreeMap<PartitionId, TransactionSerial> }
 }
 
 impl MarkerHistory {
     pub fn partition_count(&self) -> usize {
-        self.last.len() + self.forgotten.as_ref().map_or(0, |it| it.aborts.len())
+        let aborts: usize = self.all_forgotten().map(|it| it.aborts.len()).sum();
+        self.last.len() + self.sealed.len() + aborts
+    }
+
+    fn all_forgotten(&self) -> impl Iterator<Item = &Forgotten> {
+        self.sealed.iter().map(|it| &it.0).chain(&self.forgotten)
+    }
+
+    /// The producer id of the latest marker.
+    pub fn producer(&self) -> Option<ProducerId> {
+        let markers =
+            self.last.values().map(|it| it.0).chain(self.all_forgotten().map(|it| it.latest));
+        let latest = markers.reduce(|a, b| if b.serial.is_after(a.serial) { b } else { a });
+        latest.map(|it| it.producer.id)
+    }
+
+    /// Takes the history out, and begins one for a new producer id.
+    pub fn retire(&mut self) -> Self {
+        let next = Self { may_lack_transactions: self.may_lack_transactions, ..Self::default() };
+        std::mem::replace(self, next)
     }
 
     /// The serial number of a transaction that begins after the one numbered `latest`.
@@ -66,6 +93,13 @@ impl MarkerHistory {
             return latest.next();
         }
         let serial = latest.plus(SERIALS_SKIPPED);
+        if let Some(mut forgotten) = self.unsealed().cloned() {
+            // The remembered partitions are told of it too, once they have been used and forgotten.
+            let aborts = self.last.iter().map(|(&partition, it)| (partition, it.1));
+            forgotten.aborts.extend(aborts.filter(|it| it.1.get() > 0));
+            self.sealed.push((forgotten, self.sweep.map(|it| it.serial).unwrap_or_default()));
+        }
+        self.forgotten = None;
         self.sweep = Some(Marker { producer, serial, outcome: Outcome::Abort });
         serial.next()
     }
@@ -84,21 +118,26 @@ impl MarkerHistory {
 
     /// Forgets the partitions that have gone unused for longest, once a transaction has ended.
     pub fn trim(&mut self, cluster: &Cluster, producer: ProducerId, latest: TransactionSerial) {
+        if self.may_lack_transactions || self.producer() != Some(producer) {
+            return;
+        }
+        self.last.retain(|id, it| it.0.serial == latest || !cluster.was_deleted(id.topic));
         let age = |marker: &Marker| latest.get().wrapping_sub(marker.serial.get());
-        let earlier = self.last.iter().filter(|(_, (marker, _))| marker.serial != latest);
+        let earlier =
+            self.last.iter().filter(|(_, it)| it.0.serial != latest && self.follows_sweep(it.0));
         let mut earlier = Vec::from_iter(earlier.map(|(&id, (marker, _))| (age(marker), id)));
         earlier.sort_unstable();
         for (_, partition) in earlier.into_iter().skip(MOST_EARLIER_PARTITIONS).rev() {
             let (latest, last_abort) = self.last.remove(&partition).expect("it was just listed");
             let before = self.forgotten.take().filter(|it| it.latest.producer.id == producer);
-            // A former producer id may have transactions open whose records were lost.
+            // Only a record from before histories were retired has a former producer id's markers.
             if latest.producer.id == producer {
                 let mut aborts = before.map(|it| it.aborts).unwrap_or_default();
                 aborts.extend((last_abort.get() > 0).then_some((partition, last_abort)));
                 self.forgotten = Some(Forgotten { latest, aborts });
             }
         }
-        if let Some(forgotten) = &mut self.forgotten {
+        for forgotten in self.sealed.iter_mut().map(|it| &mut it.0).chain(&mut self.forgotten) {
             forgotten.aborts.retain(|partition, _| !cluster.was_deleted(partition.topic));
         }
     }
@@ -107,47 +146,52 @@ impl MarkerHistory {
         self.last.keys().filter_map(|&partition| self.last_in(partition))
     }
 
-    /// The producer whose forgotten markers can be made good without a new transaction.
-    pub fn stands_in_for(&self) -> Option<ProducerId> {
-        let forgotten = self.forgotten.as_ref().filter(|_| !self.may_lack_transactions)?;
-        Some(forgotten.latest.producer.id)
-    }
-
     /// The markers that the current transaction must follow in these partitions, oldest first.
     pub fn before<'a>(
         &self,
         partitions: impl IntoIterator<Item = &'a PartitionId>,
     ) -> Vec<EarlierMarker> {
-        let in_one = |&partition: &PartitionId| {
-            let last = self.last_in(partition).or_else(|| self.stand_in(partition));
-            let sweep = (self.sweep).map(|marker| EarlierMarker {
-                partition,
-                marker,
-                last_abort: marker.serial,
-            });
-            let serial_of = |it: EarlierMarker| it.marker.serial;
-            match last.map(serial_of).zip(sweep.map(serial_of)) {
-                Some((last_serial, swept)) if last_serial.is_after(swept) => [sweep, last],
-                _ => [last, sweep],
+        let mut markers = Vec::new();
+        for &partition in partitions {
+            let abort =
+                |marker: Marker| EarlierMarker { partition, marker, last_abort: marker.serial };
+            let last = self.last_in(partition);
+            for (forgotten, swept) in self.sealed.iter().filter(|_| last.is_none()) {
+                let mut stand_in = forgotten.stand_in(partition);
+                if swept.follows(stand_in.last_abort) {
+                    stand_in.last_abort = *swept;
+                }
+                markers.push(stand_in);
             }
-        };
-        partitions.into_iter().flat_map(in_one).flatten().collect()
+            let last = last.or_else(|| Some(self.unsealed()?.stand_in(partition)));
+            let sweep = self.sweep.map(abort);
+            let is_later = last.is_some_and(|it| self.follows_sweep(it.marker));
+            markers.extend(if is_later { [sweep, last] } else { [last, sweep] }.iter().flatten());
+        }
+        markers
     }
 
-    /// Takes the place of a last marker that may have been forgotten. Unless it ends something, it is
-    /// a commit, since an abort makes a producer repeat its next write. It never precedes the sweep,
-    /// or it could commit a transaction whose record was lost.
-    fn stand_in(&self, partition: PartitionId) -> Option<EarlierMarker> {
-        let follows_sweep =
-            |it: &&Forgotten| self.sweep.is_none_or(|by| it.latest.serial.is_after(by.serial));
-        let Forgotten { latest, aborts } = self.forgotten.as_ref().filter(follows_sweep)?;
-        let marker = Marker { outcome: Outcome::Commit, ..*latest };
-        let last_abort = aborts.get(&partition).copied().unwrap_or_default();
-        Some(EarlierMarker { partition, marker, last_abort })
+    fn follows_sweep(&self, marker: Marker) -> bool {
+        self.sweep.is_none_or(|sweep| marker.serial.is_after(sweep.serial))
+    }
+
+    /// Only a record from before stand-ins were sealed has one that precedes the sweep.
+    fn unsealed(&self) -> Option<&Forgotten> {
+        self.forgotten.as_ref().filter(|it| self.follows_sweep(it.latest))
     }
 
     fn last_in(&self, partition: PartitionId) -> Option<EarlierMarker> {
         let &(marker, last_abort) = self.last.get(&partition)?;
         Some(EarlierMarker { partition, marker, last_abort })
+    }
+}
+
+impl Forgotten {
+    /// Takes the place of a last marker that may have been forgotten. Unless it ends something, it is
+    /// a commit, since an abort makes a producer repeat its next write.
+    fn stand_in(&self, partition: PartitionId) -> EarlierMarker {
+        let marker = Marker { outcome: Outcome::Commit, ..self.latest };
+        let last_abort = self.aborts.get(&partition).copied().unwrap_or_default();
+        EarlierMarker { partition, marker, last_abort }
     }
 }

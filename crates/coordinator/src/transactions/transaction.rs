@@ -12,7 +12,7 @@ use hawser_protocol::peer::transaction::{Delivery, Protocol};
 use super::late_calls::{LateCalls, Source};
 use super::marker_window::{Flight, MarkerWindow};
 use super::state::{Call, Phase, State, Verdict};
-use super::{marker_history, record};
+use super::{marker_history, record, retired};
 use crate::alarms::Alarms;
 use crate::memory_budget::{
     Account, Charge, MemoryBudget, REMEMBERED_MARKER_BYTES, TRANSACTION_BYTES,
@@ -32,6 +32,8 @@ pub struct Shared {
     pub alarms: Alarms,
     pub memory_budget: MemoryBudget,
     pub window: MarkerWindow,
+    /// The ids that this event has made of former producer ids.
+    pub retired: Vec<(Name, Transaction)>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -148,6 +150,14 @@ impl Transaction {
             ((context.settings, context.now.instant), Charge { bytes, is_new: false });
         if !shared.memory_budget.admits(moment, (&self.id, self.state.owner.as_ref()), charge) {
             return Err(ErrorCode::PolicyViolation);
+        }
+        if matches!(self.state.phase, Phase::Idle { .. })
+            && let Some((id, state)) = retired::split_off(&mut self.state)
+        {
+            let mut retired = Self::new(id.clone(), state, LateCalls::default());
+            retired.save(context, shared);
+            shared.retired.push((id, retired));
+            self.save(context, shared);
         }
         let verdict = self.state.decide(context, call)?;
         if let (Some(_), Call::Add { partitions, .. }) = (source, call) {
@@ -271,6 +281,10 @@ impl Transaction {
         shared.alarms.ring_by(id, self.due_at);
     }
 
+    pub fn release(&mut self, shared: &mut Shared) {
+        shared.memory_budget.recharge(&mut self.account, None, 0);
+    }
+
     /// Handles the alarm, and returns whether the id has expired.
     pub fn wake(&mut self, context: &mut Context, shared: &mut Shared) -> bool {
         let now = context.now.instant;
@@ -304,7 +318,7 @@ impl Transaction {
             }
             Phase::Idle { .. } => {
                 assert!(self.waiting.is_empty(), "a call waits although no marker is on its way");
-                shared.memory_budget.recharge(&mut self.account, None, 0);
+                self.release(shared);
                 context.write(Entry::Records(vec![record::tombstone(&self.id)]));
                 return true;
             }

@@ -220,9 +220,7 @@ fn a_producer_whose_epochs_run_out_gets_a_new_id() {
     assert_eq!((stage.call(end(last, Commit, Protocol::V2)), truck.epoch.get()), (Ok(truck), 0));
 }
 
-// A known bug: journal/bugs/former-ids-commit-counts-as-aborted.md
 #[test]
-#[should_panic(expected = "a leader that lost the commit would abort")]
 fn a_commit_can_be_sent_again_after_many_partitions_and_a_new_producer_id() {
     let mut stage = Stage::<Transactions>::new().at_newest_level();
     let (scans, first) = (stage.topic("scans", 41), stage.call(init(None)).unwrap());
@@ -235,7 +233,8 @@ fn a_commit_can_be_sent_again_after_many_partitions_and_a_new_producer_id() {
         let asked = [(first.id, vec![at(scans, 0)])].into();
         let ticket = stage.ask(|it, context, ticket| it.find_unfinished(context, ticket, &asked));
         let Some(Reply::Unfinished(_, markers)) = stage.reply(ticket) else { panic!("no answer") };
-        markers.iter().any(|it| it.partition == at(scans, 0))
+        let mut own = markers.iter().filter(|it| it.marker.producer.id == first.id);
+        own.any(|it| it.partition == at(scans, 0) && it.last_abort.get() == 0)
     };
     (0..40).for_each(|index| commit_in(&mut stage, first, index));
     assert!(is_sent_again(&mut stage));
@@ -245,6 +244,12 @@ fn a_commit_can_be_sent_again_after_many_partitions_and_a_new_producer_id() {
     commit_in(&mut stage, renamed, 40);
 
     assert!(is_sent_again(&mut stage), "a leader that lost the commit would abort");
+    stage.pass(6 * DAY);
+    commit_in(&mut stage, renamed, 0);
+    stage.fail_over();
+    assert!(is_sent_again(&mut stage), "a leader that lost both commits would abort the first");
+    stage.pass(DAY);
+    assert!(!is_sent_again(&mut stage), "a former producer id is kept for ever");
 }
 
 #[test]

@@ -70,19 +70,21 @@ fn begin_with(sim: &mut Sim, truck: &mut Truck, value: &str) {
     }
 }
 
-/// The outcome of each batch of records, by the marker that follows it.
+/// The outcome of each batch of records, by the next marker of its producer id.
 fn outcomes(sim: &mut Sim, truck: &Truck) -> Vec<Option<Outcome>> {
     let mut outcomes = Vec::new();
     for batch in sim.consume_batches(truck.scans) {
+        let producer = batch.header.contents.producer.map(|it| it.id);
         match batch.header.contents.kind {
             Kind::Plain => {}
-            Kind::Transactional => outcomes.push(None),
+            Kind::Transactional => outcomes.push((producer, None)),
             Kind::Marker { outcome, .. } => {
-                outcomes.iter_mut().for_each(|it| _ = it.get_or_insert(outcome));
+                let own = outcomes.iter_mut().filter(|it| it.0 == producer);
+                own.for_each(|it| _ = it.1.get_or_insert(outcome));
             }
         }
     }
-    outcomes
+    outcomes.into_iter().map(|it| it.1).collect()
 }
 
 #[test]
@@ -346,21 +348,26 @@ fn a_skipped_marker_is_sent_again_though_its_producer_has_left_for_many_other_pa
     }
 }
 
-/// A partition loses a commit marker. Before it can ask for that, its producer uses so many other
-/// partitions, and the coordinator's log skips offsets too, though it has lost nothing.
-fn outcome_after_both_have_skipped(other_partitions: usize) -> Vec<Option<Outcome>> {
+/// A partition loses a marker. Before it can ask for that, its producer uses so many other partitions
+/// before each skip of the coordinator's log, which loses nothing.
+fn both_skip(lost: Outcome, other_partitions: &[usize]) -> (Sim, Truck) {
     let (mut sim, mut truck) = truck_on(SPARED, HARMED);
-    begin_with(&mut sim, &mut truck, "committed");
-    lose_tail(&mut sim, truck.scans, |sim| truck.end(sim, Commit).unwrap());
-    use_other_partitions(&mut sim, &mut truck, other_partitions, 0);
-    reassign(&mut sim, truck.log, HARMED);
-    sim.run_until_settled();
-    sim.run_for(seconds(1));
-    lose_tail(&mut sim, truck.log, |_| {});
+    begin_with(&mut sim, &mut truck, "first");
+    lose_tail(&mut sim, truck.scans, |sim| truck.end(sim, lost).unwrap());
+    for &count in other_partitions {
+        use_other_partitions(&mut sim, &mut truck, count, 0);
+        reassign(&mut sim, truck.log, HARMED);
+        sim.run_until_settled();
+        sim.run_for(seconds(1));
+        lose_tail(&mut sim, truck.log, |_| {});
+    }
+    (sim, truck)
+}
+
+fn outcome_after_both_have_skipped(other_partitions: usize) -> Vec<Option<Outcome>> {
+    let (mut sim, truck) = both_skip(Commit, &[other_partitions]);
     sim.clear_all();
-
     sim.run_for(seconds(60));
-
     outcomes(&mut sim, &truck)
 }
 
@@ -369,11 +376,70 @@ fn a_skipped_commit_is_sent_again_though_its_coordinator_has_skipped_too() {
     assert_eq!(outcome_after_both_have_skipped(30), [Some(Commit)]);
 }
 
-// A known bug: journal/bugs/commit-counts-as-aborted-after-two-skips.md
 #[test]
-#[should_panic(expected = "the commit counts as an abort")]
 fn a_skipped_commit_is_sent_again_after_many_partitions_and_a_skip_of_its_coordinator() {
-    assert_ne!(outcome_after_both_have_skipped(40), [Some(Abort)], "the commit counts as an abort");
+    assert_eq!(outcome_after_both_have_skipped(40), [Some(Commit)]);
+}
+
+#[test]
+fn a_skipped_marker_keeps_its_outcome_though_its_producer_goes_on_after_skips_of_its_coordinator() {
+    for (lost, next) in [(Commit, Abort), (Abort, Commit)] {
+        for other_partitions in [&[10][..], &[40], &[40, 40], &[10, 40]] {
+            let (mut sim, mut truck) = both_skip(lost, other_partitions);
+            use_other_partitions(&mut sim, &mut truck, 40, 0);
+
+            transact(&mut sim, &mut truck, "next", next);
+
+            assert_eq!(outcomes(&mut sim, &truck), [lost, next].map(Some));
+        }
+    }
+}
+
+#[test]
+fn a_stand_in_commits_no_transaction_whose_record_a_skip_lost() {
+    for (spans_own_skip, partitions_after) in [(false, 40), (true, 0), (true, 3), (true, 40)] {
+        let (mut sim, mut truck) = truck_on(HARMED, SPARED);
+        let scans = truck.scans;
+        use_other_partitions(&mut sim, &mut truck, 40, 0);
+        lose_tail(&mut sim, truck.log, |sim| begin_with(sim, &mut truck, "never committed"));
+        let mut truck = Truck::new(&mut sim, "truck", Protocol::V1, scans);
+        use_other_partitions(&mut sim, &mut truck, partitions_after, 0);
+        if spans_own_skip {
+            reassign(&mut sim, truck.log, SPARED);
+            reassign(&mut sim, scans, HARMED);
+            sim.run_until_settled();
+            sim.run_for(seconds(1));
+            lose_tail(&mut sim, scans, |_| {});
+            sim.clear_all();
+            sim.run_for(seconds(11));
+        }
+
+        transact(&mut sim, &mut truck, "next", Commit);
+
+        assert_eq!(outcomes(&mut sim, &truck), [Abort, Commit].map(Some));
+    }
+}
+
+#[test]
+fn a_sealed_stand_in_commits_no_transaction_whose_record_an_earlier_skip_lost() {
+    let (mut sim, mut truck) = truck_on(HARMED, SPARED);
+    lose_tail(&mut sim, truck.log, |sim| begin_with(sim, &mut truck, "never committed"));
+    let mut truck = Truck::new(&mut sim, "truck", Protocol::V1, truck.scans);
+    use_other_partitions(&mut sim, &mut truck, 40, 0);
+    lose_tail(&mut sim, truck.log, |_| {});
+
+    transact(&mut sim, &mut truck, "next", Commit);
+
+    assert_eq!(outcomes(&mut sim, &truck), [Abort, Commit].map(Some));
+}
+
+#[test]
+fn an_abort_is_refused_if_the_coordinator_may_have_lost_its_transactions_commit() {
+    let (mut sim, mut truck) = truck_on(HARMED, SPARED);
+    lose_tail(&mut sim, truck.log, |sim| transact(sim, &mut truck, "committed", Commit));
+
+    assert_eq!(truck.end(&mut sim, Abort), Err(ErrorCode::InvalidTxnState));
+    assert_eq!(outcomes(&mut sim, &truck), [Some(Commit)]);
 }
 
 #[test]
@@ -409,6 +475,9 @@ fn a_stand_in_commits_no_transaction_whose_record_an_unclean_election_lost() {
     begin_with(&mut sim, &mut truck, "next");
 
     assert_eq!(outcomes(&mut sim, &truck), [None; 2]);
+    truck.end(&mut sim, Commit).unwrap();
+    sim.run_for(seconds(60));
+    assert_eq!(outcomes(&mut sim, &truck), [Abort, Commit].map(Some));
 }
 
 #[test]
