@@ -245,8 +245,8 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Open
 
-- [An abort after a lost AddPartitionsToTxn is fatal to librdkafka, if its last transaction was committed](empty-abort-kills-librdkafka.md)
 - [A bad sector costs the rest of a journal file of feature level 2 that has no outline](journal-of-level-2-is-not-read-past-damage.md)
+- [An abort is fatal to librdkafka if its AddPartitionsToTxn never reaches the coordinator, and its last transaction was committed](empty-abort-kills-librdkafka.md)
 - [Restored controllers use offsets again that a single absent holder had gone on to commit](one-absent-holder-may-have-gone-on.md)
 - [Replicas that have all lost uncommitted batches or journal entries do not repair one another](damaged-replicas-do-not-repair-one-another.md)
 - [Equal records are acknowledged and dropped if a client of Produce version 7 restarts its sequence after one batch](equal-first-batch-dropped-in-old-versions.md)

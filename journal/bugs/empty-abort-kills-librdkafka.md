@@ -1,16 +1,26 @@
-# An abort after a lost AddPartitionsToTxn is fatal to librdkafka, if its last transaction was committed
+# An abort is fatal to librdkafka if its AddPartitionsToTxn never reaches the coordinator, and its last transaction was committed
 
-Open. A refusal of a correct client. [The new epoch after each abort](late-copies-far-apart-pass-for-a-repeat.md) had widened it, and that part is fixed.
+Open where that request never arrives, and beyond any cure there. A refusal of a correct client, as in Kafka. [The new epoch after each abort](late-copies-far-apart-pass-for-a-repeat.md) had widened it, and that part is fixed.
 
 **How it showed.** In the check from outside, 5 or 6 of 12 transactional producers died with `INVALID_TXN_STATE` after their requests had been held up. Nothing was lost, and nothing aborted was read.
 
-**Cause.** If its AddPartitionsToTxn is lost and its application aborts, librdkafka sends only the EndTxn, and no transaction is open. After an earlier abort that used to pass for a repeat. But each abort now begins a new epoch, which has no earlier outcome.
+**Cause.** librdkafka aborts without waiting for the answer to its AddPartitionsToTxn. If that request is lost, no transaction is open. After an earlier abort the EndTxn used to pass for a repeat. But each abort now begins a new epoch, which has no earlier outcome.
 
-**Fix.** In part. An abort succeeds in an epoch that has had no transaction, unless the coordinator's log has skipped and may have lost one.
-After a commit it is still refused, as by Kafka, since it may be meant for the transaction that was committed. The application must then create a new producer. No cure for that has been tried.
+**Fix.** In three parts.
 
-**Cost.** None.
+- An abort succeeds in an epoch that has had no transaction, unless the coordinator's log has skipped and may have lost one.
+- It succeeds after a commit if an AddPartitionsToTxn or AddOffsetsToTxn has come since, even one that was refused. That shows that the producer had gone on.
+- If none has come, and librdkafka's abort is on another connection than its commit, the abort may have overtaken that request. It is answered with `CONCURRENT_TRANSACTIONS`, and so retried, for at most the producer's transaction timeout.
 
-**Tests.** `librdkafka_may_abort_a_transaction_of_which_its_new_epoch_has_heard_nothing` failed before the fix. `librdkafka_may_abort_a_transaction_of_which_nothing_was_heard_since_a_commit` is expected to fail.
+**Why the rest is open.** The request never arrives if it went to a coordinator that has since died or moved. The coordinator then sees a commit, and an abort on a new connection. It sees the same when the abort is meant for the committed transaction.
+That was run with librdkafka 2.16: the answer to its commit was lost, and the broker's name did not resolve for a moment. It told its application to abort, and sent the abort on a new connection. Success would have been a lie, since the records were committed.
+The application must create a new producer.
 
-**Review.** In the same workload 4 of 12 producers still died, each after a commit. The exception for a skipped log came from this review, by reading, and has no test.
+**Cost.** Where the request never arrives and the coordinator has stayed, the fatal error comes one transaction timeout later than before.
+
+**Tests.** `librdkafka_may_abort_a_transaction_of_which_its_new_epoch_has_heard_nothing`, `librdkafka_may_abort_a_transaction_whose_add_was_refused` and `librdkafka_may_abort_a_transaction_whose_add_its_abort_has_overtaken` fail without their parts of the fix.
+Their controls are `librdkafka_is_never_told_that_it_has_aborted_what_it_committed` and `an_abort_is_refused_if_the_coordinator_may_have_lost_its_transactions_commit`.
+`librdkafka_may_abort_a_transaction_of_which_nothing_was_heard_since_a_commit` is expected to fail.
+In one run each of the workload that showed it, 6 of 12 producers died without the last two parts, and one with them, when its coordinator moved.
+
+**Review.** Of the first part only. The exception for a skipped log came from that review.

@@ -14,10 +14,11 @@
 //! after it has loaded, since its predecessors' last EndTxn came before that.
 
 use hawser_model::{Instant, ProducerIdentity};
+use hawser_protocol::batch::Outcome;
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::transaction::Protocol;
 
-use super::state::Call;
+use super::state::{Call, State};
 
 /// The refusal of a request that may be late. It is never sent: the broker closes the connection.
 pub const MAY_BE_LATE: ErrorCode = ErrorCode::NetworkException;
@@ -50,6 +51,8 @@ pub struct LateCalls {
     /// An InitProducerId on a connection that was opened before this may be an earlier try of the
     /// running producer's own, and would fence it.
     newest_start: Instant,
+    /// Whether the producer has asked to add a partition since it last asked to commit.
+    has_begun: bool,
 }
 
 #[derive(Debug)]
@@ -57,6 +60,8 @@ struct End {
     producer: ProducerIdentity,
     at: Instant,
     connection: u64,
+    /// When an abort first came that may have overtaken its AddPartitionsToTxn.
+    overtaken_at: Option<Instant>,
 }
 
 impl LateCalls {
@@ -69,14 +74,20 @@ impl LateCalls {
         Self { loaded_at: Some(now), ..Self::default() }
     }
 
-    /// Calls of any producer but the `current` one pass, to be refused by their epoch.
+    /// Whether an abort is known to be for a later transaction than the last that was committed.
+    pub fn has_begun(&self) -> bool {
+        self.has_begun
+    }
+
+    /// Calls of any producer but the current one pass, to be refused by their epoch.
     pub fn admit(
         &mut self,
-        current: ProducerIdentity,
+        state: &State,
         call: &Call,
         source: Source,
         now: Instant,
     ) -> Result<(), ErrorCode> {
+        let current = state.producer;
         let follows_load = Some(source.opened_at) > self.loaded_at;
         let follows = |end: &End| end.connection == source.connection || source.opened_at > end.at;
         let last_end = self.last_end.as_ref().filter(|end| end.producer == current);
@@ -93,11 +104,31 @@ impl LateCalls {
             {
                 return Err(MAY_BE_LATE);
             }
-            Call::End { producer, protocol: Protocol::V1, .. } if producer == current => {
-                self.last_end = Some(End { producer, at: now, connection: source.connection });
+            Call::Add { producer, .. } if producer == current => self.has_begun = true,
+            Call::End { producer, outcome, protocol } if producer == current => {
+                self.has_begun &= outcome == Outcome::Abort;
+                if protocol == Protocol::V1 {
+                    if outcome == Outcome::Abort && self.awaits_add(state, source, now) {
+                        return Err(ErrorCode::ConcurrentTransactions);
+                    }
+                    let connection = source.connection;
+                    self.last_end = Some(End { producer, at: now, connection, overtaken_at: None });
+                }
             }
             _ => {}
         }
         Ok(())
+    }
+
+    /// librdkafka aborts without waiting for the answer to its AddPartitionsToTxn, which may then be
+    /// held up on the connection that brought the last commit. Only that request can show that the
+    /// abort is not meant for the committed transaction, and a refusal is fatal.
+    fn awaits_add(&mut self, state: &State, source: Source, now: Instant) -> bool {
+        let Some(end) = &mut self.last_end else { return false };
+        matches!(source.software, Software::Librdkafka | Software::OldLibrdkafka)
+            && state.outcome() == Some(Outcome::Commit)
+            && !self.has_begun
+            && end.connection != source.connection
+            && now - *end.overtaken_at.get_or_insert(now) < state.timeout
     }
 }

@@ -324,7 +324,7 @@ impl State {
         }
     }
 
-    fn outcome(&self) -> Option<Outcome> {
+    pub fn outcome(&self) -> Option<Outcome> {
         match self.phase {
             Phase::Idle { last } => last,
             Phase::Open { .. } => None,

@@ -138,7 +138,14 @@ impl Transaction {
         call: &Call,
     ) -> Result<Verdict, ErrorCode> {
         if let Some(source) = source {
-            self.late_calls.admit(self.state.producer, call, source, context.now.instant)?;
+            self.late_calls.admit(&self.state, call, source, context.now.instant)?;
+        }
+        // The call that would have opened the aborted transaction has come, and was refused.
+        if let Call::End { producer, outcome: Outcome::Abort, protocol: Protocol::V1 } = *call
+            && (producer, Some(Outcome::Commit)) == (self.state.producer, self.state.outcome())
+            && self.late_calls.has_begun()
+        {
+            return Ok(Verdict::Unchanged);
         }
         let bytes = self.state.partitions_added_by(call) * TRANSACTION_PARTITION_BYTES;
         let written =

@@ -35,7 +35,7 @@ fn connect_to(sim: &mut Sim, node: NodeId) -> Connection {
     connection
 }
 
-fn connect_librdkafka(sim: &mut Sim, partition: PartitionId) -> Connection {
+pub fn connect_librdkafka(sim: &mut Sim, partition: PartitionId) -> Connection {
     sim.open_as(sim.leader(partition).unwrap(), LIBRDKAFKA)
 }
 
@@ -65,7 +65,7 @@ pub fn lead_elsewhere(sim: &mut Sim, partition: PartitionId, meanwhile: impl FnO
 }
 
 /// A truck whose first transaction is open, with one record.
-fn under_way() -> (Sim, Truck) {
+pub fn under_way() -> (Sim, Truck) {
     let (mut sim, mut truck) = truck(Protocol::V1);
     truck.begin(&mut sim);
     truck.write(&mut sim, "first").unwrap();
@@ -261,33 +261,6 @@ fn late_offsets_neither_go_back_nor_commit_with_the_next_transaction() {
         let coordinator = sim.leader(offsets).unwrap();
         assert_eq!(fetch_offset(&mut sim, coordinator, scans), Ok(101));
     }
-}
-
-#[test]
-fn librdkafka_may_abort_a_transaction_of_which_its_new_epoch_has_heard_nothing() {
-    let (mut sim, truck) = truck(Protocol::V1);
-    let control = connect_librdkafka(&mut sim, truck.log);
-    let mut end = |outcome| {
-        result(sim.request_on(&control, &truck.end_request(outcome), 1).unwrap().error_code)
-    };
-
-    assert_eq!(end(Commit), Err(ErrorCode::InvalidTxnState));
-    // After this error it takes a new epoch, and tells its application that the abort succeeded.
-    assert_eq!(end(Abort), Err(ErrorCode::InvalidProducerIdMapping));
-}
-
-// A known bug: journal/bugs/empty-abort-kills-librdkafka.md
-#[test]
-#[should_panic(expected = "the abort is fatal")]
-fn librdkafka_may_abort_a_transaction_of_which_nothing_was_heard_since_a_commit() {
-    let (mut sim, mut truck) = under_way();
-    truck.end(&mut sim, Commit).unwrap();
-    sim.run_for(seconds(1));
-    let control = connect_librdkafka(&mut sim, truck.log);
-
-    let ended = sim.request_on(&control, &truck.end_request(Abort), 1).unwrap();
-
-    assert_ne!(result(ended.error_code), Err(ErrorCode::InvalidTxnState), "the abort is fatal");
 }
 
 /// A client that gives no name, with one connection to each of its coordinators.

@@ -9,6 +9,7 @@ mod consumers;
 mod controllers;
 mod damage;
 mod disks;
+mod empty_aborts;
 mod groups;
 mod in_sync;
 mod last_holder;

@@ -1,0 +1,90 @@
+//! In transactions v1, an abort of a transaction that its coordinator has not opened succeeds, unless
+//! it may be meant for one that was committed.
+
+use hawser_protocol::batch::Outcome::{self, Abort, Commit};
+use hawser_protocol::kafka::ErrorCode::{
+    ConcurrentTransactions, InvalidProducerIdMapping, InvalidTxnState,
+};
+use hawser_protocol::peer::transaction::Protocol;
+use hawser_sim::story::Connection;
+
+use crate::late_requests::{connect_librdkafka, under_way};
+use crate::stage::*;
+use crate::transactions::{Truck, is_marker, result, truck};
+
+#[test]
+fn librdkafka_may_abort_a_transaction_of_which_its_new_epoch_has_heard_nothing() {
+    let (mut sim, truck) = truck(Protocol::V1);
+    let control = connect_librdkafka(&mut sim, truck.log);
+    let mut end = |outcome| {
+        result(sim.request_on(&control, &truck.end_request(outcome), 1).unwrap().error_code)
+    };
+
+    assert_eq!(end(Commit), Err(InvalidTxnState));
+    // After this error it takes a new epoch, and tells its application that the abort succeeded.
+    assert_eq!(end(Abort), Err(InvalidProducerIdMapping));
+}
+
+/// Returns the connection on which the truck has committed.
+fn committed_by_librdkafka(sim: &mut Sim, truck: &Truck) -> Connection {
+    let control = connect_librdkafka(sim, truck.log);
+    assert_eq!(end_on(sim, &control, truck, Commit), Ok(()));
+    control
+}
+
+fn end_on(sim: &mut Sim, on: &Connection, truck: &Truck, it: Outcome) -> Result<(), ErrorCode> {
+    result(sim.request_on(on, &truck.end_request(it), 1)?.error_code)
+}
+
+#[test]
+fn librdkafka_may_abort_a_transaction_whose_add_its_abort_has_overtaken() {
+    let (mut sim, truck) = under_way();
+    let abandoned = committed_by_librdkafka(&mut sim, &truck);
+    sim.run_for(seconds(30));
+    let control = connect_librdkafka(&mut sim, truck.log);
+    assert_eq!(end_on(&mut sim, &control, &truck, Abort), Err(ConcurrentTransactions));
+
+    sim.run_for(seconds(5));
+    sim.request_on(&abandoned, &truck.add_request(&sim), 0).unwrap();
+
+    assert_eq!(end_on(&mut sim, &control, &truck, Abort), Err(InvalidProducerIdMapping));
+}
+
+#[test]
+fn librdkafka_may_abort_a_transaction_whose_add_was_refused() {
+    let (mut sim, truck) = under_way();
+    sim.lose(is_marker);
+    let control = committed_by_librdkafka(&mut sim, &truck);
+    let added = sim.request_on(&control, &truck.add_request(&sim), 0).unwrap();
+    let code = added.results_by_topic_v3_and_below[0].results_by_partition[0].partition_error_code;
+    assert_eq!(result(code), Err(ConcurrentTransactions));
+
+    assert_eq!(end_on(&mut sim, &control, &truck, Abort), Err(InvalidProducerIdMapping));
+}
+
+#[test]
+fn librdkafka_is_never_told_that_it_has_aborted_what_it_committed() {
+    let (mut sim, truck) = under_way();
+    committed_by_librdkafka(&mut sim, &truck);
+    let control = connect_librdkafka(&mut sim, truck.log);
+
+    assert_eq!(end_on(&mut sim, &control, &truck, Abort), Err(ConcurrentTransactions));
+    sim.run_for(seconds(20));
+    assert_eq!(end_on(&mut sim, &control, &truck, Abort), Err(InvalidTxnState));
+}
+
+// A known bug: journal/bugs/empty-abort-kills-librdkafka.md
+#[test]
+#[should_panic(expected = "the abort is fatal")]
+fn librdkafka_may_abort_a_transaction_of_which_nothing_was_heard_since_a_commit() {
+    let (mut sim, mut truck) = under_way();
+    truck.end(&mut sim, Commit).unwrap();
+    sim.run_for(seconds(1));
+    let control = connect_librdkafka(&mut sim, truck.log);
+
+    _ = end_on(&mut sim, &control, &truck, Abort);
+    sim.run_for(seconds(20));
+
+    let ended = end_on(&mut sim, &control, &truck, Abort);
+    assert_ne!(ended, Err(InvalidTxnState), "the abort is fatal");
+}
