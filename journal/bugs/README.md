@@ -94,6 +94,8 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [At feature level 2, a controller that loaded a snapshot could serve a late repeat again](level-2-snapshot-forgets-requests.md)
 - [An aborted transaction was committed with the next, if its marker was lost and its producer used many partitions](lost-marker-of-a-forgotten-partition.md)
 - [A committed transaction was hidden in a partition that lost its marker, if the coordinator had forgotten that partition](forgotten-commit-counts-as-aborted.md)
+- [A lost commit marker counted as an abort, if its producer had since used many partitions and its coordinator had skipped offsets too](commit-counts-as-aborted-after-two-skips.md)
+- [A lost commit marker counted as an abort, if its producer had since used many partitions and got a new producer id](former-ids-commit-counts-as-aborted.md)
 - [A stand-in marker committed a transaction whose record an unclean election had lost](stand-in-commits-a-lost-transaction.md)
 - [A retry was stored twice if its leader had lost both files of a page of expired producers](lost-page-doubles-a-first-batch.md)
 - [A twin that a full disk had given up was logged as corruption](missing-twin-called-corruption.md)
@@ -254,9 +256,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A late EndTxn of transactions v1 can end the next transaction, if it is its connection's first request](late-end-passes-for-a-timely-one.md)
 - [An aborted transaction's offsets join the next one if a KafkaJS application sent them twice and both copies are late](late-copies-far-apart-pass-for-a-repeat.md)
 - [After a billion archived producers, a broker's fullest partitions take no new ones](archived-producers-fill-their-budget.md)
-- [A lost commit marker counts as an abort, if its producer has since used many partitions and got a new producer id](former-ids-commit-counts-as-aborted.md)
 - [In data of feature level 2, a record can pass for the frames behind its own corrupt header](record-of-level-2-passes-for-frames-behind-damage.md)
-- [A lost commit marker counts as an abort, if its producer has since used many partitions and its coordinator has skipped offsets too](commit-counts-as-aborted-after-two-skips.md)
 - [`hawser verify` can miss a replica's deleted value, if the others purge its tombstone during the run](verify-asks-only-the-newest-holder.md)
 - [A broker's death can still hang a librdkafka client that asks for all topics](dead-broker-leaves-a-listing-of-all-topics.md)
 - [Deleting a topic does not free a full disk whose journal files hold uncommitted batches](emergency-file-runs-out.md)

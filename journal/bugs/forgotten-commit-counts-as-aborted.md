@@ -9,8 +9,8 @@ In another, the producer did not come back to the forgotten partition within `br
 And a leader that asked about a transaction which was open at its skip was told of remembered partitions only.
 
 **Fix.** The coordinator keeps the last abort of each partition that has had one. That is all that a stand-in needs, since every later marker there was a commit.
-The leader's question names its partitions, and the answer has their stand-ins. There is none between a skip in the coordinator's own log and the id's next transaction, because a transaction whose record was lost must not be committed.
-What is kept belongs to one producer id, which leaves [a narrower case](former-ids-commit-counts-as-aborted.md).
+The leader's question names its partitions, and the answer has their stand-ins.
+That left two narrower cases, which have been fixed since: [a skip in the coordinator's own log](commit-counts-as-aborted-after-two-skips.md), and [a new producer id](former-ids-commit-counts-as-aborted.md).
 
 **Cost.** Each record in `__transaction_state` lists every partition in which its producer id has aborted, until the topic is deleted. Each counts 48 bytes toward the coordinator's memory.
 So a producer that has aborted in thousands of partitions makes all its later transactions dearer, which was not measured. One that never aborts pays nothing. The record and the question changed within feature level 3.

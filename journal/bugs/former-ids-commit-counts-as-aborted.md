@@ -1,13 +1,17 @@
-# A lost commit marker counts as an abort, if its producer has since used many partitions and got a new producer id
+# A lost commit marker counted as an abort, if its producer had since used many partitions and got a new producer id
 
-Open. A wrong answer. What [a fix](forgotten-commit-counts-as-aborted.md) has left.
+Fixed. A wrong answer. What [a fix](forgotten-commit-counts-as-aborted.md) had left.
 
-**How it showed.** In a test of the coordinator, a producer commits in one partition and then in 39 others, and runs out of epochs. The coordinator can then no longer name the first partition's marker.
-Had that partition lost it in a skip, and been unable to ask until then, its leader would abort the transaction.
+**How it showed.** In a test of the coordinator, a producer committed in one partition and then in 39 others, and ran out of epochs. The coordinator could then no longer name the first partition's marker.
+Had that partition lost it in a skip, and been unable to ask until then, its leader would have aborted the transaction.
 
-**Cause.** For the partitions that it no longer remembers, a coordinator knows the outcomes of the current producer id only. Under transactions v2 that id changes every 32,767 transactions.
+**Cause.** For the partitions that it no longer remembered, a coordinator knew the outcomes of the current producer id only. Under transactions v2 that id changes every 32,767 transactions.
 
-**Fix.** None yet. Keeping the outcomes of every former id would let each record grow without bound, and keeping the last few only makes the case rarer.
-After an unclean election in `__transaction_state`, a former id's outcomes [must not be guessed](stand-in-commits-a-lost-transaction.md) at all.
+**Fix.** Before a new producer id's first transaction, all that is known of the former id's markers moves to a record of its own, and never changes again. A leader's question is answered from there too.
+Since the stand-in [stays as it was](commit-counts-as-aborted-after-two-skips.md), it cannot commit a transaction [whose record an unclean election lost](stand-in-commits-a-lost-transaction.md).
 
-**Tests.** `a_commit_can_be_sent_again_after_many_partitions_and_a_new_producer_id` is expected to fail.
+**Cost.** One record in `__transaction_state` for each former producer id, which is kept and charged like an idle transactional id. A partition that cannot ask for that long, a week by default, still aborts, as it does once an idle id has expired.
+The record's transactional id begins with a zero byte and `retired-`. Clients may not use such ids, and listings leave them out, but a reader of the topic sees them.
+A former id's lost marker is sent again only when the leader asks, and no longer before the next transaction writes there.
+
+**Tests.** `a_commit_can_be_sent_again_after_many_partitions_and_a_new_producer_id` was an expected failure. It now also covers a failover, a later commit in the same partition, and the record's expiry.

@@ -8,7 +8,7 @@ Fixed. A wrong answer. Caused by [the stand-in](lost-marker-of-a-forgotten-parti
 
 **Fix.** Only a marker of the current producer id becomes a stand-in.
 
-**Cost.** A former id's lost marker [is not made good](former-ids-commit-counts-as-aborted.md) in a forgotten partition.
+**Cost.** A former id's lost marker was not made good in a forgotten partition, until [a later fix](former-ids-commit-counts-as-aborted.md).
 
 **Tests.** `a_stand_in_commits_no_transaction_whose_record_an_unclean_election_lost` fails without the fix.
 
