@@ -32,6 +32,7 @@ needed a new case in the tail, the catalog, backfill and the fetch; and copying 
 one reader a record where another had been shown none.
 
 A disk that opens behind its noted position, or admits to damage, holds nothing. Positions are noted every 2 s.
+A replica that has only lost the records of uncommitted batches stays a holder, and counts again once [the others have supplied them](bugs/damaged-replicas-do-not-repair-one-another.md).
 
 Only reasoned about: trusting any restarted copy, since we sync before we acknowledge (one old disk
 then loses records, as the model shows). Waiting for every holder means that one dead machine blocks a cluster's restart
@@ -105,6 +106,7 @@ went back. It also checks that two disks had each record, and that no witness ba
 | 1 | 2 | 1 | two old, early | | 2.0 million | in the tests |
 | 2 | 2 | 0 | one old, early, and two lost | | 3.6 million | in the tests |
 | 1 | 2 | 0 | one old, early, and two that fail under living brokers | | 4.4 million | in the tests |
+| 2 | 2 | 0 | none, but controllers restored from an early backup; min ISR 1 and 2 (offsets only) | | 4.1 and 4.3 million | in the tests |
 | 1 | 2 | 1 | two old | | 6.9 million | once |
 | 2 | 2 | 0 | two old, early, with `comparison_wait` (offsets only) | | 4.5 million | once |
 | 2 | 4 | 3 | none | | 19 million | once, before witnesses and skips |
@@ -113,7 +115,7 @@ went back. It also checks that two disks had each record, and that no witness ba
 
 No promise was broken. Beside failed disks, an old one must lose nothing that their brokers knew to be committed, even once they are removed.
 
-It has teeth. The tests leave out thirteen rules in turn, and each gives a counterexample. Two more need
+It has teeth. The tests leave out sixteen rules in turn, and each gives a counterexample. Two more need
 wider bounds and were run once: comparing by length alone (found after 14 million states), and followers
 not recording the epoch that they follow (22 million).
 
@@ -122,6 +124,8 @@ not recording the epoch that they follow (22 million).
 The first model kept each leader's whole stale view and its open proposal, and did not finish the
 smallest case in 100 s. Keeping only what a stale leader waits for, and granting a proposal in the step
 that makes it, brought that to 2 million states and 8 s; clearing what can no longer matter, to 851,000.
+
+With restored controllers it makes two assumptions, without which it finds [what is still open](bugs/absent-broker-became-a-holder-after-the-backup.md).
 
 **What it missed.** Random stories of the controller found that a leader on an ailing disk could admit a
 follower, release the other holders on the strength of the two, and be demoted in the same change. No

@@ -11,6 +11,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [`hawser topic delete` deleted another topic, in another cluster](command-acts-on-another-cluster.md)
 - [A corrupt batch that the last replica did not know to be committed ended its log](corrupt-uncommitted-batch-ends-the-log.md)
 - [A journal that was cut off inside a group commit did not serve that commit's intact batches](cut-journal-loses-part-of-a-group-commit.md)
+- [Replicas that had each lost another uncommitted batch did not repair one another](damaged-replicas-do-not-repair-one-another.md)
 - [A deleted user deleted a topic through a broker that was cut off](deleted-user-acts-through-a-cut-off-broker.md)
 - [A controller that was deposed while suspended set a broker's time back, and its writes expired early if it then died](deposed-controller-sets-stamps-back.md)
 - [A device that could read nothing had all its batches taken for corrupt](device-out-of-reach-passed-for-bad-sectors.md)
@@ -29,6 +30,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A waiting move dropped the last intact replica](move-drops-last-intact-replica.md)
 - [A committed offset expired as soon as its topic's subscriber was briefly away](offset-expires-during-a-short-absence.md)
 - [Old disks led while the intact ones were away](old-disks-lead-without-the-intact-one.md)
+- [Restored controllers used offsets again that a single absent holder had gone on to commit](one-absent-holder-may-have-gone-on.md)
 - [One flipped bit in the last replica ended its log, tore a transaction or doubled a retry](one-flipped-bit-costs-too-much.md)
 - [A user could fence another's producer, or have its record acknowledged and dropped](one-user-harms-anothers-producer.md)
 - [A confirmed outage deleted records that were young by their timestamps, if their stamp had lain in the future](outage-overrules-a-future-stamps-dates.md)
@@ -140,6 +142,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [`hawser controller add` with a broker's id cut that broker off, even after it was called off](controller-with-a-brokers-id.md)
 - [One heartbeat converted a classic group into gigabytes](converting-a-group-takes-gigabytes.md)
 - [A copy of a disk displaced the original, and a mistyped path became a disk](copy-of-a-disk-displaced-it.md)
+- [A holder that was cut off kept the lead, if the others crashed with a batch of an epoch that it lacked](cut-off-holder-keeps-the-lead.md)
 - [A leader that lost its links evicted both followers, and refused writes](cut-off-leader-evicts-its-followers.md)
 - [A new partition was led by a broker that reached no follower, and took no writes](new-partition-led-by-a-cut-off-broker.md)
 - [Writes stopped for want of a broker that reached every controller but the active one](active-controller-misses-a-needed-broker.md)
@@ -249,8 +252,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 - [A bad sector costs the rest of a journal file of feature level 2 that has no outline](journal-of-level-2-is-not-read-past-damage.md)
 - [An abort is fatal to librdkafka if its AddPartitionsToTxn never reaches the coordinator, and its last transaction was committed](empty-abort-kills-librdkafka.md)
-- [Restored controllers use offsets again that a single absent holder had gone on to commit](one-absent-holder-may-have-gone-on.md)
-- [Replicas that have all lost uncommitted batches or journal entries do not repair one another](damaged-replicas-do-not-repair-one-another.md)
+- [Restored controllers use offsets again that were committed with a broker which they know nothing of](absent-broker-became-a-holder-after-the-backup.md)
 - [Equal records are acknowledged and dropped if a client of Produce version 7 restarts its sequence after one batch](equal-first-batch-dropped-in-old-versions.md)
 - [A reader sees the rest of a committed transaction of which a batch was given up](given-up-batch-tears-a-transaction.md)
 - [A late EndTxn of transactions v1 can end the next transaction, if it is its connection's first request](late-end-passes-for-a-timely-one.md)
@@ -260,7 +262,6 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [`hawser verify` can miss a replica's deleted value, if the others purge its tombstone during the run](verify-asks-only-the-newest-holder.md)
 - [A broker's death can still hang a librdkafka client that asks for all topics](dead-broker-leaves-a-listing-of-all-topics.md)
 - [Deleting a topic does not free a full disk whose journal files hold uncommitted batches](emergency-file-runs-out.md)
-- [A holder that is cut off keeps the lead, if the others crashed with a batch of an epoch that it lacks](cut-off-holder-keeps-the-lead.md)
 - [Creating many partitions, changing many configs, and listing all topics each hold up writes for one long step](large-changes-and-listings-take-one-step.md)
 - [A repair gets far less than its 16 MB/s on a busy machine, if journal files are small](small-journal-files-slow-a-repair.md)
 - [When every disk is slow, a follower that has a run of bad luck leaves the ISR](unlucky-follower-leaves-the-isr.md)

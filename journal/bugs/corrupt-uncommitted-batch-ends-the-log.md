@@ -13,7 +13,7 @@ No other replica outlives that election, so an empty batch never stands in for o
 If every holder's journal has a damaged end, none can show that severed batches were never acknowledged, so the controller waits for the operator.
 
 **Cost.** That wait: such a partition used to go on by itself, without the batches. A replica with severed batches reports its lost tail at every opening until it has had a leader.
-One more field in a candidate's report, so this needs feature level 3. A batch that is [corrupt here and severed on another replica](damaged-replicas-do-not-repair-one-another.md) is still lost.
+One more field in a candidate's report, so this needs feature level 3. A batch that is [corrupt here and severed on another replica](damaged-replicas-do-not-repair-one-another.md) was still lost, until a later fix.
 
 **Tests.** `a_corrupt_batch_that_the_last_replica_did_not_know_to_be_committed_costs_only_itself` fails if the leader does not append them, or the controller does not wait.
 `the_batches_after_a_corrupt_uncommitted_one_are_reported_until_the_log_goes_on` replaces the expected failure, which asked for a tail with a hole in it. `a_corrupt_uncommitted_batch_costs_nothing_while_another_replica_has_it`.

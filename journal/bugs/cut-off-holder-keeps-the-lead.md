@@ -1,11 +1,14 @@
-# A holder that is cut off keeps the lead, if the others crashed with a batch of an epoch that it lacks
+# A holder that was cut off kept the lead, if the others crashed with a batch of an epoch that it lacked
 
-Open. A stall. What [the fix for broken links](cut-off-leader-evicts-its-followers.md) has left.
+Fixed. A stall. What [the fix for broken links](cut-off-leader-evicts-its-followers.md) had left.
 
-**How it showed.** In a story, a follower loses its links just after a change of leader. The other two replicas take one more batch, crash, and restart. The follower is elected and stays under min ISR, although they have every record.
+**How it showed.** In a story, a follower loses its links just after a change of leader. The other two replicas take one more batch, crash, and restart. The follower was elected and stayed under min ISR, although they had every record.
 
-**Cause.** A doubtful holder shows that it lacks nothing by its last batch alone, which proves that only if the trusted holder has a batch of the same epoch.
+**Cause.** A doubtful holder showed that it lacked nothing by its last batch alone, which proves that only if the trusted holder has a batch of the same epoch.
 
-**Fix.** None yet. It would have to report where its earlier epochs end. Where the doubtful holders do lack a committed batch, refusing writes is the only safe course.
+**Fix.** A candidate also reports where each epoch ends in its log, from that of its last committed batch on. That shows whether it has the trusted holder's commit bound, whatever came after.
+Where the doubtful holders do lack a committed batch, refusing writes is still the only safe course.
 
-**Tests.** `a_cut_off_holder_gives_way_to_crashed_ones_that_have_a_batch_of_a_later_epoch` is expected to fail. `a_cut_off_leader_gives_way_although_a_write_was_on_its_way` shows that it takes the change of leader.
+**Cost.** One more field in a candidate's report.
+
+**Tests.** `a_cut_off_holder_gives_way_to_crashed_ones_that_have_a_batch_of_a_later_epoch` was the expected failure. The model's `a_holder_that_is_cut_off_gives_way_to_no_old_disk` checks the wider rule.

@@ -1,13 +1,20 @@
-# Replicas that have all lost uncommitted batches or journal entries do not repair one another
+# Replicas that had each lost another uncommitted batch did not repair one another
 
-Open. Lost data. What is left of [a corrupt uncommitted batch](corrupt-uncommitted-batch-ends-the-log.md) and of [a journal without an outline](journal-without-an-outline-is-not-mended.md).
+Fixed. Lost data. What was left of [a corrupt uncommitted batch](corrupt-uncommitted-batch-ends-the-log.md).
 
-**How it shows.** Every broker of a partition stops within a second of acknowledging some batches, and each disk has a different one of those damaged in more than one bit. Or every disk has a bad sector in a journal that has no outline.
-The partition stays offline. `hawser elect-unclean` then names and gives up what the survivor lacks, although the other replicas have it. They keep it in an `*.aside` file if it follows their own damage.
+**How it showed.** Every broker of a partition stops within a second of acknowledging some batches, and each disk has a different one of those damaged in more than one bit.
+The partition stayed offline. `hawser elect-unclean` then gave up what the survivor lacked, although the other replicas had it.
 
-**Cause.** Backfill fetches only what a replica knows to be committed, and a severed batch is no part of its replica's log. An unclean election keeps one replica and replaces the others.
-At level 3, without an outline, there is one more loss: batches stay in the `*.aside` files if no later entry shows the gap before them to be committed, or if their replica's creation was in the sector.
+**Cause.** Backfill fetched only what both sides knew to be committed, and a severed batch is no part of its replica's log. A replica with one also stopped being a holder, so nothing but an unclean election could choose it.
 
-**Fix.** In part: the later batches are no longer lost with the damaged ones. While the partition is offline, a replica could fetch what it lacks from the others, a corrupt uncommitted batch by its header. That has not been built.
+**Fix.** An epoch and an offset identify one batch, so a request that names the epoch is also served from a source's severed batches, and from its uncommitted ones while there is no leader.
+A replica without a leader asks the others for each of its corrupt batches, and takes a batch whose header equals its own. With the last of them, its severed batches return to its log.
+It stays a doubtful holder, and the metadata notes how far it had come. A comparison counts it only once it is there again. A follower keeps its severed batches in memory until it has those offsets, since its leader may have a gap there.
 
-**Tests.** `replicas_that_each_have_another_uncommitted_batch_corrupt_repair_one_another` is expected to fail.
+**Cost.** A comparison waits up to 10 s for a severed tail that is longer than the winner's log. If that cannot be mended, the winner skips offsets. Three more fields, so this needs feature level 3.
+
+**What still needs an operator.** A batch that is corrupt on every replica, which is all that the election then gives up. And a bad sector in [a journal without an outline](journal-without-an-outline-is-not-mended.md) on every disk,
+since none can then show where the log ended. Those replicas fill one another's gaps while they wait, so the election loses nothing that lies before their common end.
+
+**Tests.** `replicas_that_each_have_another_uncommitted_batch_corrupt_repair_one_another` was the expected failure, and now has fifteen cases. See also `replicas_that_have_mended_their_tails_skip_no_offset`, `a_power_loss_while_the_tails_are_mended_costs_no_batch`,
+`an_unclean_election_gives_up_only_the_uncommitted_batch_that_is_corrupt_everywhere`, `a_leader_fills_its_gap_with_a_batch_that_a_corrupt_one_had_severed_from_a_follower` and `bad_sectors_in_three_journals_without_outlines_cost_no_record`.

@@ -10,7 +10,7 @@ Fixed at feature level 3, and [open below it](journal-of-level-2-is-not-read-pas
 only if the log's next batch has its epoch, and a high watermark counts only after such a next batch. Later saves of producer state, compaction marks and stored segments are ignored.
 
 The disk is still lossy, since a log with no later batch may have lost its end. A log with a gap also has to fetch or rebuild its producer state. So with such damage on every disk, the partition
-[still needs an operator](damaged-replicas-do-not-repair-one-another.md), who now gives up the survivor's gap and no longer all that follows it.
+[still needs an operator](damaged-replicas-do-not-repair-one-another.md), who gives up only what no replica has.
 
 **Cost.** Such a recovery copies up to three journal files to `*.aside` files, and without space for that it ends the logs at the damage as before.
 

@@ -1,16 +1,21 @@
-# Restored controllers use offsets again that a single absent holder had gone on to commit
+# Restored controllers used offsets again that a single absent holder had gone on to commit
 
-Open. Lost data. What is left of [records committed on two branches](records-committed-on-two-branches.md).
+Fixed. Lost data. What was left of [records committed on two branches](records-committed-on-two-branches.md).
 
 **How it showed.** A partition had two replicas and a minimum of one. One of its brokers was stopped, the controllers were backed up, and the other acknowledged a record.
 After a blackout all the controllers were restored, and started without that broker. The stopped one led, and acknowledged another record at the same offset.
-By reading, the same can happen with a minimum of two, if the one absent holder was given new replicas after the backup and those are absent too.
+The same happened with a minimum of two, if the absent holder was given a new replica after the backup and that was absent too.
 
-**Cause.** After a restart of the quorum a partition waits for absent holders only if they are at least two.
+**Cause.** After a restart of the quorum a partition waited for absent holders only if they were at least two.
 
-**Why it is open.** The nodes that are present are exactly those of the day of the backup, with one broker dead. Waiting for it would make every restart of the controllers
-beside a dead broker stop such a partition until an operator acts. Skipping offsets instead would put a gap into the log in that same ordinary case, and the absent broker's records would still be passed over. Neither has been built.
+**Fix.** The rule (`controller/src/rules/rivals.rs`) applies if none of the partition's holders has kept running, one has not been heard since the quorum's restart, and it had enough others to commit with:
+other unheard brokers, or replicas that are doubtful or behind. The partition then waits until no broker has turned up for 10 s, and its leader skips offsets.
+If that replica has uncommitted batches, the partition waits for the absent holder or for `hawser remove-broker`. The model check showed that a skip is not enough there: the absent holder may have acknowledged other records at those very offsets.
+A restarted replica is also no longer elected alone beside two unheard holders. It could cut back a crashed follower that had their records.
 
-**What limits the harm.** Every controller must have been restored, and every broker that has seen later metadata must be absent. After restoring controllers, start all the brokers before them.
+**Cost.** Only after the controllers and all of a partition's brokers have restarted. With a minimum of 1 and one broker absent, or a minimum of 2 and two absent, the partition is offline for 10 s and its offsets leap, or it waits for an operator.
+With two of three holders absent, the third no longer serves reads. Records that only the absent holder has are passed over, as in any skip. A topic with the default settings and one dead broker pays nothing.
+[One case is still open](absent-broker-became-a-holder-after-the-backup.md).
 
-**Tests.** `restored_controllers_do_not_use_the_offsets_of_one_absent_holder_again` is expected to fail.
+**Tests.** `restored_controllers_do_not_use_the_offsets_of_one_absent_holder_again` was the expected failure. See also `restored_controllers_do_not_use_the_offsets_of_an_absent_holder_and_its_new_replica_again`, and the model's
+`restored_controllers_use_no_offset_of_an_absent_holder_again`. `a_clean_restart_of_the_cluster_skips_no_offset_if_the_brokers_start_one_after_another` and `one_of_two_replicas_goes_on_alone_after_a_restart_of_the_quorum` are the controls.

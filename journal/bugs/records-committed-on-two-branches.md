@@ -15,11 +15,11 @@ Holding back only the release was tried first. The stale leader then appended in
 **Cost.** A commit that waits for a release waits for one more fsync. After a restart of the quorum, a partition with two absent holders waits for one of them or for `hawser remove-broker`, even if
 it has a third to repair from. So does one with an absent holder, a crashed one and one that stopped cleanly. It needs feature level 3.
 
-One absent holder beside sound ones is never waited for, since that is an ordinary dead broker, and no node that is present can tell it from one that went on alone. So a topic with a minimum of 1 is not protected
-against it, and nor is a partition whose one absent holder was given new replicas after the backup. That is [an open bug](one-absent-holder-may-have-gone-on.md).
+One absent holder beside sound ones was never waited for, since that is an ordinary dead broker, and no node that is present can tell it from one that went on alone. A topic with a minimum of 1 was not protected
+against it, until [a later fix](one-absent-holder-may-have-gone-on.md).
 
 **Tests.** `restored_controllers_do_not_let_replicas_that_were_released_use_offsets_again` failed before the fix, and now also reads the first record back.
 `a_partition_that_waits_for_brokers_after_a_restart_of_the_quorum_says_how_to_go_on` covers a failover of the controller, the advice, and a single absent broker.
 
 **Review.** Three new stories show that the wait spares the ordinary cases: one dead broker beside a restart of the quorum or a blackout, with one, two or three replicas and a minimum of one or two,
-and two dead brokers beside a failover of the controller. The case of one absent holder was reproduced, and is now an expected failure. The leader's recording of a release was not attacked.
+and two dead brokers beside a failover of the controller. The case of one absent holder was reproduced, and has been fixed since. The leader's recording of a release was not attacked.

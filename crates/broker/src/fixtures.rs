@@ -113,6 +113,7 @@ pub fn manager(shared: &mut Shared) -> ReplicaManager {
         lossy: false,
         damaged_end: false,
         corrupt: Vec::new(),
+        severed: Vec::new(),
         without_state: Vec::new(),
         replicas: Vec::new(),
         metadata: None,

@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use hawser_model::metadata::{Cluster, Witness};
+use hawser_model::metadata::{Cluster, SeveredLog, Witness};
 use hawser_model::{BrokerEpoch, DiskId, Nonce, ReplicaId};
 use hawser_protocol::peer::control::OpenedDisk;
 use hawser_replication::{LocalReplica, Log};
-use hawser_storage::{OpenError, Recovered};
+use hawser_storage::{OpenError, Recovered, RecoveredReplica};
 
 use crate::config::Settings;
 use crate::metadata_copy;
@@ -21,6 +21,7 @@ pub struct RecoveredDisk {
     pub(crate) lossy: bool,
     pub(crate) damaged_end: bool,
     pub(crate) corrupt: Vec<ReplicaId>,
+    pub(crate) severed: Vec<SeveredLog>,
     pub(crate) without_state: Vec<ReplicaId>,
     /// Each replica with its size in bytes.
     pub(crate) replicas: Vec<(LocalReplica, u64)>,
@@ -42,9 +43,10 @@ impl RecoveredDisk {
             metadata,
         } = recovered;
         let (mut corrupt, mut without_state, mut replicas) = (Vec::new(), Vec::new(), Vec::new());
+        let mut severed = Vec::new();
         for found in all_found {
             let (replica_id, partition) = (found.replica_id, found.partition);
-            let (bytes, lost_tail) = (found.bytes, found.lost_tail);
+            let RecoveredReplica { bytes, lost_tail, is_only_severed, .. } = found;
             let log = Log::recover(found, settings.log_limits()).map_err(|why| {
                 OpenError::Refused(format!(
                     "this build cannot read the producer state of replica {replica_id}: {why}. \
@@ -52,6 +54,8 @@ impl RecoveredDisk {
                 ))
             })?;
             corrupt.extend(lost_tail.then_some(replica_id));
+            let tail = log.severed_tail().filter(|_| is_only_severed);
+            severed.extend(tail.map(|it| SeveredLog { replica_id, reach: it.position }));
             without_state.extend(log.producer_state_is_lost().then_some(replica_id));
             replicas.push((LocalReplica::new(replica_id, partition, log), bytes));
         }
@@ -67,6 +71,7 @@ impl RecoveredDisk {
             lossy,
             damaged_end,
             corrupt,
+            severed,
             without_state,
             replicas,
         })
@@ -83,6 +88,7 @@ impl RecoveredDisk {
             closed_by,
             lossy,
             corrupt,
+            severed: self.severed.clone(),
             without_state,
             damaged_end,
             witness,

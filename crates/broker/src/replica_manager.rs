@@ -10,6 +10,7 @@
 
 mod assigning;
 mod disk_events;
+mod mending;
 mod paging;
 mod passed_over;
 mod producer_memory;
@@ -33,6 +34,7 @@ use hawser_protocol::peer::backfill::{RangeReply, RangeRequest};
 use hawser_protocol::peer::pull::{BacklogReport, Feed, Pull};
 
 use crate::backfills::Backfills;
+use crate::clock::Every;
 use crate::confirmation::Confirmations;
 use crate::disks::{Disks, Query};
 use crate::env::Env;
@@ -62,6 +64,7 @@ pub struct ReplicaManager {
     feeds: Feeds,
     pulls: Pulls,
     backfills: Backfills,
+    mending: Every,
     confirmations: Confirmations,
     start_proposals: StartProposals,
     tails: TailBudget,
@@ -240,6 +243,7 @@ impl ReplicaManager {
     }
 
     pub fn take_range_reply(&mut self, view: &View, reply: RangeReply) {
+        mending::take_reply(&mut self.replicas, &reply);
         self.backfills.take_reply(&mut self.replicas, &mut self.disks, reply, view.now());
     }
 
@@ -322,6 +326,9 @@ impl ReplicaManager {
         self.feeds.tick(&view.cluster, now);
         self.pulls.tick(&view.cluster, now);
         self.backfills.tick(env);
+        if self.mending.is_due(mending::ASK_EVERY, now) {
+            self.reports.offline().for_each(|it| mending::ask(env, &self.replicas, it));
+        }
         self.confirmations.recheck();
     }
 

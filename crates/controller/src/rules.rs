@@ -15,15 +15,17 @@ mod election;
 mod links;
 mod moves;
 mod proposal;
+mod rivals;
 
 use hawser_model::metadata::{Partition, Replica};
 use hawser_model::{LogPosition, NodeId, ReplicaId};
 
 pub use comparison::{Comparison, Winner, compare};
-pub use election::{Reopening, reopen, review, skip_offsets, take_final_commit};
+pub use election::{Reopening, reopen, review, sever, skip_offsets, take_final_commit};
 pub use links::is_stranded;
 pub use moves::{advance_move, brokers_in_sync, end_move, retarget, target};
 pub use proposal::grant;
+pub use rivals::{holds_up_election, may_be_outrun, possible_rivals, unheard_holders};
 
 /// The health of a replica's broker and disk, as the controller sees it. The variants are ordered
 /// from worst to best.
@@ -51,9 +53,24 @@ pub trait Environment {
     /// for every holder, so that two reports suffice.
     fn has_comparison_wait_expired(&self) -> bool;
 
-    /// Whether absent holders may have had a leader of their own, in metadata that the controllers
-    /// have lost. A new leader could then give its epoch, and their offsets, to other records.
-    fn may_have_rival_leader(&self, _: &Partition) -> bool {
+    /// Whether nobody new has turned up for the election in a while. It then stops waiting for what
+    /// would only spare it a skip.
+    fn has_grace_expired(&self) -> bool {
+        true
+    }
+
+    /// Whether the broker has shown no disk since the quorum's restart.
+    fn is_unheard(&self, _: NodeId) -> bool {
+        false
+    }
+
+    /// How many of the cluster's brokers are unheard.
+    fn count_unheard(&self) -> usize {
+        0
+    }
+
+    /// Whether the replica's report shows that it has this batch, and later ones of other epochs.
+    fn has_gone_past(&self, _: &Replica, _batch: LogPosition) -> bool {
         false
     }
 
@@ -83,6 +100,8 @@ pub struct Report {
     pub reaches_commit_bound: bool,
     /// Its position with the batches that a corrupt one has severed from its log, if there are any.
     pub severed: Option<LogPosition>,
+    /// Whether it has led or followed since its disk was opened.
+    pub has_had_leader: bool,
 }
 
 /// Changes the leader, in a new epoch.

@@ -115,7 +115,9 @@ schema! {
     struct LeaderGap { 0 from: Timestamp, 1 until: Timestamp, 2 longest: Option<Duration> }
     struct Evidence {
         0 commit_bounds: Vec<CommitBound>, 1 damaged_ends: Vec<ReplicaId>, 2 joined: Vec<ReplicaId>,
+        3 severed: Vec<SeveredLog> [since 3],
     }
+    struct SeveredLog { 0 replica_id: ReplicaId, 1 reach: LogPosition }
     struct CommitBound { 0 holder: ReplicaId, 1 last: LogPosition }
     struct OffsetSkip { 0 epoch: LeaderEpoch, 1 from: LogPosition, 2 to: Offset, 3 is_written_off: bool }
     struct Replica { 0 id: ReplicaId, 1 node: NodeId, 2 disk: DiskId, 3 state: ReplicaState }

@@ -68,9 +68,12 @@ pub struct Log {
     /// The last epoch in which this replica, as leader, has committed anything.
     committed_in: Option<LeaderEpoch>,
     adopted: Option<LeaderEpoch>,
+    has_had_leader: bool,
     /// The batches that are in memory: all uncommitted ones, and the latest committed ones.
     tail: Tail,
     severed: Vec<SeveredBatch>,
+    /// The batches that were severed until a leader accepted this replica.
+    spares: Vec<SeveredBatch>,
     gaps: Gaps,
     /// The disk has been told to discard the records before this offset, and they are not all back.
     forgotten: Offset,
@@ -140,9 +143,11 @@ impl Log {
             committed,
             committed_in: None,
             adopted,
+            has_had_leader: false,
             durability: Durability::new(Extent { end: tail.end(), adopted }),
             tail,
             severed: found.severed,
+            spares: Vec::new(),
             gaps,
             forgotten: Offset::ZERO,
             compaction: Compaction::new(found.marks),
@@ -237,6 +242,19 @@ impl Log {
         (end <= self.end() && !self.producer_state_is_lost()).then_some(LogPosition { epoch, end })
     }
 
+    /// The last batch of each epoch, from that of the last committed batch on.
+    pub fn recent_epoch_ends(&self) -> Vec<LogPosition> {
+        let ends = self.epochs.0.iter().skip(1).map(|&(_, first)| first).chain([self.end()]);
+        ends.filter(|&end| end >= self.committed)
+            .filter_map(|it| self.batch_ending_at(it))
+            .collect()
+    }
+
+    /// Whether the replica has led, or caught up with a leader's epoch, since its disk was opened.
+    pub fn has_had_leader(&self) -> bool {
+        self.has_had_leader
+    }
+
     pub fn epochs(&self) -> &Epochs {
         &self.epochs
     }
@@ -302,6 +320,7 @@ impl Log {
             self.committed = batch.header.end();
             self.committed_weight += batch.size() as u64 + BATCH_OVERHEAD_BYTES;
         }
+        self.drop_needless_spares();
     }
 
     /// Advances the high watermark. Every holder must have adopted this log's epoch, and have
@@ -331,6 +350,7 @@ impl Log {
     }
 
     pub(crate) fn adopt(&mut self, epoch: LeaderEpoch) {
+        self.has_had_leader = true;
         if !self.has_adopted(epoch) {
             self.adopted = Some(epoch);
             self.changes.push(Change::Adopt { replica_id: self.replica_id, epoch });

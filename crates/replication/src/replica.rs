@@ -5,7 +5,8 @@
 //! A role lasts for one leader epoch. Only the log is carried into the next.
 
 use hawser_model::metadata::Partition;
-use hawser_model::{LeaderEpoch, LogPosition, NodeId, PartitionId, ReplicaId, Timestamp};
+use hawser_model::{LeaderEpoch, LogPosition, NodeId, Offset, PartitionId, ReplicaId, Timestamp};
+use hawser_protocol::batch::Batch;
 
 use crate::{Follower, Leader, Log};
 
@@ -91,6 +92,20 @@ impl LocalReplica {
         bounds.any(|last| {
             last.end <= self.log.on_disk().end && self.log.batch_ending_at(last.end) == Some(last)
         })
+    }
+
+    /// The batch of this epoch that has this offset, for a replica that lacks it, if no leader is about
+    /// to make it a part of this one's committed log.
+    pub fn uncommitted_batch(&self, epoch: LeaderEpoch, offset: Offset) -> Option<Batch> {
+        let log = &self.log;
+        let is_in_tail = self.is_idle() && offset >= log.committed();
+        let tail = log.in_memory(offset..log.end()).filter(|_| is_in_tail);
+        let found = tail.and_then(|mut it| it.next()).filter(|it| it.header.epoch == epoch);
+        found.cloned().or_else(|| log.severed_batch(epoch, offset))
+    }
+
+    pub fn is_idle(&self) -> bool {
+        matches!(self.role, Role::Idle)
     }
 
     pub fn leader(&self) -> Option<&Leader> {

@@ -74,6 +74,8 @@ pub struct RecoveredReplica {
     /// intact. It is reported, with `lost_tail`, until the log is appended to, truncated, jumps or
     /// adopts an epoch.
     pub severed: Vec<SeveredBatch>,
+    /// Whether `severed` lists all of the lost tail.
+    pub is_only_severed: bool,
 }
 
 /// An uncommitted batch that is corrupt, or that a corrupt one has severed from its log.
@@ -108,6 +110,7 @@ impl RecoveredReplica {
             uncommitted: Vec::new(),
             lost_tail: false,
             severed: Vec::new(),
+            is_only_severed: true,
         }
     }
 }

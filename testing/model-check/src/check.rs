@@ -17,7 +17,7 @@ pub struct Bounds {
     /// Disks that are restored from an older image.
     #[arg(long, default_value_t = 1)]
     pub old_disks: u8,
-    /// Images are taken only before the first write, which makes for far fewer states.
+    /// Images and backups are taken only before the first write, which makes for far fewer states.
     #[arg(long)]
     pub early_images: bool,
     /// Disks that are lost or emptied, with all that their brokers knew. The controller may not
@@ -36,6 +36,18 @@ pub struct Bounds {
     /// The controller may hear that any one broker cannot reach the others.
     #[arg(long)]
     pub broken_links: bool,
+    #[arg(long, default_value_t = 2)]
+    pub min_isr: u8,
+    /// The controllers may be backed up once, and be restored after every node has stopped.
+    #[arg(long)]
+    pub restored_controllers: bool,
+}
+
+impl Bounds {
+    /// Whether a leader may go on without an absent holder's records, beyond their offsets.
+    pub(crate) fn allow_passing_over(self) -> bool {
+        self.impatient || self.restored_controllers
+    }
 }
 
 /// A rule to leave out, to show that the check notices.
@@ -57,6 +69,8 @@ pub enum Weakness {
     VouchByAFollowersHighWatermark,
     EndAMoveUnasked,
     StandInWithoutProof,
+    ForgetWhoIsUnheard,
+    CommitBeforeRecordingARelease,
 }
 
 #[derive(Clone, Copy, clap::Parser)]

@@ -12,6 +12,9 @@
 //!   state without the controller noticing.
 //! - A disk may fail under a broker that lives on, and remembers what it had heard to be committed.
 //!   The disk may then be opened again, or be removed.
+//! - After every node has stopped, the controllers may be restored from a backup. A broker whose disk has
+//!   recorded later metadata then stays absent, since the controllers would notice it. Two things are
+//!   assumed: that a clean stop records the metadata, and so does a leader that has a new holder admitted.
 //!
 //! Time, gaps and producer state are left to the simulator.
 
@@ -34,6 +37,7 @@ impl Model for Check {
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         state.replica_actions(self.bounds, actions);
         state.controller_actions(self.bounds, actions);
+        state.restore_actions(self.bounds, actions);
     }
 
     fn next_state(&self, state: &State, action: Action) -> Option<State> {
@@ -41,8 +45,12 @@ impl Model for Check {
         match action {
             Action::Copy(broker, action) => next.act_as_replica(self, broker, action),
             Action::Controller(action) => next.act_as_controller(self, action),
+            Action::BackUp => next.back_up(),
+            Action::Restore => next.restore(),
         }
-        let is_harmful = matches!(action, Action::Controller(it) if it.harms_a_disk());
+        next.note_writes_since(self, state);
+        let is_harmful = action == Action::Restore
+            || matches!(action, Action::Controller(it) if it.harms_a_disk());
         let held = if is_harmful { next.records_held() } else { state.records_held() };
         let is_promised = next.judge(self.bounds, held);
         next.forget_the_irrelevant();
@@ -64,12 +72,13 @@ impl Model for Check {
                 !state.promises.has_reused_an_offset
             }),
             Property::always(
-                "two disks had each acknowledged record",
+                "enough disks had each acknowledged record",
                 |check: &Self, state: &State| {
                     let spoilt = (check.bounds.old_disks - state.left.old_disks)
                         + (check.bounds.lost_disks - state.left.lost_disks)
                         + (check.bounds.failed_disks - state.left.failed_disks);
-                    state.disks_with_everything() + usize::from(spoilt) >= 2
+                    state.disks_with_everything() + usize::from(spoilt)
+                        >= check.bounds.min_isr.into()
                 },
             ),
         ]

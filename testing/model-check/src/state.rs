@@ -4,6 +4,7 @@ mod controller;
 mod log;
 mod promises;
 mod replica;
+mod restore;
 
 use hawser_model::metadata::ReplicaState;
 
@@ -22,6 +23,7 @@ pub struct State {
     pub replicas: [ModelReplica; BROKERS],
     pub promises: Promises,
     pub left: Allowance,
+    pub backup: Option<Backup>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -48,12 +50,30 @@ pub enum Condition {
     /// The disk keeps its contents, but cannot be used until it is opened again.
     Failed,
     Lost,
+    /// Its broker has not been heard since the controllers were restored.
+    Unheard,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Disk {
     pub log: Log,
     pub adopted: u8,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Backup {
+    /// `None` once it has been restored.
+    metadata: Option<Metadata>,
+    disks: [Since; BROKERS],
+}
+
+/// What has happened to a disk since the backup.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+enum Since {
+    Nothing,
+    /// Its broker was in the ISR at the backup, or has written since.
+    Ran,
+    RecordedLaterMetadata,
 }
 
 /// What may still happen.
@@ -64,12 +84,16 @@ pub struct Allowance {
     pub old_disks: u8,
     pub lost_disks: u8,
     pub failed_disks: u8,
+    pub backups: u8,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Action {
     Copy(Broker, ReplicaAction),
     Controller(ControllerAction),
+    BackUp,
+    /// Every node stops, and the controllers start again from the backup.
+    Restore,
 }
 
 pub fn brokers() -> impl Iterator<Item = Broker> + Clone {
@@ -83,10 +107,18 @@ impl State {
         let third = if moving { ReplicaState::Behind } else { ReplicaState::InSync };
         let replica_states = [Some(ReplicaState::InSync), Some(ReplicaState::InSync), Some(third)];
         Self {
-            metadata: Metadata::new(replica_states, moving),
+            metadata: Metadata::new(replica_states, moving, bounds.min_isr),
             replicas: Default::default(),
             promises: Promises::default(),
-            left: Allowance { writes, restarts, old_disks, lost_disks, failed_disks },
+            left: Allowance {
+                writes,
+                restarts,
+                old_disks,
+                lost_disks,
+                failed_disks,
+                backups: bounds.restored_controllers.into(),
+            },
+            backup: None,
         }
     }
 

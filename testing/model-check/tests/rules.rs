@@ -14,6 +14,8 @@ const NO_BAD_DISKS: Bounds = Bounds {
     moving: false,
     impatient: false,
     broken_links: false,
+    min_isr: 2,
+    restored_controllers: false,
 };
 const ONE_OLD_DISK: Bounds = Bounds { old_disks: 1, ..NO_BAD_DISKS };
 
@@ -104,4 +106,21 @@ fn a_restart_must_void_what_was_known_of_the_replica() {
     breaks(ONE_OLD_DISK, Some(AdmitARestartedJoiner));
     breaks(ONE_OLD_DISK, Some(TrustAnUncleanDisk));
     breaks(ONE_OLD_DISK, Some(ElectALoneDoubtfulReplica));
+}
+
+#[test]
+fn restored_controllers_use_no_offset_of_an_absent_holder_again() {
+    for min_isr in [1, 2] {
+        let bounds = Bounds {
+            writes: 2,
+            restarts: 0,
+            min_isr,
+            restored_controllers: true,
+            early_images: true,
+            ..NO_BAD_DISKS
+        };
+        holds(bounds);
+        breaks(bounds, Some(ForgetWhoIsUnheard));
+        breaks(bounds, Some(CommitBeforeRecordingARelease));
+    }
 }

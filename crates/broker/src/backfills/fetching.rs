@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use hawser_model::metadata::{OffsetSkip, Replica};
-use hawser_model::{Instant, NodeId, Offset, PartitionId, ReplicaId};
+use hawser_model::{Instant, LeaderEpoch, NodeId, Offset, PartitionId, ReplicaId};
 use hawser_protocol::peer::Message;
 use hawser_protocol::peer::backfill::{Chunk, RangeReply, RangeRequest};
 use hawser_protocol::peer::control::BackfillReport;
@@ -153,7 +153,9 @@ impl Job {
             self.stage = Stage::Paused { until: now + RETRY_AFTER };
             return Turn::Waiting;
         };
-        self.ask_within_caps(env, rates, id, source, range)
+        let first =
+            replicas.log(self.replica_id).and_then(|it| it.batch_ending_at(range.start + 1));
+        self.ask_within_caps(env, rates, id, source, range, first.map(|it| it.epoch))
     }
 
     /// After an unclean election no replica has the records that the leader lacks, so the leader
@@ -179,6 +181,7 @@ impl Job {
         id: PartitionId,
         source: Replica,
         range: Range<Offset>,
+        epoch: Option<LeaderEpoch>,
     ) -> Turn {
         let (own, now, target) = (env.view.config.id, env.view.now(), self.replica_id);
         let caps = throttle::caps(&env.view.cluster, id, source.node, (own, target));
@@ -189,7 +192,7 @@ impl Job {
         let paced_bytes = rates.pacer.chunk_bytes(env.view.config.settings.backfill_chunk_bytes);
         let max_bytes = throttle::chunk_bytes(&caps, paced_bytes);
         rates.meters.spend(&caps, own, max_bytes, now);
-        let request = RangeRequest { source: source.id, target, range, max_bytes };
+        let request = RangeRequest { source: source.id, target, range, max_bytes, epoch };
         self.stage =
             Stage::Asked { node: source.node, request: request.clone(), at: now, heard_at: now };
         env.out.send(source.node, Message::RangeRequest(request));
@@ -198,7 +201,7 @@ impl Job {
 
     pub fn take_delay(&mut self, delayed: &RangeRequest, now: Instant) {
         if let Stage::Asked { request, heard_at, .. } = &mut self.stage
-            && request == delayed
+            && request.is_echoed_by(delayed)
         {
             *heard_at = now;
         }
@@ -213,7 +216,7 @@ impl Job {
         now: Instant,
     ) -> bool {
         let asked_at = match &self.stage {
-            Stage::Asked { request, at, .. } if *request == reply.request => *at,
+            Stage::Asked { request, at, .. } if request.is_echoed_by(&reply.request) => *at,
             _ => return false,
         };
         let bytes = reply.chunk.as_ref().map_or(0, Chunk::size);

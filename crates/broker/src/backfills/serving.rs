@@ -88,6 +88,18 @@ impl Server {
                 continue;
             };
             rates.note_urgency_of(view, hosted.replica.partition);
+            let RangeRequest { epoch, ref range, .. } = asked.request;
+            if let Some(batch) =
+                epoch.and_then(|it| hosted.replica.uncommitted_batch(it, range.start))
+            {
+                let range = batch.header.base..batch.header.end();
+                // No compaction has seen it.
+                asked.reply(
+                    env.out,
+                    Some((Chunk { range, batches: vec![batch] }, Provenance::default())),
+                );
+                continue;
+            }
             let log = &hosted.replica.log;
             let range = log.up_to_gap(asked.request.range.clone());
             // The requester chooses the chunk's size, since it knows what its disk needs. This

@@ -43,6 +43,10 @@ impl Reports {
         env.controller.request_heartbeat();
     }
 
+    pub fn offline(&self) -> impl Iterator<Item = ReplicaId> {
+        self.offline.iter().copied()
+    }
+
     pub fn is_offline(&self, replica_id: ReplicaId) -> bool {
         self.offline.contains(&replica_id)
     }
@@ -99,6 +103,8 @@ impl ReplicaManager {
             last_batch: replica.log.batch_ending_at(replica.log.end()),
             commit_bound: replica.bound_from_leading().or(replica.commit_bound()),
             severed: replica.log.severed_tail(),
+            epoch_ends: replica.log.recent_epoch_ends(),
+            has_had_leader: replica.log.has_had_leader(),
             is_fsynced: replica.log.on_disk().end == replica.log.end(),
         })
     }

@@ -286,6 +286,7 @@ fn opened(disk: DiskId) -> OpenedDisk {
         closed_by: None,
         lossy: false,
         corrupt: Vec::new(),
+        severed: Vec::new(),
         without_state: Vec::new(),
         witness: None,
     }

@@ -8,7 +8,7 @@
 
 use std::cmp::Reverse;
 
-use hawser_model::metadata::{Partition, Replica};
+use hawser_model::metadata::{Partition, Replica, ReplicaState};
 use hawser_model::{LogPosition, Offset, ReplicaId};
 
 use super::{Environment, Health, Report};
@@ -17,8 +17,8 @@ use super::{Environment, Health, Report};
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Comparison {
     Winner(Winner),
-    /// These replicas may yet report. If there are none, no holder is left, or any election but an
-    /// unclean one would drop severed batches that may have been acknowledged.
+    /// These replicas may yet report. If there are none, no holder is left, or an election would
+    /// drop severed batches that may have been acknowledged, and have not been mended yet.
     Awaiting(Vec<Replica>),
     /// Even the best of those that have reported lacks records that are known to have been committed.
     Short {
@@ -56,6 +56,16 @@ pub fn compare(partition: &Partition, environment: &impl Environment) -> Compari
             (_, _, Some(report)) => reported.push((replica, report)),
         }
     }
+    let compared = reported.iter().filter(|(it, _)| it.state.is_holder()).count();
+    // A severed holder has said how far it had come, but vouches for nothing until it is there again.
+    let reach_of = |it: &Replica, report: &Report| {
+        partition.evidence.severed_reach(it.id).unwrap_or_default().max(report.position)
+    };
+    for (replica, report) in &mut reported {
+        if report.position < reach_of(replica, report) {
+            replica.state = ReplicaState::Behind;
+        }
+    }
     let has_damaged_end = |it: &Replica| partition.evidence.damaged_ends.contains(&it.id);
     reported.sort_by_key(|(it, Report { position, complete, .. })| {
         let fitness = (*complete, !has_damaged_end(it), environment.health(it));
@@ -72,14 +82,15 @@ pub fn compare(partition: &Partition, environment: &impl Environment) -> Compari
     let Some(&(best, Report { position, .. })) = reported.first() else {
         return Comparison::Awaiting(awaited);
     };
-    let compared = reported.iter().filter(|(it, _)| it.state.is_holder()).count();
     let is_enough =
         awaited.is_empty() || (compared >= 2 && environment.has_comparison_wait_expired());
     if is_enough && best.state.is_holder() && position >= known_committed {
         let (id, furthest) = extension_of(position, &reported).unwrap_or((best.id, position));
         // Only a holder whose journal ends whole can show that severed batches were never committed.
-        if reported.iter().all(|(it, _)| !it.state.is_holder() || has_damaged_end(it))
-            && reported.iter().any(|(_, it)| it.severed > Some(furthest))
+        // Even that one may have lost its last write unnoticed, so they are given a while to be mended.
+        if reported.iter().any(|(_, it)| it.severed > Some(furthest))
+            && (reported.iter().all(|(it, _)| !it.state.is_holder() || has_damaged_end(it))
+                || !environment.has_grace_expired())
         {
             return Comparison::Awaiting(awaited);
         }
@@ -94,7 +105,9 @@ pub fn compare(partition: &Partition, environment: &impl Environment) -> Compari
         let is_proven = compared == partition.holders().count()
             && partition.has_enough_holders()
             && !has_damaged_end(&best)
-            && reported.iter().all(|(replica, it)| is_new(replica) || it.position <= reach)
+            && reported
+                .iter()
+                .all(|(replica, it)| is_new(replica) || reach_of(replica, it) <= reach)
             && partition.skips.last().is_none_or(|skip| skip.to <= furthest.end);
         Comparison::Winner(Winner { id, position: furthest, is_proven })
     } else if position < known_committed && (awaited.is_empty() || best.state.is_holder()) {

@@ -2,12 +2,16 @@
 
 use std::cmp::Reverse;
 
-use hawser_model::metadata::{CommitBound, OffsetSkip, Partition, Replica, ReplicaState};
+use hawser_model::metadata::{
+    CommitBound, OffsetSkip, Partition, Replica, ReplicaState, SeveredLog,
+};
 use hawser_model::{LogPosition, Offset, ReplicaId};
 use hawser_protocol::peer::control::FinalCommit;
 
 use super::links::{blocks_move, is_stranded, unless_stranded};
-use super::{Comparison, Environment, Health, compare, set_leader};
+use super::{
+    Comparison, Environment, Health, compare, holds_up_election, may_be_outrun, set_leader,
+};
 
 /// What is known of a replica whose disk has just been opened.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -26,16 +30,17 @@ pub enum Reopening {
 ///
 /// A follower that is unhealthy, or that its leader cannot reach, leaves the ISR, but stays eligible to lead.
 pub fn review(partition: &mut Partition, environment: &impl Environment) {
-    let may_have_rival = environment.may_have_rival_leader(partition);
+    let may_have_rival = holds_up_election(partition, environment);
     match choose_trusted(partition, environment).ok_or_else(|| compare(partition, environment)) {
         Ok(best) if partition.leader == Some(best) || !may_have_rival => {
-            set_leader(partition, unless_stranded(partition, best, environment))
+            elect(partition, unless_stranded(partition, best, environment), environment)
+        }
+        Err(Comparison::Winner(winner)) if !may_have_rival && winner.is_proven => {
+            elect(partition, Some(winner.id), environment)
         }
         Err(Comparison::Winner(winner)) if !may_have_rival => {
             set_leader(partition, Some(winner.id));
-            if !winner.is_proven {
-                skip_offsets(partition, winner.position, false);
-            }
+            skip_offsets(partition, winner.position, false);
         }
         // There is no leader. The replica that told of this commit may not be waited for again.
         Err(Comparison::Short { committed, .. }) => partition.known_committed = committed,
@@ -54,6 +59,25 @@ pub fn review(partition: &mut Partition, environment: &impl Environment) {
     }
     forget_spent_evidence(partition);
     note_joined(partition);
+}
+
+/// Elects a replica that has every record which this metadata knows to be committed. If an unheard
+/// holder may have more, that is given a while to turn up, and then its offsets are skipped. It is
+/// waited for if the replica has uncommitted batches, which it may have replaced and which no skip covers.
+fn elect(partition: &mut Partition, leader: Option<ReplicaId>, environment: &impl Environment) {
+    let newcomer = leader.and_then(|id| partition.replica(id));
+    let newcomer = newcomer.filter(|it| it.state != ReplicaState::InSync);
+    let Some(newcomer) = newcomer.filter(|_| may_be_outrun(partition, environment)) else {
+        return set_leader(partition, leader);
+    };
+    let is_due = partition.leader.is_none() && environment.has_grace_expired();
+    match environment.report(newcomer).filter(|it| is_due && it.committed.end == it.position.end) {
+        Some(report) => {
+            set_leader(partition, leader);
+            skip_offsets(partition, report.position, false);
+        }
+        None => set_leader(partition, None),
+    }
 }
 
 fn note_joined(partition: &mut Partition) {
@@ -104,6 +128,16 @@ fn forget_spent_evidence(partition: &mut Partition) {
     let state = |id| replicas.iter().find(|replica| replica.id == id).map(|replica| replica.state);
     evidence.commit_bounds.retain(|it| state(it.holder).is_some_and(ReplicaState::is_holder));
     evidence.damaged_ends.retain(|&id| state(id) == Some(ReplicaState::Doubtful));
+    evidence.severed.retain(|it| state(it.replica_id) == Some(ReplicaState::Doubtful));
+}
+
+/// Records that a corrupt batch has cut short the log of a replica that was just reopened. It stays a
+/// holder, but a comparison counts it as one only when its log has come as far again.
+pub fn sever(partition: &mut Partition, log: SeveredLog) {
+    reopen(partition, log.replica_id, Reopening::Unclean);
+    if partition.evidence.severed_reach(log.replica_id) < Some(log.reach) {
+        partition.evidence.severed.push(log);
+    }
 }
 
 /// Records what a replica's broker knows of the commits, now that its disk has failed and it can no

@@ -56,7 +56,10 @@ pub fn unless_stranded(
             && !is_stranded(partition, it, environment)
     };
     for doubtful in partition.replicas.iter().filter(could_stand_in) {
-        if has_all_committed(report(doubtful)?, report(trusted)?) {
+        let (own, of_trusted) = (report(doubtful)?, report(trusted)?);
+        // A later epoch hides nothing if the log also says where the bound's epoch ended.
+        let bound = of_trusted.commit_bound.filter(|&it| environment.has_gone_past(doubtful, it));
+        if has_all_committed(Report { last_batch: bound.or(own.last_batch), ..own }, of_trusted) {
             return Some(doubtful.id);
         }
     }
@@ -98,6 +101,7 @@ mod tests {
             commit_bound: None,
             reaches_commit_bound: false,
             severed: None,
+            has_had_leader: false,
         }
     }
 

@@ -9,7 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
-use hawser_model::metadata::{Broker, Disk, DiskState, Replica};
+use hawser_model::metadata::{Broker, Disk, DiskState, EVIDENCE_LEVEL, Replica};
 use hawser_model::{DiskId, Map, NodeId, PartitionId, ReplicaId};
 use hawser_protocol::peer::admin::Place;
 use hawser_protocol::peer::control::{DiskReport, FinalCommit, Heartbeat, OpenedDisk};
@@ -189,10 +189,15 @@ fn revise_replicas(
 ) {
     let here = pending.partition(id).replicas.iter().filter(|replica| replica.node == broker);
     let here: Vec<Replica> = here.copied().collect();
+    let keeps_evidence = pending.cluster().feature_level() >= EVIDENCE_LEVEL;
+    let severed = |replica: &Replica| {
+        let mut logs = disks.iter().flat_map(|(opened, _)| &opened.severed);
+        logs.find(|it| it.replica_id == replica.id && keeps_evidence).copied()
+    };
     // The verdict on each reopened replica's log, and whether it still has its producer state.
     let reopened = here.iter().filter_map(|replica| {
         let (opened, of_disk) = disks.iter().find(|(it, _)| it.disk == replica.disk)?;
-        let is_corrupt = opened.corrupt.contains(&replica.id);
+        let is_corrupt = opened.corrupt.contains(&replica.id) && severed(replica).is_none();
         let verdict = if is_corrupt { Reopening::Lossy } else { *of_disk };
         Some((replica, verdict, !opened.without_state.contains(&replica.id)))
     });
@@ -208,6 +213,7 @@ fn revise_replicas(
         for (replica, verdict, has_state) in reopened.clone() {
             let verdict = if has_state { verdict } else { Reopening::Lossy };
             rules::reopen(partition, replica.id, verdict);
+            severed(replica).into_iter().for_each(|log| rules::sever(partition, log));
         }
     });
     let Some(election) = pending.election_mut(id) else { return };

@@ -7,9 +7,8 @@
 //! them.
 
 use hawser_model::PartitionId;
-use hawser_model::metadata::{DiskState, Replica};
+use hawser_model::metadata::{DiskState, Replica, ReplicaState, count_brokers};
 
-use super::pending::rivals::{holds_up_election, possible_rivals};
 use super::pending::{PendingImage, View};
 use super::progress::ReplicaProgress;
 use super::unclean::{running_candidates, unclean_election_command};
@@ -24,8 +23,19 @@ pub fn awaited_for_election(
     id: PartitionId,
 ) -> Vec<String> {
     let partition = pending.partition(id);
-    if holds_up_election(pending, partition) {
+    let view = pending.view(id);
+    let has_eligible = partition
+        .replicas
+        .iter()
+        .any(|it| it.state == ReplicaState::Eligible && pending.is_running(it));
+    let holders = partition.holders().filter(|it| !view.is_unheard(it.node));
+    let could_elect = has_eligible || count_brokers(holders) >= usize::from(partition.min_isr);
+    if could_elect && rules::holds_up_election(partition, &view) {
         return Vec::from_iter(awaited_rivals(pending, id));
+    }
+    if has_eligible && rules::may_be_outrun(partition, &view) {
+        let absent = Vec::from_iter(rules::unheard_holders(partition, &view).copied());
+        return Vec::from_iter(describe_rivals(pending, &absent));
     }
     let describe = |replica: &Replica| match progress.fault(pending, replica) {
         Some(fault) => format!("a replica that may hold acknowledged records: {fault}"),
@@ -35,7 +45,7 @@ pub fn awaited_for_election(
         Ok(_) => format!("an unclean election ({})", unclean_election_command(pending, id)),
         Err(awaited) => format!("{awaited}, and then an unclean election"),
     };
-    let awaited = match rules::compare(partition, &pending.view(id)) {
+    let awaited = match rules::compare(partition, &view) {
         Comparison::Awaiting(awaited) | Comparison::Short { awaited, .. } => awaited,
         Comparison::Winner(_) => return vec!["an election, which is due".to_owned()],
     };
@@ -44,6 +54,9 @@ pub fn awaited_for_election(
         return lines;
     }
     let loss = match rules::compare(partition, &WithoutTheAbsent(pending.view(id))) {
+        Comparison::Winner(_) if awaited.is_empty() => {
+            return vec!["corrupt batches to be fetched from other replicas".to_owned()];
+        }
         Comparison::Winner(_) => {
             let mut commands: Vec<_> =
                 awaited.iter().map(|it| removal_command(pending, it)).collect();
@@ -70,7 +83,10 @@ pub fn awaited_for_election(
 
 /// Names the absent holders that may have gone on under metadata that the controllers have lost.
 pub fn awaited_rivals(pending: &PendingImage, id: PartitionId) -> Option<String> {
-    let rivals = possible_rivals(pending, pending.partition(id));
+    describe_rivals(pending, &rules::possible_rivals(pending.partition(id), &pending.view(id)))
+}
+
+fn describe_rivals(pending: &PendingImage, rivals: &[Replica]) -> Option<String> {
     let brokers = Vec::from_iter(rivals.iter().map(|it| it.node.to_string())).join(" or ");
     let commands = Vec::from_iter(rivals.iter().map(|it| removal_command(pending, it)));
     (!rivals.is_empty()).then(|| {

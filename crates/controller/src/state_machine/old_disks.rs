@@ -41,8 +41,9 @@ fn disk_shown_to_be_old(
     let partition = pending.cluster().partition(candidate.partition)?;
     let replica =
         partition.replica(candidate.replica_id).filter(|replica| replica.node == broker)?;
-    let is_short =
-        candidate.epoch == partition.epoch && candidate.position < partition.known_committed;
+    let reach = partition.evidence.severed_reach(replica.id).unwrap_or_default();
+    let is_short = candidate.epoch == partition.epoch
+        && candidate.position.max(reach) < partition.known_committed;
     (replica.state == ReplicaState::Doubtful && is_short).then_some(replica.disk)
 }
 

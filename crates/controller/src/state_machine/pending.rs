@@ -9,15 +9,17 @@
 //! Every partition is checked before it is recorded, so a bug in a decision stops this controller
 //! before the decision reaches the log.
 
-pub mod rivals;
 mod savepoint;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use hawser_model::Timestamp;
 use hawser_model::metadata::{Broker, BrokerState, Cluster, DiskState, Partition, Record, Replica};
 use hawser_model::metadata::{EVIDENCE_LEVEL, Evidence};
-use hawser_model::{Instant, LeaderEpoch, Map, NodeId, Nonce, PartitionId, ReplicaId};
+use hawser_model::{
+    Instant, LeaderEpoch, LogPosition, Map, NodeId, Nonce, Offset, PartitionId, ReplicaId,
+};
 use hawser_protocol::peer::admin::Place;
 use hawser_protocol::peer::control::Candidate;
 use hawser_storage::fs::Space;
@@ -32,6 +34,9 @@ use crate::notes::{Note, Notes};
 use crate::rules::{self, Environment, Health, Report};
 use crate::timekeeper::FULL_NOTES_SINCE;
 
+/// See [`Environment::has_grace_expired`].
+const ELECTION_GRACE: Duration = Duration::from_secs(10);
+
 pub struct PendingImage {
     settings: Settings,
     cluster: Cluster,
@@ -44,6 +49,8 @@ pub struct PendingImage {
     reporter: EventReporter,
     now: Instant,
     brokers_changed_at: Instant,
+    /// When an unheard broker was last heard.
+    last_arrival: Instant,
     elections: BTreeMap<PartitionId, Election>,
     /// Since when each partition's preferred replica has been able to lead, and has not.
     displaced: BTreeMap<PartitionId, Instant>,
@@ -59,6 +66,8 @@ pub struct PendingImage {
 pub struct Election {
     pub epoch: LeaderEpoch,
     pub since: Instant,
+    /// When a replica last made its first report.
+    pub last_arrival: Instant,
     /// The candidates' reports. Each is valid only for the disk session in which it was made.
     pub reports: BTreeMap<ReplicaId, (Nonce, Candidate)>,
     /// The replicas that stopped being holders during this election only because their producer
@@ -85,6 +94,7 @@ impl PendingImage {
             reporter: EventReporter::default(),
             now,
             brokers_changed_at: now,
+            last_arrival: now,
             elections: BTreeMap::new(),
             displaced: BTreeMap::new(),
             spaces: Map::default(),
@@ -290,6 +300,9 @@ impl PendingImage {
     }
 
     pub fn note(&mut self, note: Note) {
+        if let Note::Unheard(..) = note {
+            self.last_arrival = self.now;
+        }
         self.notes.apply(&note);
         self.unproposed.notes.push(note);
     }
@@ -365,7 +378,13 @@ impl PendingImage {
             Some(it) if self.elections.get(&id).is_some_and(|known| known.epoch == it.epoch) => {}
             Some(it) => {
                 let (reports, up_to_date) = Default::default();
-                let election = Election { epoch: it.epoch, since: self.now, reports, up_to_date };
+                let election = Election {
+                    epoch: it.epoch,
+                    since: self.now,
+                    last_arrival: self.now,
+                    reports,
+                    up_to_date,
+                };
                 self.elections.insert(id, election);
             }
             None => drop(self.elections.remove(&id)),
@@ -488,6 +507,7 @@ impl Environment for View<'_> {
             commit_bound,
             reaches_commit_bound,
             ref severed,
+            has_had_leader,
             ..
         } = self.candidate(replica)?;
         Some(Report {
@@ -498,6 +518,7 @@ impl Environment for View<'_> {
             last_batch,
             commit_bound,
             reaches_commit_bound,
+            has_had_leader,
             severed: severed.as_ref().map(|it| it.position),
         })
     }
@@ -509,8 +530,22 @@ impl Environment for View<'_> {
             .is_some_and(|(waited, wait)| waited >= wait)
     }
 
-    fn may_have_rival_leader(&self, partition: &Partition) -> bool {
-        rivals::holds_up_election(self.pending, partition)
+    fn has_grace_expired(&self) -> bool {
+        let last_arrival = self.election.map(|it| it.last_arrival.max(self.pending.last_arrival));
+        last_arrival.is_some_and(|at| self.pending.now - at >= ELECTION_GRACE)
+    }
+
+    fn is_unheard(&self, broker: NodeId) -> bool {
+        self.pending.notes.is_unheard(broker)
+    }
+
+    fn count_unheard(&self) -> usize {
+        self.pending.cluster.brokers().filter(|it| self.is_unheard(it.id)).count()
+    }
+
+    fn has_gone_past(&self, replica: &Replica, batch: LogPosition) -> bool {
+        let mut ends = self.candidate(replica).into_iter().flat_map(|it| &it.epoch_ends);
+        ends.any(|it| batch.end == Offset::ZERO || (it.epoch == batch.epoch && it.end >= batch.end))
     }
 
     fn leader_count(&self, replica: &Replica) -> u32 {

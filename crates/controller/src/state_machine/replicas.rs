@@ -6,7 +6,6 @@ use hawser_protocol::peer::control::{Candidate, Joiner, Proposal};
 
 use super::index::place;
 use super::pending::PendingImage;
-use super::pending::rivals::possible_rivals;
 use crate::rules::{self, Environment, Health};
 
 pub fn consider_proposal(pending: &mut PendingImage, from: NodeId, proposal: &Proposal) {
@@ -17,7 +16,7 @@ pub fn consider_proposal(pending: &mut PendingImage, from: NodeId, proposal: &Pr
         return;
     }
     // The leader repeats its proposal, and commits nothing meanwhile.
-    if !possible_rivals(pending, partition).is_empty() {
+    if !rules::possible_rivals(partition, &pending.view(proposal.partition)).is_empty() {
         return;
     }
     let is_unchanged = |joiner: &&Joiner| {
@@ -39,8 +38,8 @@ fn is_same_run(pending: &PendingImage, replica: &Replica, joiner: &Joiner) -> bo
         && pending.disk_session(replica) == Some(joiner.disk_session)
 }
 
-/// Records a candidate's report. Brokers repeat these, so this is also where the comparison
-/// wait is found to have expired.
+/// Records a candidate's report. Brokers repeat these, so this is also where an election's
+/// waits are found to have expired.
 pub fn consider_candidate(pending: &mut PendingImage, from: NodeId, candidate: &Candidate) {
     let id = candidate.partition;
     let Some(replica) =
@@ -52,12 +51,17 @@ pub fn consider_candidate(pending: &mut PendingImage, from: NodeId, candidate: &
     let Some(disk_session) = pending.disk_session(replica).filter(|_| is_usable) else {
         return;
     };
+    let now = pending.now();
     let Some(election) = pending.election_mut(id).filter(|it| it.epoch == candidate.epoch) else {
         return;
     };
     let earlier = election.reports.insert(candidate.replica_id, (disk_session, candidate.clone()));
+    if earlier.as_ref().is_none_or(|it| it.0 != disk_session) {
+        election.last_arrival = now;
+    }
     let has_changed = earlier.is_none_or(|it| (it.0, &it.1) != (disk_session, candidate));
-    if has_changed || pending.view(id).has_comparison_wait_expired() {
+    let view = pending.view(id);
+    if has_changed || view.has_comparison_wait_expired() || view.has_grace_expired() {
         pending.review([id]);
     }
 }

@@ -140,6 +140,7 @@ fn truncation_by_electing(
     let was_holder = replica.state.is_holder() || election.up_to_date.contains(&replica.id);
     let is_up_to_date = was_holder
         && !pending.partition(id).evidence.damaged_ends.contains(&replica.id)
+        && pending.partition(id).evidence.severed_reach(replica.id) <= Some(survivor.position)
         && survivor.position >= known.fold(pending.partition(id).known_committed, LogPosition::max);
     (!is_up_to_date).then_some(Truncation { at: survivor.position.end, epoch: election.epoch })
 }

@@ -5,10 +5,8 @@
 //!
 //! # Invariant
 //!
-//! While the holders that have not been heard since the quorum's restart are enough to have committed
-//! records by themselves, none is released, no replica joins the ISR, and no leader is elected that
-//! could append. That takes two brokers, even if min ISR is 1, since a single dead broker must stop
-//! nothing.
+//! A broker counts as unheard from the quorum's restart until it has shown a disk. The rules say what
+//! that holds up: see [`crate::rules::possible_rivals`] and [`crate::rules::may_be_outrun`].
 
 use hawser_model::NodeId;
 use hawser_model::metadata::EVIDENCE_LEVEL;

@@ -19,6 +19,23 @@ pub struct Evidence {
     pub damaged_ends: Vec<ReplicaId>,
     /// The new replicas of the move under way that are holders, or have been.
     pub joined: Vec<ReplicaId>,
+    /// The doubtful holders whose log a corrupt uncommitted batch has cut short.
+    pub severed: Vec<SeveredLog>,
+}
+
+impl Evidence {
+    /// How far a holder's log had come before a corrupt batch cut it short.
+    pub fn severed_reach(&self, holder: ReplicaId) -> Option<LogPosition> {
+        self.severed.iter().filter(|it| it.replica_id == holder).map(|it| it.reach).max()
+    }
+}
+
+/// A log that ends before a corrupt batch, although the headers of that one and of all later ones are
+/// intact. Once it has come as far as `reach` again, it has lost nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SeveredLog {
+    pub replica_id: ReplicaId,
+    pub reach: LogPosition,
 }
 
 /// A running broker's word that nothing is committed beyond a certain batch.

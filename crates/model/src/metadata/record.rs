@@ -37,6 +37,7 @@ pub struct Change {
 
 /// A controller's decision, stated as its outcome, so that replaying it involves no decision logic.
 #[derive(Clone, Debug, PartialEq, Eq)]
+#[expect(clippy::large_enum_variant, reason = "most records are of the large kind")]
 pub enum Record {
     /// The first record of a log.
     Genesis(MetadataLogId),

@@ -141,6 +141,12 @@ impl Batch {
             && Fields::split(&self.body).is_ok_and(|(fields, _)| fields.count == 0)
     }
 
+    /// Whether it is as its leader appended it: no record has been compacted away or given up.
+    pub fn is_whole(&self) -> bool {
+        let span = i64::from(self.header.contents.span);
+        self.is_skip() || Fields::split(&self.body).is_ok_and(|(it, _)| i64::from(it.count) == span)
+    }
+
     /// The batch that has this header, if it is a transaction marker. A marker's body holds nothing
     /// that its header does not, so a corrupt one can be made again byte for byte.
     pub fn marker_with(header: BatchHeader) -> Option<Self> {

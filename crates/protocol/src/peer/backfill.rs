@@ -1,11 +1,12 @@
 //! Backfill: fetching a range of old records from any replica that has it, to fill a gap in a log.
 //!
-//! Only committed records travel this way. They are the same on every replica, except for what
-//! compaction has dropped, so no leader and no epoch is involved.
+//! Committed records are the same on every replica, except for what compaction has dropped, so no
+//! leader is involved. A batch that the source does not know to be committed travels this way only
+//! if the request names its epoch, since an epoch and an offset identify one batch.
 
 use std::ops::Range;
 
-use hawser_model::{CompactionMarks, Offset, ReplicaId};
+use hawser_model::{CompactionMarks, LeaderEpoch, Offset, ReplicaId};
 
 use crate::batch::Batch;
 
@@ -15,6 +16,8 @@ pub struct RangeRequest {
     pub target: ReplicaId,
     pub range: Range<Offset>,
     pub max_bytes: u32,
+    /// The epoch of the batch that the target lacks at the start of the range, if it knows that.
+    pub epoch: Option<LeaderEpoch>,
 }
 
 #[derive(Clone, Debug)]
@@ -42,6 +45,13 @@ pub struct Chunk {
     pub batches: Vec<Batch>,
 }
 
+impl RangeRequest {
+    /// Whether a source has sent this request back. Below feature level 3 it leaves the epoch out.
+    pub fn is_echoed_by(&self, echo: &Self) -> bool {
+        *self == Self { epoch: self.epoch, ..echo.clone() }
+    }
+}
+
 impl Chunk {
     pub fn size(&self) -> usize {
         self.batches.iter().map(Batch::size).sum()
@@ -51,6 +61,7 @@ impl Chunk {
 hawser_format::schema! {
     struct RangeRequest {
         0 source: ReplicaId, 1 target: ReplicaId, 2 range: Range<Offset>, 3 max_bytes: u32,
+        4 epoch: Option<LeaderEpoch> [since 3, ignorable],
     }
     struct RangeReply { 0 request: RangeRequest, 1 chunk: Option<Chunk>, 2 provenance: Provenance }
     struct Provenance { 0 marks: CompactionMarks, 1 is_complete: bool }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hawser_model::metadata::{
-    AccessVersion, Address, Change, Cluster, Controller, DiskState, Position, Witness,
+    AccessVersion, Address, Change, Cluster, Controller, DiskState, Position, SeveredLog, Witness,
 };
 use hawser_model::{
     AgeAdjustments, BrokerEpoch, DiskId, FeatureLevels, Instant, Interruption, LeaderEpoch,
@@ -248,6 +248,8 @@ pub struct OpenedDisk {
     pub lossy: bool,
     /// Replicas that have lost durable records that may have been committed.
     pub corrupt: Vec<ReplicaId>,
+    /// Those of them that have lost only the records of batches whose headers they still have.
+    pub severed: Vec<SeveredLog>,
     /// Replicas whose saved producer state is corrupt.
     pub without_state: Vec<ReplicaId>,
     /// The journal's end was damaged, so any of the replicas may have been longer than it is.
@@ -335,10 +337,14 @@ pub struct Candidate {
     /// The last batch that can have been committed, if the replica is a holder that has lost nothing.
     pub commit_bound: Option<LogPosition>,
     pub severed: Option<SeveredTail>,
+    /// The last batch of each epoch, from that of the last committed batch on.
+    pub epoch_ends: Vec<LogPosition>,
+    /// The replica has led or followed since its disk was opened.
+    pub has_had_leader: bool,
 }
 
-/// The batches that a replica has beyond its log's end, the first of which is corrupt. Only an unclean
-/// election makes them a part of the log again.
+/// The batches that a replica has beyond its log's end, the first of which is corrupt. They become a
+/// part of the log again when other replicas have supplied the corrupt ones, or in an unclean election.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SeveredTail {
     /// The log's position with them.
@@ -460,6 +466,7 @@ hawser_format::schema! {
         4 closed_by: Option<BrokerEpoch>, 5 lossy: bool, 6 corrupt: Vec<ReplicaId>,
         7 without_state: Vec<ReplicaId>, 8 damaged_end: bool [since 3, ignorable],
         9 witness: Option<Witness> [since 3, ignorable],
+        15 severed: Vec<SeveredLog> [since 3, ignorable],
     }
     struct DiskReport {
         0 disk: DiskId, 1 disk_session: Nonce, 2 state: DiskState, 3 position: u64,
@@ -483,6 +490,8 @@ hawser_format::schema! {
         20 last_batch: Option<LogPosition> [since 3, ignorable],
         21 commit_bound: Option<LogPosition> [since 3, ignorable],
         22 severed: Option<SeveredTail> [since 3, ignorable],
+        23 epoch_ends: Vec<LogPosition> [since 3, ignorable],
+        24 has_had_leader: bool [since 3, ignorable],
     }
     struct SeveredTail { 0 position: LogPosition, 1 gaps: Vec<Range<Offset>> }
     enum ProducerStateCondition { 0 Intact, 1 Rebuilding, 2 Rebuilt { 0 hidden_transactions: u64 } }

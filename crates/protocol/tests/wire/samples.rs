@@ -82,7 +82,8 @@ pub fn frame<C: Call>(request: &C, version: i16) -> Bytes {
 pub fn range_reply(batches: Vec<Batch>) -> Message {
     let range = Offset::new(100)..Offset::new(103);
     let (source, target) = (ReplicaId::new(1), ReplicaId::new(2));
-    let request = RangeRequest { source, target, range: range.clone(), max_bytes: 1 << 20 };
+    let request =
+        RangeRequest { source, target, range: range.clone(), max_bytes: 1 << 20, epoch: None };
     Message::RangeReply(RangeReply {
         request,
         chunk: Some(Chunk { range, batches }),

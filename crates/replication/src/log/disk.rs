@@ -78,6 +78,7 @@ impl Log {
         if self.gaps().is_empty() {
             self.forgotten = Offset::ZERO;
         }
+        self.drop_needless_spares();
     }
 
     /// Makes a gap of the records that may belong to forgotten transactions. They stay on disk until

@@ -43,6 +43,7 @@ pub fn report(
             lost_tail: contents.lost_tails.contains(&replica_id)
                 || catalog.severed.contains_key(&replica_id),
             severed: log.severed().collect(),
+            is_only_severed: !contents.lost_tails.contains(&replica_id),
         });
     let (copy, replicas): (Vec<_>, _) = replicas.partition(|it| it.replica_id == METADATA_COPY);
     Ok(Recovered {

@@ -7,7 +7,7 @@ use hawser_model::metadata::{
 use hawser_model::{DiskId, LeaderEpoch, LogPosition, NodeId, ReplicaId};
 use hawser_protocol::peer::control::{self, FinalCommit};
 
-use super::log::{Position, SmallOffset};
+use super::log::{Log, Position, SmallOffset};
 use super::replica::Reign;
 use super::{Action, Broker, Condition, ModelReplica, State, brokers};
 use crate::check::{BROKERS, Bounds, Check, Weakness};
@@ -26,6 +26,7 @@ pub struct Metadata {
     pub skipped_to: SmallOffset,
     commit_bounds: [Option<Position>; BROKERS],
     target: Option<[Broker; 2]>,
+    min_isr: u8,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -45,6 +46,11 @@ pub enum ControllerAction {
     /// A failed disk is opened again.
     Reopen(Broker),
     CancelMove,
+    /// A broker starts under restored controllers, and shows its disk.
+    Hear {
+        broker: Broker,
+        is_clean: bool,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -72,6 +78,8 @@ struct Outlook {
     reports: [Option<Report>; BROKERS],
     is_impatient: bool,
     cut_off: Option<Broker>,
+    unheard: [bool; BROKERS],
+    logs: [Log; BROKERS],
 }
 
 impl ControllerAction {
@@ -139,9 +147,25 @@ impl State {
         let mut outlook = Outlook {
             away: self.replicas.map(|it| it.condition == Condition::Failed),
             is_impatient: check.bounds.impatient || check.has(Weakness::ElectWithoutEveryHolder),
+            unheard: self.replicas.map(|it| {
+                it.condition == Condition::Unheard && !check.has(Weakness::ForgetWhoIsUnheard)
+            }),
+            logs: self.replicas.map(|it| it.disk.log),
             ..Outlook::default()
         };
         match action {
+            ControllerAction::Hear { broker, is_clean } => {
+                self.replica_mut(broker).condition = Condition::Open;
+                outlook.unheard[usize::from(broker)] = false;
+                self.forget_memory_of(broker);
+                let reopening = if is_clean { Reopening::Intact } else { Reopening::Unclean };
+                rules::reopen(&mut partition, replica_id(broker), reopening);
+            }
+            ControllerAction::Grant(_)
+                if !rules::possible_rivals(&partition, &outlook).is_empty() =>
+            {
+                return;
+            }
             ControllerAction::Review { away } => {
                 outlook.away.iter_mut().zip(away).for_each(|(known, away)| *known |= away);
                 self.take_reports(check, &mut outlook);
@@ -210,7 +234,8 @@ impl State {
                 outlook.gone[slot] = replica.condition == Condition::Lost
                     || check.has(Weakness::ElectALoneDoubtfulReplica);
             } else if matches!(state, Some(ReplicaState::Doubtful | ReplicaState::Behind))
-                || (state.is_some() && outlook.cut_off.is_some())
+                || (state.is_some()
+                    && (outlook.cut_off.is_some() || outlook.unheard.contains(&true)))
             {
                 self.hear_of_epoch(check, slot as Broker);
                 outlook.reports[slot] = Some(report(check, self.replicas[slot], &self.metadata));
@@ -250,7 +275,7 @@ impl State {
     }
 
     /// It learns the latest epoch before it does anything else.
-    fn forget_memory_of(&mut self, broker: Broker) {
+    pub fn forget_memory_of(&mut self, broker: Broker) {
         (self.replica_mut(broker).epoch, self.replica_mut(broker).reign) =
             (self.metadata.epoch, None);
         self.replica_mut(broker).committed = Position::default();
@@ -298,6 +323,8 @@ fn report(check: &Check, replica: ModelReplica, metadata: &Metadata) -> Report {
         commit_bound: Some(commit_bound.unpack()),
         reaches_commit_bound,
         severed: None,
+        // It would only spare a partition whose brokers have run throughout.
+        has_had_leader: false,
     }
 }
 
@@ -321,7 +348,7 @@ fn replica_id(broker: Broker) -> ReplicaId {
 }
 
 impl Metadata {
-    pub fn new(replica_states: [Option<ReplicaState>; BROKERS], moving: bool) -> Self {
+    pub fn new(replica_states: [Option<ReplicaState>; BROKERS], moving: bool, min_isr: u8) -> Self {
         let (known_committed, skipped_to, commit_bounds) = Default::default();
         let target = moving.then_some(TARGET);
         Self {
@@ -332,6 +359,7 @@ impl Metadata {
             skipped_to,
             commit_bounds,
             target,
+            min_isr,
         }
     }
 
@@ -350,6 +378,7 @@ impl Metadata {
             replica_states: std::array::from_fn(state),
             known_committed: Position::of(partition.known_committed),
             target: partition.moving.as_ref().map(|it| [it.target[0], it.target[1]].map(broker)),
+            min_isr: partition.min_isr,
         }
     }
 
@@ -375,7 +404,7 @@ impl Metadata {
             epoch: LeaderEpoch::new(self.epoch.into()),
             leader: self.leader.map(replica_id),
             replicas: brokers().zip(self.replica_states).filter_map(replica).collect(),
-            min_isr: 2,
+            min_isr: self.min_isr,
             known_committed: self.known_committed.unpack(),
             start: Default::default(),
             written_off: None,
@@ -402,6 +431,18 @@ impl Environment for Outlook {
     /// The wait only ever puts an election off, which the model may do anyway.
     fn has_comparison_wait_expired(&self) -> bool {
         self.is_impatient
+    }
+
+    fn is_unheard(&self, broker: NodeId) -> bool {
+        self.unheard[broker.get() as usize]
+    }
+
+    fn count_unheard(&self) -> usize {
+        self.unheard.iter().filter(|&&it| it).count()
+    }
+
+    fn has_gone_past(&self, replica: &Replica, batch: LogPosition) -> bool {
+        self.logs[replica.id.get() as usize].has_record_ending_at(Position::of(batch))
     }
 
     fn leader_count(&self, _: &Replica) -> u32 {

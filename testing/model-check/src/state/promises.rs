@@ -37,7 +37,7 @@ impl Promises {
             self.acknowledged = committed;
         } else {
             self.has_dropped_a_record |=
-                !self.acknowledged.starts_with(committed) && !bounds.impatient;
+                !self.acknowledged.starts_with(committed) && !bounds.allow_passing_over();
         }
     }
 }
@@ -67,8 +67,8 @@ impl State {
         let kept = acknowledged.up_to(leader.disk.log.common_length(&acknowledged));
         let is_beyond_help = self.holders().all(|holder| holder.went_back && holder.is_open());
         let promises = &mut self.promises;
-        promises.has_dropped_a_record |=
-            (kept.length < held && !bounds.impatient) || kept.last().end < promises.witnessed;
+        promises.has_dropped_a_record |= (kept.length < held && !bounds.allow_passing_over())
+            || kept.last().end < promises.witnessed;
         promises.acknowledged = kept;
         promises.has_dropped_a_record || !is_beyond_help
     }

@@ -252,9 +252,7 @@ fn a_cut_off_leader_gives_way_although_a_write_was_on_its_way() {
     }
 }
 
-// A known bug: journal/bugs/cut-off-holder-keeps-the-lead.md
 #[test]
-#[should_panic(expected = "the holder that is cut off still leads")]
 fn a_cut_off_holder_gives_way_to_crashed_ones_that_have_a_batch_of_a_later_epoch() {
     let (mut sim, scans, mut truck) = three_replicas();
     sim.write(&truck.pack("kept"));

@@ -17,6 +17,7 @@ mod last_replica;
 mod late_metadata;
 mod late_requests;
 mod links;
+mod mending;
 mod moves;
 mod overload;
 mod producers;

@@ -21,7 +21,7 @@ fn stage() -> Sim {
     Sim::with(crate::groups::setup())
 }
 
-fn find(sim: &mut Sim, disk: Bay, kind: &str, text: &[u8]) -> (String, usize) {
+pub fn find(sim: &mut Sim, disk: Bay, kind: &str, text: &[u8]) -> (String, usize) {
     let files = sim.drive(disk).files.clone();
     let mut named = files.files().into_iter().filter(|(name, _)| name.ends_with(kind));
     let found = named.find_map(|(name, _)| {
@@ -90,11 +90,11 @@ fn a_flipped_bit_in_the_last_writes_before_a_crash_costs_the_last_replica_nothin
     }
 }
 
-const PARCELS: [&str; 5] = ["parcel-0", "parcel-1", "parcel-2", "parcel-3", "parcel-4"];
+pub const PARCELS: [&str; 5] = ["parcel-0", "parcel-1", "parcel-2", "parcel-3", "parcel-4"];
 
 /// All of [`PARCELS`] are acknowledged, and every broker crashes before [`C`] has heard of that. Its
 /// disk has these of them corrupt. If they are gathered, the damage is in its last group commit.
-fn crash_with_a_corrupt_tail(
+pub fn crash_with_a_corrupt_tail(
     corrupted: &[usize],
     is_gathered: bool,
 ) -> (Sim, PartitionId, Vec<Parcel>) {
@@ -115,11 +115,7 @@ fn crash_with_a_corrupt_tail(
     pending.iter().for_each(|it| _ = sim.receipt(it).unwrap());
     [A, B, C].into_iter().for_each(|node| sim.kill(node, Crash));
     sim.clear(untold);
-    let disk = sim.disk_holding(scans, C);
-    for &place in corrupted {
-        let (name, position) = find(&mut sim, disk, ".journal", PARCELS[place].as_bytes());
-        sim.corrupt_byte(disk, &name, position);
-    }
+    corrupt_in_journal(&mut sim, scans, C, corrupted);
     (sim, scans, parcels)
 }
 
@@ -182,22 +178,13 @@ fn a_corrupt_uncommitted_batch_costs_nothing_while_another_replica_has_it() {
     assert_eq!(sim.consume(scans), PARCELS);
 }
 
-/// Expected to fail: see `journal/bugs/damaged-replicas-do-not-repair-one-another.md`.
-#[test]
-#[should_panic(expected = "the partition stays offline")]
-fn replicas_that_each_have_another_uncommitted_batch_corrupt_repair_one_another() {
-    let (mut sim, scans, _) = crash_with_a_corrupt_tail(&[1], false);
-    for (node, place) in [(A, 2), (B, 3)] {
-        let disk = sim.disk_holding(scans, node);
-        let (name, position) = find(&mut sim, disk, ".journal", PARCELS[place].as_bytes());
+/// Damages these of [`PARCELS`] in a broker's journal.
+pub fn corrupt_in_journal(sim: &mut Sim, id: PartitionId, node: NodeId, places: &[usize]) {
+    let disk = sim.disk_holding(id, node);
+    for &place in places {
+        let (name, position) = find(sim, disk, ".journal", PARCELS[place].as_bytes());
         sim.corrupt_byte(disk, &name, position);
     }
-
-    start_all(&mut sim);
-    sim.run_for(seconds(10));
-
-    assert!(sim.leader(scans).is_some(), "the partition stays offline");
-    assert_eq!(sim.consume(scans), PARCELS);
 }
 
 #[test]

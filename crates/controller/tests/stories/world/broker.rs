@@ -182,6 +182,7 @@ impl Broker {
                     closed_by,
                     lossy,
                     corrupt,
+                    severed: Vec::new(),
                     without_state: Vec::new(),
                     damaged_end: false,
                     witness: None,
@@ -223,6 +224,8 @@ impl Broker {
                         last_batch: None,
                         commit_bound: None,
                         severed: None,
+                        has_had_leader: false,
+                        epoch_ends: Vec::new(),
                     });
                 }
             }

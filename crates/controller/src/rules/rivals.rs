@@ -1,0 +1,73 @@
+//! Judges the holders that have not been heard since the quorum's restart. If the controllers were
+//! restored from a backup, those may have committed records on another branch of the metadata.
+//!
+//! # Invariant
+//!
+//! Holders that are enough to have committed by themselves are waited for, if they are at least two.
+//! A single dead broker must stop nothing for long, so for one holder the offsets that it may have used
+//! are skipped, where that suffices.
+
+use hawser_model::metadata::{Partition, Replica, ReplicaState, count_brokers};
+
+use super::{Environment, Health};
+
+/// The holders that may have committed records without the others. Empty unless they are enough.
+pub fn possible_rivals(partition: &Partition, environment: &impl Environment) -> Vec<Replica> {
+    let unheard = unheard_holders(partition, environment);
+    // A follower that crashed may not have recorded the release of a replica that would now be
+    // elected without a comparison. Only its leader surely has.
+    let has = |state| has_running(partition, environment, state);
+    let trusts_unseen = has(ReplicaState::Eligible) && !has(ReplicaState::InSync);
+    let crashed = heard(partition, environment)
+        .filter(|it| trusts_unseen && it.state == ReplicaState::Doubtful);
+    let are_enough =
+        count_brokers(unheard.clone().chain(crashed)) >= usize::from(partition.min_isr).max(2);
+    unheard.filter(|_| are_enough).copied().collect()
+}
+
+/// Whether there are possible rivals, and a new leader could harm their records. It could take writes,
+/// or it has restarted, and could cut back a follower that has those records.
+pub fn holds_up_election(partition: &Partition, environment: &impl Environment) -> bool {
+    let holders = heard(partition, environment).filter(|it| it.state.is_holder());
+    !possible_rivals(partition, environment).is_empty()
+        && (count_brokers(holders) >= usize::from(partition.min_isr)
+            || !has_kept_running(partition, environment))
+}
+
+/// Whether no holder has kept running, and an unheard holder may have gone on without those at hand.
+/// It may have done so alone, with other unheard brokers, or with followers that recorded nothing of it.
+pub fn may_be_outrun(partition: &Partition, environment: &impl Environment) -> bool {
+    let followers = heard(partition, environment)
+        .filter(|it| matches!(it.state, ReplicaState::Doubtful | ReplicaState::Behind));
+    unheard_holders(partition, environment).next().is_some()
+        && !has_kept_running(partition, environment)
+        && environment.count_unheard() + count_brokers(followers) >= usize::from(partition.min_isr)
+}
+
+pub fn unheard_holders<'a>(
+    partition: &'a Partition,
+    environment: &'a impl Environment,
+) -> impl Iterator<Item = &'a Replica> + Clone {
+    partition
+        .holders()
+        .filter(|it| environment.is_unheard(it.node) && environment.health(it) > Health::Gone)
+}
+
+fn heard<'a>(
+    partition: &'a Partition,
+    environment: &'a impl Environment,
+) -> impl Iterator<Item = &'a Replica> + Clone {
+    partition.replicas.iter().filter(|it| !environment.is_unheard(it.node))
+}
+
+/// Such a holder would have heard of later metadata, and shown that the controllers were restored.
+fn has_kept_running(partition: &Partition, environment: &impl Environment) -> bool {
+    let has_had_leader = |it| environment.report(it).is_some_and(|it| it.has_had_leader);
+    has_running(partition, environment, ReplicaState::InSync)
+        || partition.holders().any(has_had_leader)
+}
+
+fn has_running(partition: &Partition, environment: &impl Environment, state: ReplicaState) -> bool {
+    heard(partition, environment)
+        .any(|it| it.state == state && environment.health(it) >= Health::Degraded)
+}

@@ -1,0 +1,74 @@
+//! A backup of the controllers, and what the brokers' disks could tell of the metadata since.
+
+use hawser_model::metadata::ReplicaState;
+
+use super::controller::ControllerAction;
+use super::{Action, Backup, Condition, Since, State, brokers};
+use crate::check::{Bounds, Check, Weakness};
+
+impl State {
+    pub fn restore_actions(&self, bounds: Bounds, actions: &mut Vec<Action>) {
+        if self.left.backups > 0 && (self.left.writes == bounds.writes || !bounds.early_images) {
+            actions.push(Action::BackUp);
+        }
+        let Some(backup) = self.backup else { return };
+        if backup.metadata.is_some() {
+            return actions.push(Action::Restore);
+        }
+        let mut offer = |action| actions.push(Action::Controller(action));
+        for ((broker, replica), since) in brokers().zip(&self.replicas).zip(backup.disks) {
+            if replica.condition == Condition::Unheard && since <= Since::Ran {
+                offer(ControllerAction::Hear { broker, is_clean: false });
+            }
+            if replica.condition == Condition::Unheard && since == Since::Nothing {
+                offer(ControllerAction::Hear { broker, is_clean: true });
+            }
+        }
+    }
+
+    pub fn back_up(&mut self) {
+        self.left.backups -= 1;
+        let since =
+            |state| if state == Some(ReplicaState::InSync) { Since::Ran } else { Since::Nothing };
+        let disks = self.metadata.replica_states.map(since);
+        self.backup = Some(Backup { metadata: Some(self.metadata), disks });
+    }
+
+    pub fn restore(&mut self) {
+        self.metadata =
+            self.backup.as_mut().and_then(|it| it.metadata.take()).expect("there is one");
+        for broker in brokers() {
+            self.forget_memory_of(broker);
+            if self.replica_mut(broker).is_open() {
+                self.replica_mut(broker).condition = Condition::Unheard;
+            }
+        }
+    }
+
+    /// Only an adoption is sure to record later metadata on a follower's disk. A leader that learns of
+    /// a release records it, before it commits without that holder.
+    pub fn note_writes_since(&mut self, check: &Check, before: &Self) {
+        let Some(Backup { metadata: Some(saved), disks }) = &mut self.backup else { return };
+        let states = saved
+            .replica_states
+            .map(is_holder)
+            .into_iter()
+            .zip(self.metadata.replica_states.map(is_holder));
+        let has_admitted = states.clone().any(|(then, now)| !then && now);
+        let has_released = states.clone().any(|(then, now)| then && !now)
+            && !check.has(Weakness::CommitBeforeRecordingARelease);
+        for ((since, old), new) in disks.iter_mut().zip(before.replicas).zip(self.replicas) {
+            let has_recorded =
+                new.reign.is_some_and(|reign| has_admitted || (has_released && reign.is_current));
+            if has_recorded || new.disk.position().epoch > saved.epoch {
+                *since = Since::RecordedLaterMetadata;
+            } else if new.disk != old.disk {
+                *since = Since::Ran.max(*since);
+            }
+        }
+    }
+}
+
+fn is_holder(state: Option<ReplicaState>) -> bool {
+    state.is_some_and(ReplicaState::is_holder)
+}

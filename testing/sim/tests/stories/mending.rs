@@ -1,0 +1,150 @@
+//! Every replica of a partition has lost other batches in a crash, and they repair one another.
+
+use std::time::Duration;
+
+use hawser_model::Offset;
+use hawser_storage::fs::Damage;
+
+use crate::stage::*;
+use crate::unclean::elect_unclean;
+use crate::write_offs::{PARCELS, corrupt_in_journal, crash_with_a_corrupt_tail, find};
+
+#[test]
+fn replicas_that_each_have_another_uncommitted_batch_corrupt_repair_one_another() {
+    let cases: [[&[usize]; 3]; 5] = [
+        [&[2], &[3], &[1]],
+        [&[0, 1], &[0, 2], &[1, 2]],
+        [&[4], &[1, 4], &[0]],
+        [&[3, 4], &[2], &[4]],
+        [&[0, 1, 2, 3], &[0, 4], &[1, 2, 3, 4]],
+    ];
+    for [on_a, on_b, on_c] in cases {
+        for (is_gathered, is_blackout) in [(false, false), (true, false), (false, true)] {
+            let (mut sim, scans, parcels) = crash_with_a_corrupt_tail(on_c, is_gathered);
+            println!(
+                "{on_a:?} {on_b:?} {on_c:?}, gathered: {is_gathered}, blackout: {is_blackout}"
+            );
+            corrupt_in_journal(&mut sim, scans, A, on_a);
+            corrupt_in_journal(&mut sim, scans, B, on_b);
+            if is_blackout {
+                sim.kill(A, Blackout);
+            }
+
+            start_all(&mut sim);
+            sim.run_for(seconds(10));
+
+            let leader = sim.leader(scans).expect("the partition stays offline");
+            assert_eq!(sim.write_at(leader, &parcels[1]), Ok(1), "a retry is recognised");
+            assert_eq!(sim.consume(scans), PARCELS);
+            sim.audit();
+        }
+    }
+}
+
+#[test]
+fn replicas_that_have_mended_their_tails_skip_no_offset() {
+    let (mut sim, scans, _) = crash_with_a_corrupt_tail(&[1], false);
+    corrupt_in_journal(&mut sim, scans, A, &[2]);
+    corrupt_in_journal(&mut sim, scans, B, &[3]);
+
+    start_all(&mut sim);
+    sim.run_until_settled();
+
+    assert_eq!(sim.write(&Parcel::plain(scans, "next")), 5);
+}
+
+#[test]
+fn a_power_loss_while_the_tails_are_mended_costs_no_batch() {
+    for micros in (0..4000).step_by(100) {
+        let (mut sim, scans, _) = crash_with_a_corrupt_tail(&[1, 2], false);
+        corrupt_in_journal(&mut sim, scans, A, &[2, 3]);
+        corrupt_in_journal(&mut sim, scans, B, &[1, 3]);
+        let unanswered = sim.hold(is_backfill);
+        start_all(&mut sim);
+        sim.run_for(seconds(3));
+
+        sim.clear(unanswered);
+        sim.run_for(Duration::from_micros(micros));
+        [A, B, C].into_iter().for_each(|node| sim.kill(node, PowerLoss));
+        start_all(&mut sim);
+        sim.run_until_settled();
+
+        assert_eq!(sim.consume(scans), PARCELS);
+    }
+}
+
+#[test]
+fn an_unclean_election_gives_up_only_the_uncommitted_batch_that_is_corrupt_everywhere() {
+    let (mut sim, scans, _) = crash_with_a_corrupt_tail(&[0, 2], false);
+    corrupt_in_journal(&mut sim, scans, A, &[1, 2]);
+    corrupt_in_journal(&mut sim, scans, B, &[2, 3]);
+    sim.checks.expect_loss_before(scans, Offset::new(5));
+    start_all(&mut sim);
+    sim.run_for(seconds(10));
+
+    let told = elect_unclean(&mut sim, scans);
+    sim.run_until_settled();
+
+    assert!(told.contains("1 records between offsets 2 and 3 are lost"), "{told}");
+    assert_eq!(sim.consume(scans), [0, 1, 3, 4].map(|it| PARCELS[it]));
+}
+
+/// All of [`PARCELS`] are acknowledged, and only [`A`] has noted that when every broker crashes.
+fn crash_before_the_followers_hear_of_the_commit() -> (Sim, PartitionId) {
+    let (mut sim, scans, mut truck) = three_replicas();
+    sim.run_until_settled();
+    let unheard = sim.hold(|packet| packet.to == A && is_pull(packet));
+    let parcels = PARCELS.map(|value| truck.pack(value));
+    let pending = Vec::from_iter(parcels.iter().zip(1..).map(|(parcel, end)| {
+        let pending = sim.send(A, parcel);
+        sim.run_until(|sim| sim.on_disk(scans, A) == end);
+        pending
+    }));
+    sim.run_until(|sim| [B, C].iter().all(|&node| sim.on_disk(scans, node) == 5));
+    let untold = sim.lose(is_feed);
+    sim.clear(unheard);
+    pending.iter().for_each(|it| _ = sim.receipt(it).unwrap());
+    sim.send(A, &truck.pack("carries the high watermark"));
+    sim.run_until(|sim| sim.on_disk(scans, A) == 6);
+    [A, B, C].into_iter().for_each(|node| sim.kill(node, Crash));
+    sim.clear(untold);
+    (sim, scans)
+}
+
+#[test]
+fn a_leader_fills_its_gap_with_a_batch_that_a_corrupt_one_had_severed_from_a_follower() {
+    let (mut sim, scans) = crash_before_the_followers_hear_of_the_commit();
+    corrupt_in_journal(&mut sim, scans, A, &[3]);
+    corrupt_in_journal(&mut sim, scans, B, &[1]);
+    corrupt_in_journal(&mut sim, scans, C, &[0, 3]);
+
+    start_all(&mut sim);
+    sim.run_until_settled();
+
+    assert_eq!(sim.consume(scans)[..5], PARCELS);
+    sim.audit();
+}
+
+#[test]
+fn bad_sectors_in_three_journals_without_outlines_cost_no_record() {
+    let (mut sim, scans, mut truck) = three_replicas_in(never_sorting(Setup::default()));
+    let values = Vec::from_iter((10..22).map(|number| format!("parcel-{number}")));
+    values.iter().for_each(|value| _ = sim.write(&truck.pack(value)));
+    for (node, place) in [(A, 2), (B, 5), (C, 8)] {
+        sim.kill(node, Crash);
+        let disk = sim.disk_holding(scans, node);
+        let (name, position) = find(&mut sim, disk, ".journal", values[place].as_bytes());
+        sim.damage(disk, &name, position as u64, Damage::BlankBlock);
+        let outlines = sim.drive(disk).files.files().into_iter().map(|(name, _)| name);
+        for name in outlines.filter(|name| name.ends_with(".outline")) {
+            sim.damage(disk, &name, 0, Damage::Deletion);
+        }
+    }
+    start_all(&mut sim);
+    sim.run_for(seconds(10));
+
+    let told = elect_unclean(&mut sim, scans);
+    sim.run_until_settled();
+
+    assert_eq!(sim.consume(scans), values, "{told}");
+}
