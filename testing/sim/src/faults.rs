@@ -157,7 +157,9 @@ impl Storm {
         duration: Duration,
     ) -> Self {
         sim.weather = forecast.weather;
-        let mut storm = Self { losses: Losses::new(Budget::new(forecast.wipes_overlap)), forecast };
+        let is_impatient = sim.setup.controller.comparison_wait.is_some();
+        let budget = Budget::new(forecast.wipes_overlap, is_impatient);
+        let mut storm = Self { losses: Losses::new(budget), forecast };
         storm.losses.back_up_controllers(sim);
         let end = sim.now() + duration;
         while sim.now() < end {

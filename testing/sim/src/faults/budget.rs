@@ -6,10 +6,11 @@
 //! - Every partition keeps a holder that is unharmed, or whose disk has merely failed and will
 //!   come back intact. During a move it keeps one among the old replicas and one among the new.
 //! - A *silent* harm (a disk restored from an older image, or corruption) can pass for a sound
-//!   replica, and only a comparison shows it up. So while one is outstanding, the replicas on other
-//!   brokers are spared, and it is done only when they are all unharmed. But an older image may be
-//!   restored while they have failed, if one of their brokers knew of a commit that it lacks, or if
-//!   it lacks nothing.
+//!   replica, and only a comparison with that holder shows it up. `controller.comparison_wait` is
+//!   consent to do without it. Only where that is set, the replicas on other brokers are spared while
+//!   a silent harm is outstanding, and it is done only when they are all unharmed. But an older image
+//!   may be restored while they have failed, if one of their brokers knew of a commit that it lacks, or
+//!   if it lacks nothing.
 //! - Wipes that the controller has yet to notice are on too few brokers to take a whole new topic.
 //!   For want of better, a new topic is also placed on failed disks. So those that are lost and
 //!   still listed, and older disks that have yet to be opened, are on at most two brokers.
@@ -42,6 +43,8 @@ pub enum Harm {
 
 pub struct Budget {
     wipes_overlap: bool,
+    /// Whether a comparison may go on without every holder.
+    is_impatient: bool,
     debts: Vec<Debt>,
     /// The controller that lost its disk last.
     scapegoat: Option<NodeId>,
@@ -85,8 +88,8 @@ impl Debt {
 impl Budget {
     /// `wipes_overlap` allows wipes on several of a partition's brokers, which is safe only if
     /// every topic has three replicas or more, and keeps them.
-    pub fn new(wipes_overlap: bool) -> Self {
-        Self { wipes_overlap, debts: Vec::new(), scapegoat: None }
+    pub fn new(wipes_overlap: bool, is_impatient: bool) -> Self {
+        Self { wipes_overlap, is_impatient, debts: Vec::new(), scapegoat: None }
     }
 
     /// Books the harm, if it can be afforded.
@@ -165,7 +168,7 @@ impl Budget {
             elsewhere.any(|&(_, other)| {
                 let is_excused =
                     may_have_failures && (harm, other) == (Harm::RestoreImage, Harm::Failure);
-                harm.is_silent() && !is_excused
+                self.is_impatient && harm.is_silent() && !is_excused
                     || !self.wipes_overlap && (harm, other) == (Harm::Wipe, Harm::Wipe)
             })
         };
