@@ -23,4 +23,4 @@ The slowest writes are slower: p99 by about 5 ms, and p99.9 by about 25 ms. Whic
 An earlier comparison, of `26c88fc`, showed none in p99 either (48.6, 47.1 and 57.6 ms, against 60.4, 45.6 and 53.5). A new cluster also waits 0.8 s longer for its brokers.
 
 Not measured: the highest rate, large batches (which are now hashed with SHA-256), capped devices (which now get one more fsync a second, and the outline's bytes),
-and a partition with one replica.
+and a partition with one replica. Later, each group commit got [a second fsync](bugs/damage-on-every-holder-reuses-an-offset.md), whose entry has its own figures.

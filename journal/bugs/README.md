@@ -78,6 +78,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [`flush.ms=banana` was accepted](config-without-effect-takes-any-text.md)
 - [Damage to the last writes before a power loss let an only replica use their offsets again](damage-after-a-power-loss-reuses-an-offset.md)
 - [Damage to the last write on every holder, after a power loss, let its offset be used again](damage-on-every-holder-reuses-an-offset.md)
+- [Damage to the last write of a full disk passed for a torn write](damaged-end-of-a-full-disk.md)
 - [A damaged or blanked end of the journal passed for a torn write](damaged-end-passes-for-a-torn-write.md)
 - [A dead broker stayed listed under an address that a live one had taken over](dead-broker-listed-beside-its-successor.md)
 - [A deleted offset came back after a change of coordinator](deleted-offset-returns-after-failover.md)

@@ -13,6 +13,7 @@ Recovery writes the outline's last frame again, as it does the journal's, since 
 The other choice was to skip offsets after every blackout, since any end could be a damaged one. That would hide the loss, and would break off open transactions after an ordinary power cut.
 
 **Cost.** Two fsyncs for each group commit, one after the other, on every disk. The second appends to a file, which on ext4 takes about three operations of the device.
-The figures in [performance.md](../../docs/performance.md) are from before this.
+With `hawser-bench speed fleet --rate 60000` on one quiet 32-core machine, in turns, p50 was 24.4, 16.8 and 15.0 ms before, and 22.4, 19.5 and 24.3 after. p99 was 69, 45 and 55 ms, and then 52, 53 and 67.
+So the median write is about 5 ms slower, which is within the noise, and rate and CPU are the same. Capped devices and the highest rate have not been measured, and will show more. [performance.md](../../docs/performance.md) is from before this.
 
 **Tests.** `nor_does_the_same_damage_on_every_holder` and `an_outline_outlasts_a_power_loss_at_once` fail without the second fsync. The simulator and storage's model test no longer excuse a short outline after a power loss.

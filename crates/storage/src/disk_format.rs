@@ -68,7 +68,11 @@ impl Key {
             Name::Segment(_, id) | Name::State(_, id) | Name::Twin(_, id) => {
                 (id >= self.files_from).then_some(0)
             }
-            Name::Index(_) | Name::ScrubBookmark | Name::Standby | Name::Emergency => None,
+            Name::Index(_)
+            | Name::ScrubBookmark
+            | Name::DurableEnd
+            | Name::Standby
+            | Name::Emergency => None,
         }
     }
 }

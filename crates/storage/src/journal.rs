@@ -11,6 +11,7 @@
 //! before it is written to, and at least one block of it is left after the last group commit. A file
 //! begins with an empty group commit, and is named by its predecessor only once that is durable.
 
+pub mod durable_end;
 pub mod group_commit;
 mod index;
 mod indexes;
@@ -122,8 +123,7 @@ impl OpenFile {
     ) -> io::Result<Layout> {
         let layout = group_commit::write(folder, &*self.file, at, records, buffer)?;
         self.restore_if_deleted(folder, at.file.at(layout.end))?;
-        self.outline.add(folder, &outline::describe(folder, at, buffer, records, &layout))?;
-        self.outline.sync()?;
+        self.outline.add(folder, &[outline::describe(folder, at, buffer, records, &layout)])?;
         Ok(layout)
     }
 }

@@ -38,6 +38,8 @@ pub enum Name {
     /// A second copy of that file of producer state, byte for byte.
     Twin(ReplicaId, FileId),
     ScrubBookmark,
+    /// How far the journal was durable when an outline last had no space.
+    DurableEnd,
     /// A small file that the journal can go on in when there is no space for a new one.
     Standby,
     /// Space that only the work which frees space may use.
@@ -79,6 +81,7 @@ impl Name {
             "segment" => Self::Segment(replica_id.ok()?, FileId(number.ok()?)),
             "state" => Self::State(replica_id.ok()?, FileId(number.ok()?)),
             "twin" => Self::Twin(replica_id.ok()?, FileId(number.ok()?)),
+            _ if stem == "durable" => Self::DurableEnd,
             _ if stem == "standby" => Self::Standby,
             _ if stem == "emergency" => Self::Emergency,
             _ => Self::ScrubBookmark,
@@ -94,7 +97,7 @@ impl Name {
             Self::Segment(_, file) | Self::State(_, file) | Self::Twin(_, file) => file.0 << 2 | 2,
             Self::Outline(file) => (file.0 + 2) << 2 | 3,
             Self::ScrubBookmark => 3,
-            Self::Standby | Self::Emergency => 7,
+            Self::DurableEnd | Self::Standby | Self::Emergency => 7,
         }
     }
 }
@@ -109,6 +112,7 @@ impl fmt::Display for Name {
             Self::State(replica_id, file) => write!(f, "{replica_id}-{:08}.state", file.0),
             Self::Twin(replica_id, file) => write!(f, "{replica_id}-{:08}.twin", file.0),
             Self::ScrubBookmark => write!(f, "scrub"),
+            Self::DurableEnd => write!(f, "durable"),
             Self::Standby => write!(f, "standby"),
             Self::Emergency => write!(f, "emergency"),
         }

@@ -32,7 +32,7 @@ use crate::folder::{Folder, Label};
 use crate::fs::{Access, BLOCK_BYTES, BadSectorFileSystem, Claim, FileSystem, if_found};
 use crate::journal::mending::mend;
 use crate::journal::replay::{Ending, Replay};
-use crate::journal::{Indexes, OpenFile, keep_standby};
+use crate::journal::{Indexes, OpenFile, durable_end, keep_standby};
 use crate::machine::Machine;
 use crate::maintenance::{Bookmark, Maintenance};
 use crate::name::{JournalId, Name};
@@ -108,7 +108,7 @@ pub fn open(
             end.byte.min(folder.size(Name::Journal(end.file))?),
         )?;
     }
-    next_file = next_file.max(catalog.head().file.next());
+    next_file = next_file.max(catalog.head().max(durable_end::load(folder)?).file.next());
     let abandoned = (ending != Ending::Whole).then_some(catalog.head().file);
     let open = if abandoned.is_some() {
         (checkpointed, next_file) = (next_file, next_file.next());
@@ -136,6 +136,7 @@ pub fn open(
     if catalog.contents.lossy || catalog.contents.damaged_end {
         set_unknown_segments_aside(folder, &mut catalog)?;
     }
+    durable_end::keep(folder)?;
     keep_standby(folder, &files.options)?;
 
     let mut commits = Commits::new(open, checkpointed, next_file, &catalog, now.instant);
@@ -188,7 +189,7 @@ fn retire_ids(listed: &BTreeSet<Name>, catalog: &mut Catalog) -> JournalId {
             Name::Segment(_, id) | Name::State(_, id) | Name::Twin(_, id) => {
                 catalog.retire_file_id(id)
             }
-            Name::ScrubBookmark | Name::Standby | Name::Emergency => {}
+            Name::ScrubBookmark | Name::DurableEnd | Name::Standby | Name::Emergency => {}
         }
     }
     next
@@ -256,7 +257,7 @@ fn collect_garbage(mut listed: BTreeSet<Name>, catalog: &mut Catalog) {
     let logs = catalog.logs().iter().flat_map(|(&replica_id, log)| log.files(replica_id));
     journal
         .chain(logs)
-        .chain([Name::ScrubBookmark, Name::Standby, Name::Emergency])
+        .chain([Name::ScrubBookmark, Name::DurableEnd, Name::Standby, Name::Emergency])
         .for_each(|needed| _ = listed.remove(&needed));
     catalog.garbage = Vec::from_iter(listed);
 }

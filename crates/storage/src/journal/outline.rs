@@ -18,8 +18,8 @@ use std::sync::Arc;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 
-use super::BLOCK;
 use super::group_commit::Layout;
+use super::{BLOCK, durable_end};
 use crate::folder::Folder;
 use crate::frame::{self, Scanner, bare_header_bytes};
 use crate::fs::{Access, File, is_full, unless_full};
@@ -76,16 +76,26 @@ impl Outline {
         Ok(Self { id, file: Some(file), bytes })
     }
 
-    /// Adds what [`describe`] has made, unless the disk is full.
-    pub fn add(&mut self, folder: &Folder, description: &[u8]) -> io::Result<()> {
-        let Some(file) = &self.file else { return Ok(()) };
-        let (salt, mut frame) = (folder.salt(Name::Outline(self.id)), BytesMut::new());
-        let end = frame::encode(salt, self.bytes, &Entry::Bare, description, &mut frame).end;
-        unless_full(file.write_at(self.bytes, &frame).map(|()| self.bytes = end))
+    /// Adds what [`describe`] has made, and fsyncs it. A full disk notes only where the last one ends.
+    pub fn add(&mut self, folder: &Folder, descriptions: &[Vec<u8>]) -> io::Result<()> {
+        let Some(last) = descriptions.last() else { return Ok(()) };
+        match self.append(folder, descriptions) {
+            Err(error) if is_full(&error) => {
+                durable_end::raise(folder, self.id.at((&last[8..]).get_u64_le()))
+            }
+            appended => appended,
+        }
     }
 
-    pub fn sync(&self) -> io::Result<()> {
-        self.file.as_ref().map_or(Ok(()), |file| unless_full(file.sync()))
+    fn append(&mut self, folder: &Folder, descriptions: &[Vec<u8>]) -> io::Result<()> {
+        let file = self.file.as_ref().ok_or(io::ErrorKind::StorageFull)?;
+        for description in descriptions {
+            let (salt, mut frame) = (folder.salt(Name::Outline(self.id)), BytesMut::new());
+            let end = frame::encode(salt, self.bytes, &Entry::Bare, description, &mut frame).end;
+            file.write_at(self.bytes, &frame)?;
+            self.bytes = end;
+        }
+        file.sync()
     }
 
     /// All the group commits whose frames are intact.

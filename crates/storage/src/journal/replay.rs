@@ -11,9 +11,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::mem::take;
 
-use super::BLOCK;
 use super::group_commit::{self, Condition, Found, Layout};
 use super::outline::{self, Outline, Outlined, Reach};
+use super::{BLOCK, durable_end};
 use crate::folder::Folder;
 use crate::frame::Scanner;
 use crate::fs::{Access, BLOCK_BYTES, is_full};
@@ -102,11 +102,11 @@ impl<'a> Replay<'a> {
         let Some(found) = group_commit::read(&mut self.scanner, at.byte)? else {
             let is_cut_short = self.scanner.end < at.byte + BLOCK;
             let is_lossy = !self.is_written || is_cut_short || goes_on()?;
-            let ending = if is_lossy { Ending::Lossy } else { self.ending_at(at) };
+            let ending = if is_lossy { Ending::Lossy } else { self.ending_at(at)? };
             return self.read_outlined(at, ending);
         };
         if found.condition == Condition::Flawed && !goes_on()? {
-            return self.read_outlined(at, self.ending_at(at));
+            return self.read_outlined(at, self.ending_at(at)?);
         }
         let records = match found.condition {
             Condition::CutShort => None,
@@ -165,8 +165,7 @@ impl<'a> Replay<'a> {
         let complete = |id, descriptions: &[Vec<u8>]| {
             let last = self.outlines.get(&id).map_or(0..0, |reach| reach.frame.clone());
             let mut outline = Outline::open(self.folder, id, last)?;
-            descriptions.iter().try_for_each(|it| outline.add(self.folder, it))?;
-            outline.sync().map(|()| outline)
+            outline.add(self.folder, descriptions).map(|()| outline)
         };
         let last = self.to_outline.remove(&self.file).unwrap_or_default();
         self.to_outline.iter().try_for_each(|(&id, it)| complete(id, it).map(drop))?;
@@ -179,9 +178,11 @@ impl<'a> Replay<'a> {
     }
 
     /// For a journal that has no group commit after this position, and no intact one at it.
-    fn ending_at(&self, at: JournalPosition) -> Ending {
-        let was_durable = self.is_outlined(at) || self.outlines.keys().any(|&id| id > at.file);
-        if was_durable || !self.has_first_block { Ending::Damaged } else { Ending::Whole }
+    fn ending_at(&self, at: JournalPosition) -> io::Result<Ending> {
+        let was_durable = self.is_outlined(at)
+            || self.outlines.keys().any(|&id| id > at.file)
+            || at < durable_end::load(self.folder)?;
+        Ok(if was_durable || !self.has_first_block { Ending::Damaged } else { Ending::Whole })
     }
 }
 

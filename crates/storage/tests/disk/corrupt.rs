@@ -130,7 +130,7 @@ fn batches_that_were_to_be_forgotten_are_not_read_again() {
 
 #[test]
 fn an_unreadable_sector_in_any_other_file_costs_nothing() {
-    for kind in ["a.checkpoint", "b.checkpoint", ".index", "scrub", "standby"] {
+    for kind in ["a.checkpoint", "b.checkpoint", ".index", "scrub", "durable", "standby"] {
         let mut rig = settled(Rig::keeping_in(".journal", Options::tiny()));
         rig.pass(A_PASS_OF_THE_SCRUB);
         rig.memory.spoil_block(&rig.files(kind)[0], 0);

@@ -37,7 +37,7 @@ fn all_that_has_arrived_takes_one_group_commit() {
     assert_eq!(rig.restart().replicas.len(), 391);
     assert_eq!(
         rig.files("").len(),
-        2 * rig.files(".journal").len() + 4,
+        2 * rig.files(".journal").len() + 5,
         "empty replicas have no files"
     );
 }

@@ -348,3 +348,43 @@ fn a_bad_sector_with_the_key_in_it_costs_nothing_just_after_a_power_loss() {
     assert!(!found.lossy && !found.damaged_end);
     assert_eq!(rig.read(0..7), Ok(batches(0..7)));
 }
+
+#[test]
+fn damage_to_the_last_write_of_a_full_disk_does_not_pass_for_a_torn_write() {
+    for level in LEVELS {
+        let mut rig = Rig::at_level(level, one_large_file());
+        rig.take_all_free_space();
+        append_singly(&mut rig, 0..5);
+        assert!(rig.is_all_durable());
+        rig.memory.set_capacity(None);
+        let image = rig.memory.image();
+        let found = rig.restart();
+        assert!(!found.lossy && !found.damaged_end);
+        rig.memory.restore(&image);
+        blank(&rig, 4, u64::MAX);
+
+        let found = rig.restart();
+
+        assert!(found.lossy || found.damaged_end, "{level}");
+        rig.append(4..5);
+        let found = rig.restart();
+        assert!(!found.lossy && !found.damaged_end);
+    }
+}
+
+#[test]
+fn nor_after_a_power_loss_at_any_step_of_a_recovery_that_finds_it_full() {
+    let mut rig = Rig::with(one_large_file());
+    rig.take_all_free_space();
+    append_singly(&mut rig, 0..5);
+    blank(&rig, 4, u64::MAX);
+    let image = rig.memory.image();
+    for operations in 0..200 {
+        rig.memory.restore(&image);
+        rig.take_all_free_space();
+        rig.die_during_recovery(operations);
+        rig.memory.set_capacity(None);
+
+        assert!(rig.restart().damaged_end, "after {operations}");
+    }
+}

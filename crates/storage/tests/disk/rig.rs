@@ -137,7 +137,7 @@ impl Rig {
         Disk::open(fs, &owner(), DiskId::new(1), self.options.clone(), self.now).is_err()
     }
 
-    /// As if the disk had had no space for any outline, or the previous release had written it.
+    /// As if the previous release had written the journal, or each outline were damaged.
     pub fn lose_outlines(&self) {
         self.files(".outline").iter().for_each(|name| self.shorten(name, 0));
     }

@@ -8,7 +8,7 @@ use hawser_storage::fs::BLOCK_BYTES;
 /// A group commit's header is no longer than this.
 const HEADER_BYTES: u64 = 41;
 
-/// A write to a journal file or to an outline.
+/// A write to a journal file, to an outline, or to the file that stands in for that on a full disk.
 pub struct Written {
     pub name: String,
     pub bytes: Range<u64>,
@@ -28,6 +28,8 @@ struct Trace {
     bytes: Range<u64>,
     is_fsynced: bool,
     is_harmed: bool,
+    /// Whether the file `durable`, unharmed, has its end in place of an outline.
+    is_noted: bool,
     has_header: bool,
     /// Its frame in the outline, if that is fsynced and unharmed.
     outline: Option<Range<u64>>,
@@ -38,6 +40,14 @@ impl Traces {
     pub fn note(&mut self, written: &Written) {
         let file = match written.name.strip_suffix(".journal") {
             _ if written.name.ends_with(".outline") => return self.note_outline(written),
+            _ if written.name == "durable" => {
+                self.0.iter_mut().for_each(|it| it.is_noted = false);
+                return self
+                    .0
+                    .last_mut()
+                    .into_iter()
+                    .for_each(|it| it.is_noted = written.is_fsynced);
+            }
             // A file's first block is always the same, so recovery can make it again.
             _ if written.bytes.start < BLOCK_BYTES as u64 => return,
             Some(file) => file.to_owned(),
@@ -47,8 +57,8 @@ impl Traces {
         let (bytes, is_fsynced) = (written.bytes.clone(), written.is_fsynced);
         // Those were torn.
         while self.0.pop_if(|it| it.file == file && it.bytes.start >= bytes.start).is_some() {}
-        let (is_harmed, has_header, outline) = (false, true, None);
-        self.0.push(Trace { file, bytes, is_fsynced, is_harmed, has_header, outline });
+        let (is_harmed, is_noted, has_header, outline) = (false, false, true, None);
+        self.0.push(Trace { file, bytes, is_fsynced, is_harmed, is_noted, has_header, outline });
     }
 
     pub fn note_outline(&mut self, written: &Written) {
@@ -64,6 +74,7 @@ impl Traces {
 
     pub fn harm(&mut self, name: &str, reach: &Range<u64>) {
         let is_hit = |bytes: &Range<u64>| bytes.start < reach.end && reach.start < bytes.end;
+        self.0.iter_mut().for_each(|it| it.is_noted &= name != "durable");
         let Some((file, kind)) = name.split_once('.') else { return };
         for trace in self.0.iter_mut().filter(|it| it.file == file) {
             if kind == "journal" {
@@ -82,7 +93,8 @@ impl Traces {
 
     /// How many group commits are lost at the end, where no later one shows that they were durable.
     pub fn count_like_torn_writes(&self) -> usize {
-        let shows_itself = self.0.iter().rposition(|it| it.is_fsynced && !it.is_lost());
+        let shows_itself =
+            self.0.iter().rposition(|it| it.is_noted || it.is_fsynced && !it.is_lost());
         let shows_earlier = self.0.iter().rposition(|it| it.is_fsynced && it.has_header);
         let shown = shows_itself.map_or(0, |place| place + 1).max(shows_earlier.unwrap_or(0));
         self.0[shown..].iter().filter(|it| it.is_lost()).count()

@@ -21,7 +21,7 @@ pub struct Watcher {
     written: Arc<Mutex<Vec<Written>>>,
 }
 
-/// A journal file or an outline.
+/// A file that tells how far the journal goes.
 struct WatchedFile {
     inner: Arc<dyn File>,
     name: String,
@@ -90,7 +90,7 @@ impl Watcher {
     }
 
     fn watch(&self, name: &str, inner: Arc<dyn File>) -> Arc<dyn File> {
-        if !name.contains("journal") && !name.ends_with(".outline") {
+        if !name.contains("journal") && !name.ends_with(".outline") && name != "durable" {
             return inner;
         }
         Arc::new(WatchedFile { inner, name: name.to_owned(), written: self.written.clone() })

@@ -270,7 +270,7 @@ impl World {
         let mut files = self.fs.files();
         files.retain(|(name, _)| {
             ![".checkpoint", ".aside"].iter().any(|kind| name.ends_with(kind))
-                && !["scrub", "standby", "emergency"].contains(&name.as_str())
+                && !["scrub", "durable", "standby", "emergency"].contains(&name.as_str())
         });
         assert!(
             matches!(&files[..], [(head, _), (outline, _)] if *outline == head.replace("journal", "outline")),

@@ -1,0 +1,45 @@
+//! Notes how far the journal is durable, in place of an outline for which a full disk has no space.
+//!
+//! That mends nothing, but tells damage at the journal's end from a torn write. The file has one
+//! block, which is taken ahead and written over.
+//!
+//! # Invariant
+//!
+//! The journal has been durable at least up to the position in the file.
+
+use std::io;
+
+use bytes::{Buf, BytesMut};
+
+use crate::folder::Folder;
+use crate::frame::{self, Scanner};
+use crate::fs::{Access, BLOCK_BYTES, unless_full};
+use crate::name::{JournalId, JournalPosition, Name};
+use crate::record::Entry;
+
+/// Makes the file, unless it exists.
+pub fn keep(folder: &Folder) -> io::Result<()> {
+    match folder.size(Name::DurableEnd)? < BLOCK_BYTES as u64 {
+        true => raise(folder, JournalPosition::default()),
+        false => Ok(()),
+    }
+}
+
+/// It never goes back, or an interrupted recovery would hide the damage that it had found.
+pub fn raise(folder: &Folder, end: JournalPosition) -> io::Result<()> {
+    let end = end.max(load(folder)?);
+    let (body, mut block) = ([end.file.0, end.byte].map(u64::to_le_bytes), BytesMut::new());
+    frame::encode(folder.salt(Name::DurableEnd), 0, &Entry::Bare, body.as_flattened(), &mut block);
+    block.resize(BLOCK_BYTES, 0);
+    unless_full(folder.write(Name::DurableEnd, 0, &block).map(drop))
+}
+
+/// The journal's very start if the file is gone or corrupt.
+pub fn load(folder: &Folder) -> io::Result<JournalPosition> {
+    let mut scanner =
+        Scanner::open(folder, Name::DurableEnd, Access::Buffered, BLOCK_BYTES as u64)?;
+    let end = scanner.bare_at(0)?.and_then(|(mut body, _)| {
+        Some(JournalId(body.try_get_u64_le().ok()?).at(body.try_get_u64_le().ok()?))
+    });
+    Ok(end.unwrap_or_default())
+}
