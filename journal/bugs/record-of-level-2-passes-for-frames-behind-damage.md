@@ -18,3 +18,4 @@ Serving the second batch is then wrong on one disk, and not serving it loses the
 
 **Tests.** `a_record_of_level_2_is_never_taken_for_the_frames_of_its_own_offsets` is expected to fail, and `nor_for_the_frames_of_its_own_offsets` is the same at level 3.
 `a_record_is_never_taken_for_the_frames_behind_a_corrupt_header` at level 2 and `a_record_of_level_2_is_never_taken_for_frames_when_an_index_is_rebuilt` failed before.
+`no_damage_to_its_file_lets_a_record_replace_another` draws the frames and the damage from a seed.

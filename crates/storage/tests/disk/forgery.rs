@@ -8,10 +8,14 @@ use std::ops::Range;
 use hawser_format::FeatureLevel;
 use hawser_model::Offset;
 use hawser_protocol::batch::Batch;
-use hawser_storage::fs::BLOCK_BYTES;
+use hawser_storage::fs::{BLOCK_BYTES, Damage};
 use hawser_storage::{Change, Command, Options, WorkQueue};
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
 
-use crate::rig::{REPLICA, Rig, batch, batches, quiet, value};
+use crate::model::for_each_seed;
+use crate::rig::{PLACES, REPLICA, Rig, batch, batches, quiet, value};
 
 const LEVELS: [FeatureLevel; 2] = [FeatureLevel::OLDEST, FeatureLevel::NEWEST];
 const VALUE_BYTES: usize = 40_000;
@@ -249,4 +253,48 @@ fn a_record_is_never_taken_for_the_journal_when_recovery_goes_on_in_a_later_file
     for n in 10..30 {
         assert!(rig.read(n..n + 1).into_iter().all(|it| it == batches(n..n + 1)), "{n}");
     }
+}
+
+/// The frames of a segment's file, each of this size, for the offsets from 10 on.
+fn forged_batches(level: FeatureLevel, bytes: usize) -> Vec<u8> {
+    let mut twin = twin(level);
+    twin.append(0..10);
+    twin.write(append(Vec::from_iter(
+        (10..40).map(|n| batch(Offset::new(n), &[0], &vec![b'F'; bytes])),
+    )));
+    twin.checkpoint();
+    forged_value(level, ".segment", &twin.contents(&twin.files(".segment")[0]))
+}
+
+#[test]
+fn no_damage_to_its_file_lets_a_record_replace_another() {
+    for_each_seed(|seed| {
+        let random = &mut SmallRng::seed_from_u64(seed);
+        let (level, place) = (*LEVELS.choose(random).unwrap(), *PLACES.choose(random).unwrap());
+        let forged = match place {
+            ".segment" => forged_batches(level, random.random_range(1..9000)),
+            _ => forged_group_commits(level),
+        };
+        let mut rig = victim(level, &forged);
+        let history = [rig.read(0..11).unwrap(), batches(11..30)].concat();
+        (11..30).for_each(|n| rig.append(n..n + 1));
+        if place == ".segment" {
+            rig.checkpoint();
+        }
+        // The forger's header is in the block of the batch before it, or in the next.
+        let (name, at) = rig.find(place, 9);
+        let reach = *[2 * BLOCK_BYTES, 2 * VALUE_BYTES].choose(random).unwrap() as u64;
+        let position = (at + random.random_range(0..reach)).min(rig.contents(&name).len() as u64);
+        rig.memory.damage(&name, position, *Damage::ALL.choose(random).unwrap());
+        for kind in [".outline", ".index"].into_iter().filter(|_| random.random()) {
+            rig.files(kind).iter().for_each(|name| rig.remove(name));
+        }
+
+        let end = rig.restart().replicas.first().map_or(0, |it| it.committed.get());
+
+        for n in 0..end {
+            let read = rig.read(n..n + 1).unwrap_or_default();
+            assert!(read.iter().all(|it| *it == history[n as usize]), "{n} is forged");
+        }
+    });
 }
