@@ -145,6 +145,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A copy of a disk displaced the original, and a mistyped path became a disk](copy-of-a-disk-displaced-it.md)
 - [A holder that was cut off kept the lead, if the others crashed with a batch of an epoch that it lacked](cut-off-holder-keeps-the-lead.md)
 - [A leader that lost its links evicted both followers, and refused writes](cut-off-leader-evicts-its-followers.md)
+- [A DeleteGroups of 130,000 names helped to get a flooded broker fenced](deleting-many-groups-makes-a-long-step.md)
 - [A new partition was led by a broker that reached no follower, and took no writes](new-partition-led-by-a-cut-off-broker.md)
 - [Writes stopped for want of a broker that reached every controller but the active one](active-controller-misses-a-needed-broker.md)
 - [A controller that the brokers could not reach took over, and stayed](cut-off-standby-stays.md)

@@ -24,6 +24,8 @@ const NOT_FOUND_VERSION: i16 = 6;
 /// A DeleteGroups request deletes no more groups once it has written this many full batches of
 /// tombstones.
 const TOMBSTONE_BATCHES: usize = 16;
+/// Nor does it look at more groups than this, since even one that does not exist takes microseconds.
+const MOST_DELETED: usize = 16_384;
 
 pub fn describe(
     cx: &mut Context,
@@ -116,8 +118,11 @@ pub fn delete(
         written_bytes += context.out.entries.iter().map(Entry::bytes).sum::<usize>();
         deleted
     };
-    let results = for_each_group(cx, rights, request.groups_names, Intent::Write, delete);
-    let results = results.into_iter().map(|(group, result)| {
+    let mut groups = distinct(request.groups_names, GroupId::clone);
+    let rest = groups.split_off(groups.len().min(MOST_DELETED)).into_iter();
+    let rest = rest.map(|group| (group, Err(ErrorCode::CoordinatorLoadInProgress)));
+    let results = for_each_group(cx, rights, groups, Intent::Write, delete);
+    let results = results.into_iter().chain(rest).map(|(group, result)| {
         DeletableGroupResult::default().with_group_id(group).with_error_code(code_of(&result))
     });
     DeleteGroupsResponse::default().with_results(results.collect())

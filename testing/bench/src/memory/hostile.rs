@@ -54,12 +54,14 @@ impl Hostile {
         }
     }
 
-    fn send(&mut self, frame: &[u8], manner: Manner, end: Instant) -> io::Result<()> {
+    fn send(&mut self, mut frame: &[u8], manner: Manner, end: Instant) -> io::Result<()> {
         // A timeout of zero is an error, which ends the flood.
-        let left = Some(end.saturating_duration_since(Instant::now()));
-        self.0.set_write_timeout(left)?;
-        self.0.set_read_timeout(left)?;
-        self.0.write_all(frame)?;
+        let left = || Some(end.saturating_duration_since(Instant::now()));
+        while !frame.is_empty() {
+            self.0.set_write_timeout(left())?;
+            frame = &frame[self.0.write(frame)?..];
+        }
+        self.0.set_read_timeout(left())?;
         match manner {
             Manner::Reads => self.read_answer(&mut io::sink()),
             Manner::NeverReads => {

@@ -1,5 +1,6 @@
 //! Work that grows with the metadata must be done in slices, since writes wait for each step.
 
+use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::messages::create_acls_request::AclCreation;
 use hawser_protocol::kafka::messages::create_topics_request::CreatableTopic;
 use hawser_protocol::kafka::messages::incremental_alter_configs_request::{
@@ -69,6 +70,20 @@ fn the_metadata_of_all_topics_is_listed_in_slices() {
     is_sliced(create_topics, |cluster, _| {
         call(cluster, &MetadataRequest::default().with_topics(None), 12);
     });
+}
+
+#[test]
+fn a_client_must_ask_again_for_the_last_of_very_many_groups_to_delete() {
+    let mut cluster = Cluster::start(1);
+    call(&mut cluster, &FindCoordinatorRequest::default().with_key(name(NAME)), 1);
+    let groups = (0..20_000).map(numbered).collect();
+    call(&mut cluster, &DeleteGroupsRequest::default().with_groups_names(groups), 2);
+
+    let Some(Response::DeleteGroups(it)) = cluster.responses.pop() else { panic!() };
+    let count =
+        |code: ErrorCode| it.results.iter().filter(|it| it.error_code == code.code()).count();
+    let codes = [ErrorCode::GroupIdNotFound, ErrorCode::CoordinatorLoadInProgress];
+    assert_eq!(codes.map(count), [16_384, 3616]);
 }
 
 #[test]
