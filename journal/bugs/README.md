@@ -189,7 +189,9 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Many wide transactions that timed out together exhausted the brokers](markers-without-a-window.md)
 - [A shortage of memory for two seconds failed sound disks for good](memory-shortage-failed-disks-for-good.md)
 - [An empty disk that was full when it was first opened stayed offline](full-new-disk-stays-offline.md)
+- [Restored controllers began a second history by finishing a change of voters](restored-controllers-finish-a-change-of-voters.md)
 - [After a salvage under clocks that were behind, offsets, producers and transactional ids expired late](salvage-under-slow-clocks-delays-expiry.md)
+- [Restored controllers waited for ever for one that had been removed since their backup](salvage-waits-for-a-removed-controller.md)
 - [The status said "Healthy" beside a failed disk that had never been opened](status-omits-a-disk-that-never-opened.md)
 - [Raised limits let the metadata outgrow one message](metadata-outgrows-a-message.md)
 - [A move to a disk that was slower than the partition's writes never ended](move-to-slower-disk-never-ends.md)

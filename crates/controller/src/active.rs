@@ -286,7 +286,8 @@ impl Active {
         }
         let is_list_committed =
             self.state_machine.controllers() == quorum.image().cluster.controllers();
-        if is_list_committed && quorum.change_voters(now.instant) {
+        let is_held_back = self.first_disks.holds_back_voters(now.instant, &quorum.image().cluster);
+        if is_list_committed && !is_held_back && quorum.change_voters(now.instant) {
             self.state_machine.finish_controller_change();
         }
         self.state_machine.note_time(quorum.image());

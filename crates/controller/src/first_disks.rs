@@ -34,6 +34,15 @@ impl FirstDisks {
         }
     }
 
+    /// A change of voters may come from a backup, and its end is a structural change too.
+    pub fn holds_back_voters(&self, now: Instant, cluster: &Cluster) -> bool {
+        self.shown.is_empty() && cluster.brokers().len() > 0 || self.awaits_half(now, cluster)
+    }
+
+    fn awaits_half(&self, now: Instant, cluster: &Cluster) -> bool {
+        now < self.waits_for_half_until && 2 * self.shown.len() < cluster.brokers().len()
+    }
+
     pub fn holds_back(
         &self,
         now: Instant,
@@ -44,13 +53,11 @@ impl FirstDisks {
         let is_diskless = (cluster.broker(from))
             .is_some_and(|it| it.disks.values().all(|disk| !disk.state.is_in_use()));
         let awaits_any = self.shown.is_empty() && is_diskless;
-        let awaits_half =
-            now < self.waits_for_half_until && 2 * self.shown.len() < cluster.brokers().len();
         match request {
             Request::Status | Request::Barrier | Request::AdvanceLogStarts(_) => false,
             // These are how an operator deals with brokers that are gone.
             Request::Operate { .. } => awaits_any,
-            _ => awaits_any || awaits_half,
+            _ => awaits_any || self.awaits_half(now, cluster),
         }
     }
 }

@@ -3,14 +3,15 @@
 //! # Invariant
 //!
 //! A loss is declared only on the word of every member, each given after we knew of the decision
-//! in question. So one that is merely absent, slow or late is always waited for. Only the member
+//! in question. So one that is merely absent, slow or late is always waited for, unless the latest
+//! metadata shows that it has been removed. Only the member
 //! with the furthest log acts on it, so two never do.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use hawser_model::metadata::{Cluster, Position};
+use hawser_model::metadata::{Cluster, Position, Witness};
 use hawser_model::{Instant, MetadataLogId, NodeId, Nonce};
 use rand::Rng;
 
@@ -62,20 +63,43 @@ impl Inquest {
         self.round.get_or_insert_with(fresh).nonce
     }
 
+    pub fn is_inquiring(&self, now: Instant) -> bool {
+        self.round.as_ref().is_some_and(|round| now - round.began <= LONGEST_ROUND)
+    }
+
+    /// A version of the metadata that has every structural change that is known to have been committed.
+    pub fn recalled_through(&self, seen: Witness) -> Option<&Cluster> {
+        let includes = |it: &&Arc<Cluster>| {
+            it.metadata_log_id() == Some(seen.metadata_log_id)
+                && it.descends_from(seen.last_structural)
+        };
+        self.recalled.iter().find(includes).map(Arc::as_ref)
+    }
+
+    /// A broker that offers such a version, unless one has been sent already.
+    pub fn holder_of(&self, now: Instant, seen: Witness) -> Option<NodeId> {
+        let testimonies = self.testimonies(now, seen.metadata_log_id);
+        let is_enough = |it: &Witness| it.last_structural == seen.last_structural;
+        let holder = testimonies.iter().find(|(_, said)| said.offered.iter().any(is_enough));
+        holder.map(|(&broker, _)| broker).filter(|_| self.recalled_through(seen).is_none())
+    }
+
     pub fn find(&mut self, from: NodeId, nonce: Nonce, report: Report) {
         if let Some(round) = self.round.as_mut().filter(|round| round.nonce == nonce) {
             round.findings.insert(from, report);
         }
     }
 
-    /// Ends the round, once all of the `members` have answered.
+    /// Ends the round, once all that are `listed` have answered, and all of the `members` unless that
+    /// list is known to be the later one.
     pub fn close_round(
         &mut self,
         now: Instant,
-        members: &Membership,
+        (members, is_list_later): (&Membership, bool),
         (id, own): (NodeId, Report),
     ) -> Option<Loss> {
-        let needed: BTreeSet<_> = members.all().chain(self.listed.iter().copied()).collect();
+        let unlisted = members.all().filter(|_| !is_list_later);
+        let needed: BTreeSet<_> = unlisted.chain(self.listed.iter().copied()).collect();
         let is_over = |round: &mut Round| {
             needed.iter().all(|member| *member == id || round.findings.contains_key(member))
                 && now - round.began >= SHORTEST_ROUND

@@ -68,7 +68,22 @@ impl Quorum {
         let Some(seen) = own.committed else { return };
         let (id, members) = (self.raft.id(), self.members().clone());
         let inquest = self.inquest.get_or_insert_default();
-        let loss = inquest.close_round(now, &members, (id, own));
+        // The list of members may be among what is lost, and those that were removed need not answer.
+        let (is_behind, ours) = (own.last < seen.position, self.image.cluster.witness());
+        let latest = inquest.recalled_through(seen).filter(|it| {
+            is_behind && ours.is_none_or(|ours| it.descends_from(ours.last_structural))
+        });
+        let controllers = latest.map_or(Vec::new(), |it| it.controllers().to_vec());
+        let is_list_later = !controllers.is_empty();
+        if is_list_later {
+            inquest.listed = controllers.iter().map(|it| it.id).collect();
+        }
+        let loss = inquest.close_round(now, (&members, is_list_later), (id, own));
+        if !inquest.is_inquiring(now) {
+            locate(&controllers, out);
+            let holder = inquest.holder_of(now, seen).filter(|_| is_behind);
+            out.extend(holder.map(|it| Effect::tell(it, FromController::RequestMetadata)));
+        }
         let nonce = inquest.inquire(now, seen.position, &mut self.rng);
         let mut asked: BTreeSet<_> = members.all().chain(inquest.listed.iter().copied()).collect();
         asked.remove(&id);

@@ -2,6 +2,7 @@
 
 use hawser_model::metadata::BrokerState;
 
+use crate::restored_controllers::*;
 use crate::stage::*;
 
 pub const CONTROLLERS: [NodeId; 3] = [NodeId::new(1001), NodeId::new(1002), NodeId::new(1003)];
@@ -362,4 +363,49 @@ fn a_salvage_keeps_the_voters_of_the_metadata_and_not_those_of_the_configuration
     let leader = sim.leader(scans).unwrap();
     [voters[0], leader].into_iter().for_each(|id| sim.kill(id, Crash));
     sim.run_until_led_by_another_than(scans, leader);
+}
+
+fn with_a_spare_controller() -> (Sim, NodeId) {
+    let setup = Setup { spare_controllers: 1, ..Setup::default() };
+    let spare = setup.spares().next().unwrap();
+    (Sim::with(setup), spare)
+}
+
+#[test]
+fn restored_controllers_do_not_wait_for_one_that_was_removed_since_their_backup() {
+    for is_stopped in [true, false] {
+        let (mut sim, spare) = with_a_spare_controller();
+        sim.operate(Operation::AddController(spare, hawser_sim::peer_address(spare))).unwrap();
+        let backups = back_up_controllers(&mut sim);
+        sim.operate(Operation::RemoveController(spare)).unwrap();
+        sim.run_for(seconds(3));
+        if is_stopped {
+            sim.kill(spare, Crash);
+        }
+        let billing = create_billing(&mut sim);
+
+        restore_controllers(&mut sim, &backups);
+        start(&mut sim, &CONTROLLERS);
+
+        assert_served_again(&mut sim, billing);
+    }
+}
+
+#[test]
+fn nor_do_they_finish_a_change_of_voters_before_the_brokers_disks_have_opened() {
+    let (mut sim, spare) = with_a_spare_controller();
+    sim.kill(spare, Crash);
+    sim.operate(Operation::AddController(spare, hawser_sim::peer_address(spare))).unwrap();
+    let backups = back_up_controllers(&mut sim);
+    sim.operate(Operation::RemoveController(spare)).unwrap();
+    let billing = create_billing(&mut sim);
+
+    black_out_brokers(&mut sim);
+    restore_controllers(&mut sim, &backups);
+    let bays = start_without_disks(&mut sim);
+    start_all(&mut sim);
+    sim.run_for(seconds(10));
+    mount(&mut sim, bays);
+
+    assert_served_again(&mut sim, billing);
 }
