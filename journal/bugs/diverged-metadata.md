@@ -17,6 +17,8 @@ To graft one branch's topics onto the other, ids would have to be drawn at rando
 The restored controllers' change may also be [one that was never committed in their backup](uncommitted-change-in-a-backup.md), if they run for 5 s before any broker does, or first hear one that is as old as they are.
 Every disk then contradicts them, so emptying the controllers loses nothing.
 
+The simulator's reckless runs have shown one more way, which no story shows yet. If the controllers lose their disks again just after a salvage, brokers remember different salvages, and those pass for two histories.
+
 **Cost.** None.
 
 **Tests.** `a_topic_is_served_again_although_restored_controllers_have_created_another_meanwhile` is expected to fail, and so is `nor_while_no_broker_runs`.

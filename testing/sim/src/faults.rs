@@ -133,6 +133,8 @@ pub struct Forecast {
     pub longest: Duration,
     /// See [`Budget::new`].
     pub wipes_overlap: bool,
+    /// Any number of controllers may lose their disks, at any moment.
+    pub is_reckless: bool,
 }
 
 pub struct Storm {
@@ -159,7 +161,7 @@ impl Storm {
         sim.weather = forecast.weather;
         let is_impatient = sim.setup.controller.comparison_wait.is_some();
         let budget = Budget::new(forecast.wipes_overlap, is_impatient);
-        let mut storm = Self { losses: Losses::new(budget), forecast };
+        let mut storm = Self { losses: Losses::new(budget, forecast.is_reckless), forecast };
         storm.losses.back_up_controllers(sim);
         let end = sim.now() + duration;
         while sim.now() < end {
@@ -175,6 +177,11 @@ impl Storm {
 
     pub fn mend(&mut self, sim: &mut Sim) {
         self.losses.mend_all(sim);
+    }
+
+    pub fn are_controllers_back(&self, sim: &Sim) -> Result<(), String> {
+        let are_back = self.losses.are_controllers_back(sim);
+        are_back.then_some(()).ok_or_else(|| "no controller is active".to_owned())
     }
 
     /// Faults come singly, in clusters, or just as something delicate happens.

@@ -52,9 +52,9 @@ pub struct Workload {
 }
 
 impl Plan {
-    pub fn draw(dice: &mut Dice) -> Self {
+    pub fn draw(dice: &mut Dice, is_reckless: bool) -> Self {
         let setup = setup(dice);
-        let mut forecast = forecast(dice);
+        let mut forecast = forecast(dice, is_reckless);
         let workload = workload(dice, &setup, &forecast);
         forecast.wipes_overlap &= workload.topics.iter().all(|topic| topic.replicas >= 3);
         Self { setup, workload, forecast, storm: millis(dice.number(5_000..=25_000)) }
@@ -71,6 +71,7 @@ fn setup(dice: &mut Dice) -> Setup {
         disks_per_broker: dice.one_of([1, 2, 2, 3]),
         controllers,
         spare_controllers: dice.one_of([0, 0, 0, 0, 2, 4]),
+        relisted: None,
         combined: controllers <= brokers && dice.chance(0.25),
         racks: dice.one_of([0, 0, 2, 3]),
         clients: client_limits(dice),
@@ -157,11 +158,15 @@ fn storage_options(dice: &mut Dice) -> Options {
     }
 }
 
-fn forecast(dice: &mut Dice) -> Forecast {
+fn forecast(dice: &mut Dice, is_reckless: bool) -> Forecast {
     let mut faults = Vec::new();
     for family in [&Fault::OF_MACHINES[..], &Fault::OF_DISKS, &Fault::DESTRUCTIVE] {
         let share = dice.one_of([0.0, 0.3, 0.5, 0.8]);
         faults.extend(family.iter().filter(|_| dice.chance(share)));
+    }
+    if is_reckless {
+        use Fault::{CommonClockJump, ControllersSetBack, RestoreImage, Wipe};
+        faults.extend([ControllersSetBack, Wipe, RestoreImage, CommonClockJump]);
     }
     if faults.is_empty() {
         faults.push(dice.one_of(Fault::OF_MACHINES));
@@ -173,6 +178,7 @@ fn forecast(dice: &mut Dice) -> Forecast {
         pause: dice.time(millis(300)..seconds(3)),
         longest: dice.time(seconds(2)..seconds(12)),
         wipes_overlap: dice.chance(0.5),
+        is_reckless,
     }
 }
 

@@ -20,6 +20,9 @@ pub struct Setup {
     pub controllers: u32,
     /// Further controllers, which run from the start and wait to be added.
     pub spare_controllers: u32,
+    /// The `controllers` setting of every node, once an operator has brought it up to date. No other
+    /// controller is started from then on.
+    pub relisted: Option<Vec<NodeId>>,
     /// The first brokers are the controllers too.
     pub combined: bool,
     /// 0 leaves the brokers without racks.
@@ -65,6 +68,7 @@ impl Default for Setup {
             disks_per_broker: 2,
             controllers: 3,
             spare_controllers: 0,
+            relisted: None,
             combined: false,
             racks: 0,
             clients: ClientLimits::default(),
@@ -101,10 +105,15 @@ impl Setup {
             kafka: Address { port: 9092, ..peer_address(id) },
             peer: peer_address(id),
             http_port: 0,
-            controllers: self.controllers().collect(),
+            controllers: self.listed(),
             security: Default::default(),
             settings: self.broker.clone(),
         }
+    }
+
+    /// The controllers that the nodes' files list.
+    pub fn listed(&self) -> Vec<NodeId> {
+        self.relisted.clone().unwrap_or_else(|| self.controllers().collect())
     }
 
     pub fn brokers(&self) -> impl Iterator<Item = NodeId> + use<> {
@@ -122,7 +131,8 @@ impl Setup {
 
     /// What a controller's configuration lists. It is never brought up to date.
     pub fn contacts(&self, id: NodeId) -> Vec<Controller> {
-        let ids = self.controllers().chain(self.spares().filter(|&spare| spare == id));
+        let listed = self.listed();
+        let ids = listed.iter().copied().chain(Some(id).filter(|it| !listed.contains(it)));
         ids.map(|id| Controller::voter(id, peer_address(id))).collect()
     }
 

@@ -112,7 +112,7 @@ impl Sim {
             broker: None,
             controller: None,
             lost_its_store: false,
-            located: self.setup.controllers().collect(),
+            located: self.setup.listed().into_iter().collect(),
             clock_origin: Instant::new(self.dice.size(1..=1 << 40)),
             suspended_at: None,
             time_suspended: Default::default(),
@@ -127,7 +127,7 @@ impl Sim {
         if is_broker {
             self.start_broker(id);
         }
-        if is_controller {
+        if is_controller && self.setup.relisted.as_ref().is_none_or(|it| it.contains(&id)) {
             self.start_controller(id);
         }
     }

@@ -163,6 +163,10 @@ impl Checks {
         shadows.any(|shadow| shadow.witnessed >= self.cluster().position)
     }
 
+    pub fn witnessed_by(&self, disk: DiskId) -> Position {
+        self.disks.get(&disk).map(|shadow| shadow.witnessed).unwrap_or_default()
+    }
+
     /// How far a disk's copy of the metadata goes.
     pub fn metadata_copy(&self, disk: DiskId) -> Position {
         self.disks.get(&disk).map(|shadow| shadow.copied).unwrap_or_default()

@@ -36,10 +36,14 @@ pub struct Metadata {
     removed_brokers: Vec<NodeId>,
     /// Most of the controllers' disks may have been wiped or restored since the last change.
     has_lost_decisions: bool,
+    /// That may happen again with any change, since those controllers have yet to catch up.
+    may_lose_decisions: bool,
     /// The terms in which controllers went on from an older state, unaware of that.
     stray_terms: Set<u64>,
     /// What they have made of that state, for as long as they still do.
     pub stray: Option<Cluster>,
+    /// How far the brokers' disks and processes have seen the metadata, while decisions may be lost.
+    remembered: Option<Vec<Position>>,
 }
 
 impl Metadata {
@@ -72,6 +76,42 @@ impl Checks {
     /// The next state that is published may have doubtful holders that a lost decision had let go.
     pub fn expect_lost_decisions(&mut self) {
         self.metadata.has_lost_decisions = true;
+    }
+
+    /// As [`Self::expect_lost_decisions`], of every state until further notice.
+    pub fn allow_lost_decisions(&mut self, is_allowed: bool) {
+        self.metadata.may_lose_decisions = is_allowed;
+        self.metadata.has_lost_decisions |= is_allowed;
+    }
+
+    pub(crate) fn may_lose_decisions(&self) -> bool {
+        self.metadata.may_lose_decisions || self.metadata.stray.is_some()
+    }
+
+    pub(crate) fn note_remembered(&mut self, remembered: Option<Vec<Position>>) {
+        self.metadata.remembered = remembered;
+        self.forget_what_nobody_remembers();
+    }
+
+    /// A decision that no surviving disk or process has seen is lost unnoticed. The history that the
+    /// controllers go on with is then the only one.
+    fn forget_what_nobody_remembers(&mut self) {
+        let metadata = &mut self.metadata;
+        let Some(remembered) = &metadata.remembered else { return };
+        let log = metadata.cluster.metadata_log_id();
+        let includes = |next: &Cluster, position| match next.metadata_log_id() == log {
+            true => next.descends_from(position),
+            false => position == Position::default(),
+        };
+        let has_all = |stray: &mut Cluster| remembered.iter().all(|&it| includes(stray, it));
+        let Some(next) = metadata.stray.take_if(has_all) else { return };
+        info!("metadata: nobody remembers the rest, so it goes on from {next:?}");
+        self.coverage.count("metadata: decisions that no disk had seen were lost");
+        metadata.stray_terms.retain(|&term| !next.descends_from(Position { term, index: 0 }));
+        metadata.changes.retain(|_, it| includes(&next, it.position));
+        metadata.states.retain(|_, it| includes(&next, it.position));
+        metadata.cluster = metadata.states.values().next_back().cloned().unwrap_or_default();
+        self.advance(next);
     }
 
     pub(crate) fn operator_asked(&mut self, request: &Request) {
@@ -152,12 +192,15 @@ impl Checks {
         let index = snapshot.position.index;
         // A salvage leaps 2^20 entries beyond those that it has heard of, which may not be all.
         let ours = self.cluster();
-        let is_salvage = index >= ours.position.index + (1 << 19);
-        let is_apart =
-            !ours.descends_from(snapshot.position) && !snapshot.descends_from(ours.position);
+        let is_salvage =
+            index >= ours.position.index + (1 << 19) && snapshot.position > ours.position;
+        let is_apart = !ours.descends_from(snapshot.position)
+            && !snapshot.descends_from(ours.position)
+            || ours.metadata_log_id().is_some_and(|it| Some(it) != snapshot.metadata_log_id());
         if self.metadata.has_lost_decisions && is_apart && !is_salvage {
             self.metadata.stray_terms.insert(snapshot.position.term);
             self.metadata.stray = Some(snapshot.clone());
+            self.forget_what_nobody_remembers();
         } else if let Some(known) = self.metadata.states.get(&index) {
             assert!(known == snapshot, "the metadata forked: {known:?} or {snapshot:?}");
         } else if index > self.cluster().position.index {
@@ -205,7 +248,8 @@ impl Checks {
                 self.count_partition(before, partition);
             }
         }
-        (self.metadata.has_lost_decisions, self.metadata.stray) = (false, None);
+        (self.metadata.has_lost_decisions, self.metadata.stray) =
+            (self.metadata.may_lose_decisions, None);
     }
 
     /// `min.insync.replicas`, or all the replicas if the partition has, or is moving to, fewer.

@@ -21,6 +21,7 @@
 //!   One of three goes for good only once the others have joined: an empty one waits for both.
 //!   One of five goes only once the cluster has been founded, which takes them all.
 //!
+//! The last two rules do not hold in a reckless run (`loss/reckless.rs`).
 //! The runs of `ruin.rs` have no budget, and judge by what the disks still hold.
 //!
 //! A failure or an older disk is forgiven once the replica is in sync again. Corruption may lie

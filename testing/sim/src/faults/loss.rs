@@ -1,6 +1,7 @@
 //! Faults that may cost a disk its contents, and are therefore paid for from the budget.
 
 mod controllers;
+mod reckless;
 mod witnessed;
 
 use std::collections::BTreeMap;
@@ -13,6 +14,7 @@ use hawser_storage::fs::Fault;
 use tracing::info;
 
 use self::controllers::ControllerBackups;
+use self::reckless::LostControllers;
 use super::budget::{Budget, Harm};
 use crate::agenda::{millis, seconds};
 use crate::world::{Backup, Bay, Death, Pace, Sim};
@@ -21,17 +23,21 @@ pub struct Losses {
     budget: Budget,
     backups: BTreeMap<Bay, Backup>,
     controller_backups: Option<ControllerBackups>,
+    is_reckless: bool,
+    controllers: LostControllers,
     corrupt: Vec<Bay>,
     /// The one disk that is never mended.
     dead: Option<Bay>,
 }
 
 impl Losses {
-    pub fn new(budget: Budget) -> Self {
+    pub fn new(budget: Budget, is_reckless: bool) -> Self {
         Self {
             budget,
             backups: BTreeMap::new(),
             controller_backups: None,
+            is_reckless,
+            controllers: LostControllers::default(),
             corrupt: Vec::new(),
             dead: None,
         }
@@ -46,6 +52,10 @@ impl Losses {
         let affordable = match bay {
             _ if self.dead == Some(bay) => false,
             Bay::Store(_) if harm == Harm::Failure => true,
+            Bay::Store(node) if self.is_reckless => {
+                self.note_loss_of_store(sim, node);
+                true
+            }
             Bay::Store(_) if matches!(self.dead, Some(Bay::Store(_))) => false,
             Bay::Store(node) => self.budget.spend_controller(sim, node),
             Bay::Data(..) => disk.is_some_and(|disk| self.budget.spend(&sim.checks, disk, harm)),
@@ -75,7 +85,7 @@ impl Losses {
     /// For good. Its replicas must find room on the broker's other disks, or elsewhere.
     pub fn destroy(&mut self, sim: &mut Sim, bay: Bay) {
         let can_be_spared = match bay {
-            Bay::Store(node) => !sim.is_awaited_by_a_new_controller(node),
+            Bay::Store(node) => self.is_reckless || !sim.is_awaited_by_a_new_controller(node),
             Bay::Data(..) => sim.setup.disks_per_broker > 1,
         };
         if self.dead.is_none() && can_be_spared && self.retire(sim, bay) {
@@ -234,7 +244,8 @@ impl Losses {
     }
 
     /// Does what an operator would: starts whatever is down, and replaces disks that will not open.
-    pub fn mend_all(&self, sim: &mut Sim) {
+    pub fn mend_all(&mut self, sim: &mut Sim) {
+        self.follow_the_controllers_runbook(sim);
         for node in sim.setup.nodes() {
             sim.resume(node);
             sim.bays(node).for_each(|bay| self.mend(sim, bay));

@@ -65,7 +65,7 @@ pub fn run(mut dice: Dice) -> Sim {
 /// A usual plan, less whatever would rightly stall: too few replicas or controllers to spare one,
 /// and topics that outgrow the disks.
 fn draw_plan(dice: &mut Dice) -> Plan {
-    let mut plan = Plan::draw(dice);
+    let mut plan = Plan::draw(dice, false);
     let Plan { setup, workload, forecast, storm } = &mut plan;
     setup.controllers = setup.controllers.max(3);
     setup.spare_controllers = 0;

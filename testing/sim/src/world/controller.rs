@@ -1,6 +1,7 @@
 //! The I/O layer around a controller: feeds it events, and persists what it asks to, in order.
 
 use hawser_controller::{Controller, Effect, Event, Store, Write};
+use hawser_model::metadata::Position;
 use hawser_model::{Instant, NodeId, Now};
 use hawser_storage::WorkQueue;
 use tracing::info;
@@ -25,6 +26,12 @@ impl Sim {
             let is_current = role.machine.cluster().position >= self.cluster().position;
             role.machine.has_caught_up() && is_current && !role.writing
         })
+    }
+
+    pub fn has_an_active_controller(&self) -> bool {
+        let mut roles =
+            self.nodes.values().filter_map(|it| it.process.as_ref()?.controller.as_ref());
+        roles.any(|role| role.machine.is_active())
     }
 
     pub fn runs_a_controller(&self, node: NodeId) -> bool {
@@ -69,6 +76,8 @@ impl Sim {
         let deadline = role.machine.step(now, role.inbox.drain(..), &mut effects);
         let has_metadata = role.machine.cluster().metadata_log_id().is_some();
         self.node(node).has_joined |= has_metadata;
+        let remembered = self.checks.may_lose_decisions().then(|| self.remembered_metadata());
+        self.checks.note_remembered(remembered);
         for effect in effects {
             match effect {
                 Effect::Send { to, message } => self.send_message(node, to, message),
@@ -83,6 +92,15 @@ impl Sim {
         }
         self.write_on(node);
         Some(deadline)
+    }
+
+    /// How far each broker's process, and each of its disks that can still be read, has seen the metadata.
+    pub fn remembered_metadata(&self) -> Vec<Position> {
+        let nodes = || self.nodes.values();
+        let drives = nodes().flat_map(|it| &it.drives).filter(|it| !it.is_beyond_repair);
+        let on_disks = drives.filter_map(|it| Some(self.checks.witnessed_by(it.id?)));
+        let brokers = nodes().filter_map(|it| it.process.as_ref()?.broker.as_ref());
+        on_disks.chain(brokers.map(|it| it.machine.cluster().position)).collect()
     }
 
     fn controller(&mut self, node: NodeId) -> &mut ControllerRole {

@@ -37,6 +37,14 @@ impl Sim {
         self.drive(bay).is_beyond_repair = true;
     }
 
+    /// Stops the node, and gives it an empty disk.
+    pub fn replace_dead_disk(&mut self, bay: Bay) {
+        self.kill(bay.node(), Death::Crash);
+        self.drive(bay).is_beyond_repair = false;
+        self.heal_disk(bay);
+        self.wipe(bay);
+    }
+
     /// If its process has given up on it, what that had not synced will never reach the device,
     /// although it can still be read.
     pub fn heal_disk(&mut self, bay: Bay) {

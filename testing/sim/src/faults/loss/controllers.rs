@@ -3,7 +3,8 @@
 //!
 //! Nothing is promised of a decision that no disk has seen, nor once restored controllers have gone
 //! on with a disk as old as theirs. So this waits until every disk that works has the latest
-//! structural change, and the storm holds off until the controllers are back.
+//! structural change, and the storm holds off until the controllers are back. A reckless run
+//! does neither.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -33,7 +34,9 @@ impl Losses {
         // An operator would first replace a dead controller, and stop those that were removed.
         let is_plain =
             sim.setup.spare_controllers == 0 && !matches!(self.dead, Some(Bay::Store(_)));
-        if !is_plain || !sim.run_at_most(seconds(2), |sim| self.do_disks_remember(sim)) {
+        if self.is_reckless {
+            self.note_set_back(sim);
+        } else if !is_plain || !sim.run_at_most(seconds(2), |sim| self.do_disks_remember(sim)) {
             return sim.coverage().count("fault: withheld, as beyond the budget");
         }
         sim.coverage().count("fault: controllers set back");
@@ -45,8 +48,8 @@ impl Losses {
         };
         let (term, share) = (sim.cluster().position.term, some(sim, &[0.5, 1.0]));
         let last_structural = sim.cluster().witness().map(|it| it.last_structural);
-        let backups =
-            self.controller_backups.take().filter(|it| Some(it.position) < last_structural);
+        let backups = self.controller_backups.take();
+        let backups = backups.filter(|it| self.is_reckless || Some(it.position) < last_structural);
         let wiped_share = 1.0 - some(sim, &[0.0, 0.5, 1.0]);
         for node in sim.setup.controllers() {
             let down = sim.dice.time(millis(30)..seconds(2));
@@ -67,8 +70,8 @@ impl Losses {
                 self.restart_with_late_disks(sim, node, lasts, late_share);
             }
         }
-        let began = sim.now();
-        while sim.cluster().position.term <= term && sim.now() - began < seconds(60) {
+        let (began, holds_off) = (sim.now(), !self.is_reckless || sim.dice.chance(0.5));
+        while holds_off && sim.cluster().position.term <= term && sim.now() - began < seconds(60) {
             sim.run_for(seconds(1));
             if sim.now() - began > lasts {
                 self.mend_all(sim);

@@ -1,0 +1,116 @@
+//! Runs that spare no controller, and the operator who helps them back.
+//!
+//! # Invariant
+//!
+//! Decisions may be lost, and the operator helps, only after more was lost than Raft makes good.
+//! The operator does what the runbook says, and accepts no loss.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use hawser_model::NodeId;
+use hawser_model::metadata::Position;
+use tracing::info;
+
+use super::Losses;
+use crate::agenda::{Time, seconds};
+use crate::world::{Bay, Death, Sim};
+
+/// How long the operator watches a cluster without an active controller before reading the runbook.
+const OPERATOR_WAITS: Duration = seconds(15);
+
+#[derive(Default)]
+pub struct LostControllers {
+    /// Those that have lost their disks, and have not caught up since.
+    unrecovered: BTreeSet<NodeId>,
+    /// More is lost than Raft makes good. Only then may decisions be lost, or an operator help.
+    is_disaster: bool,
+    has_met_a_disaster: bool,
+    leaderless_since: Option<Time>,
+}
+
+impl Losses {
+    pub(super) fn note_set_back(&mut self, sim: &mut Sim) {
+        self.controllers.unrecovered.extend(sim.setup.controllers());
+        self.controllers.is_disaster = true;
+        sim.checks.allow_lost_decisions(true);
+    }
+
+    pub(super) fn note_loss_of_store(&mut self, sim: &mut Sim, node: NodeId) {
+        self.review_controllers(sim);
+        let (lost, brokers) = (&mut self.controllers, sim.setup.brokers());
+        let witnesses = brokers.filter(|broker| sim.checks.is_witness(*broker)).count();
+        lost.unrecovered.insert(node);
+        lost.is_disaster |= sim.setup.controllers < 3
+            || lost.unrecovered.len() > 1
+            || 2 * witnesses <= sim.setup.brokers().count()
+            || sim.is_awaited_by_a_new_controller(node);
+        sim.checks.allow_lost_decisions(lost.is_disaster);
+        sim.coverage()
+            .count_if(lost.is_disaster, "fault: more controllers lost than Raft can spare");
+    }
+
+    fn review_controllers(&mut self, sim: &mut Sim) {
+        let lost = &mut self.controllers;
+        lost.has_met_a_disaster |= lost.is_disaster;
+        if !sim.has_an_active_controller() {
+            return;
+        }
+        let listed = listed_controllers(sim);
+        lost.unrecovered.retain(|&node| listed.contains(&node) && !sim.has_recovered(node));
+        let is_dead = |&node: &NodeId| self.dead == Some(Bay::Store(node));
+        if lost.is_disaster && lost.unrecovered.iter().all(is_dead) {
+            lost.is_disaster = false;
+            sim.checks.allow_lost_decisions(false);
+        }
+    }
+
+    pub fn are_controllers_back(&self, sim: &Sim) -> bool {
+        !self.controllers.is_disaster || sim.has_an_active_controller()
+    }
+
+    /// "Two or three are lost" in `docs/runbooks/controller.md`.
+    pub(super) fn follow_the_controllers_runbook(&mut self, sim: &mut Sim) {
+        self.review_controllers(sim);
+        let lost = &mut self.controllers;
+        // A broker that starts must find a running controller in its file.
+        let is_file_stale = lost.has_met_a_disaster
+            && !sim
+                .setup
+                .listed()
+                .iter()
+                .any(|&it| sim.runs_a_controller(it) && listed_controllers(sim).contains(&it));
+        if !is_file_stale && (!lost.is_disaster || sim.has_an_active_controller()) {
+            return lost.leaderless_since = None;
+        }
+        if sim.now() - *lost.leaderless_since.get_or_insert(sim.now()) < OPERATOR_WAITS {
+            return;
+        }
+        lost.leaderless_since = None;
+        if let Some(bay) = self.dead.take_if(|bay| matches!(bay, Bay::Store(_))) {
+            sim.coverage().count("operator: replaced a controller");
+            sim.replace_dead_disk(bay);
+        }
+        let listed = listed_controllers(sim);
+        let is_nothing_left = sim.remembered_metadata().iter().all(|it| *it == Position::default());
+        if is_nothing_left
+            || sim.setup.spare_controllers > 0 && sim.setup.relisted.as_ref() != Some(&listed)
+        {
+            info!("the operator lists {listed:?} in every file, and stops the other controllers");
+            sim.coverage().count("operator: brought the list of controllers up to date");
+            sim.setup.relisted = Some(listed);
+            for node in sim.nodes() {
+                if sim.runs_a_controller(node) || !sim.is_ready(node) {
+                    sim.kill(node, Death::Crash);
+                }
+            }
+        }
+    }
+}
+
+fn listed_controllers(sim: &Sim) -> Vec<NodeId> {
+    match sim.cluster().controllers() {
+        [] => sim.setup.listed(),
+        listed => listed.iter().map(|it| it.id).collect(),
+    }
+}
