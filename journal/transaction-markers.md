@@ -52,7 +52,7 @@ with the answer that admits a write and with the next marker (`coordinator/src/t
 a transaction's first write, a marker that is missing later on can only be that of an earlier transaction.
 It remembers only so many partitions' markers, and names [a stand-in](bugs/lost-marker-of-a-forgotten-partition.md) for the others, of which it keeps [only the last abort](bugs/forgotten-commit-counts-as-aborted.md).
 
-If the coordinator's own log has skipped, it cannot know what it has forgotten. The next transaction's number leaps by 65,536, and follows an abort marker with the number before.
+If the coordinator's own log has skipped, it cannot know what it has forgotten. The next transaction's number leaps by 65,536 for each skip, and follows an abort marker with the number before.
 The stand-in is [sealed](bugs/commit-counts-as-aborted-after-two-skips.md) there, and goes before that marker. A former producer id's markers get [a record of their own](bugs/former-ids-commit-counts-as-aborted.md).
 
 Only reasoned about: aborting all that is open at a skip, which hides committed records although mostly nothing was lost; and putting the number in each batch's header,

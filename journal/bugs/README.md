@@ -97,6 +97,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [At feature level 2, a controller that loaded a snapshot could serve a late repeat again](level-2-snapshot-forgets-requests.md)
 - [An aborted transaction was committed with the next, if its marker was lost and its producer used many partitions](lost-marker-of-a-forgotten-partition.md)
 - [A committed transaction was hidden in a partition that lost its marker, if the coordinator had forgotten that partition](forgotten-commit-counts-as-aborted.md)
+- [After two skips in a coordinator's log, the next transaction decided one whose record the second had lost](second-skip-reuses-a-serial.md)
 - [A lost commit marker counted as an abort, if its producer had since used many partitions and its coordinator had skipped offsets too](commit-counts-as-aborted-after-two-skips.md)
 - [A lost commit marker counted as an abort, if its producer had since used many partitions and got a new producer id](former-ids-commit-counts-as-aborted.md)
 - [A stand-in marker committed a transaction whose record an unclean election had lost](stand-in-commits-a-lost-transaction.md)

@@ -27,12 +27,17 @@ const MOST_EARLIER_PARTITIONS: usize = 32;
 /// More transactions than one id can end in the few seconds that a disk can lose unnoticed.
 const SERIALS_SKIPPED: u32 = 1 << 16;
 
+/// Keeps a leap far below half of all serial numbers, beyond which it would count as a step back.
+const MOST_FURTHER_SKIPS: u32 = 1 << 10;
+
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct MarkerHistory {
     last: BTreeMap<PartitionId, (Marker, TransactionSerial)>,
     /// Whether the coordinator's log has skipped offsets since the latest transaction began. Later
     /// transactions may have been recorded there, and may still be open in any partition.
     pub may_lack_transactions: bool,
+    /// How many more skips there have been since. Each may have lost a sweep, and what followed it.
+    further_skips: u32,
     /// Aborts those, once the next transaction has begun.
     sweep: Option<Marker>,
     forgotten: Option<Forgotten>,
@@ -55,6 +60,7 @@ hawser_format::schema! {
         2 may_lack_transactions: bool,
         3 sweep: Option<Marker>,
         4 sealed: Vec<(Forgotten, TransactionSerial)> [since 3],
+        5 further_skips: u32 [since 3],
     }
     struct Forgotten { 0 latest: Marker, 1 aborts: BTreeMap<PartitionId, TransactionSerial> }
 }
@@ -79,8 +85,13 @@ impl MarkerHistory {
 
     /// Takes the history out, and begins one for a new producer id.
     pub fn retire(&mut self) -> Self {
-        let next = Self { may_lack_transactions: self.may_lack_transactions, ..Self::default() };
-        std::mem::replace(self, next)
+        let Self { may_lack_transactions, further_skips, .. } = *self;
+        std::mem::replace(self, Self { may_lack_transactions, further_skips, ..Self::default() })
+    }
+
+    pub fn note_skip(&mut self) {
+        self.further_skips = if self.may_lack_transactions { self.further_skips + 1 } else { 0 };
+        self.may_lack_transactions = true;
     }
 
     /// The serial number of a transaction that begins after the one numbered `latest`.
@@ -92,7 +103,8 @@ impl MarkerHistory {
         if !std::mem::take(&mut self.may_lack_transactions) {
             return latest.next();
         }
-        let serial = latest.plus(SERIALS_SKIPPED);
+        let skips = 1 + std::mem::take(&mut self.further_skips).min(MOST_FURTHER_SKIPS);
+        let serial = latest.plus(SERIALS_SKIPPED * skips);
         if let Some(mut forgotten) = self.unsealed().cloned() {
             // The remembered partitions are told of it too, once they have been used and forgotten.
             let aborts = self.last.iter().map(|(&partition, it)| (partition, it.1));

@@ -92,7 +92,7 @@ impl Transaction {
     }
 
     pub fn note_skip(&mut self) {
-        self.state.markers.may_lack_transactions = true;
+        self.state.markers.note_skip();
     }
 
     pub fn call(&mut self, context: &mut Context, shared: &mut Shared, caller: Caller, call: Call) {

@@ -262,6 +262,18 @@ fn the_next_transaction_does_not_decide_one_whose_coordinator_skipped_its_record
 }
 
 #[test]
+fn the_next_transaction_does_not_decide_the_first_after_a_skip_if_a_second_skip_lost_that() {
+    let (mut sim, mut truck) = truck_on(HARMED, SPARED);
+    lose_tail(&mut sim, truck.log, |_| {});
+    lose_tail(&mut sim, truck.log, |sim| begin_with(sim, &mut truck, "forgotten"));
+
+    let mut truck = Truck::new(&mut sim, "truck", Protocol::V1, truck.scans);
+    transact(&mut sim, &mut truck, "next", Commit);
+
+    assert_eq!(outcomes(&mut sim, &truck), [Abort, Commit].map(Some));
+}
+
+#[test]
 fn a_transaction_whose_coordinator_skipped_its_record_writes_no_more() {
     for protocol in [Protocol::V1, Protocol::V2] {
         let (mut sim, mut truck) = truck_on(HARMED, SPARED);
