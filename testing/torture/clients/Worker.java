@@ -99,17 +99,17 @@ public class Worker {
                 if (habits.contains("keeps_tables")) {
                     for (int i = random(5); i >= 0; i--) send(current, BALANCES, writer + "#" + records++, transaction);
                 }
-                current.sendOffsetsToTransaction(Map.of(BOOKMARK, new OffsetAndMetadata(number)), group());
+                insist(() -> current.sendOffsetsToTransaction(Map.of(BOOKMARK, new OffsetAndMetadata(number)), group()));
                 int fate = random(20);
                 if (fate == 0) {
                     haunt(transaction);
                     return;
                 } else if (fate < 5) {
                     current.flush();
-                    current.abortTransaction();
+                    insist(current::abortTransaction);
                 } else {
                     outcome = "unknown";
-                    current.commitTransaction();
+                    insist(current::commitTransaction);
                     outcome = "committed";
                 }
                 note("transaction_ended", "transaction", transaction, "outcome", outcome);
@@ -138,21 +138,28 @@ public class Worker {
         }
 
         void takeOver() throws InterruptedException {
-            while (!tryToTakeOver()) Thread.sleep(100);
+            producer = producer(Map.of("transactional.id", id, "transaction.timeout.ms", 10_000, "max.block.ms", 10_000));
+            insist(producer::initTransactions);
+            try (var consumer = consumer(Map.of("group.id", id, "enable.auto.commit", false))) {
+                insist(() -> {
+                    var found = consumer.committed(Set.of(BOOKMARK)).get(BOOKMARK);
+                    note("resumed", "owner", id, "number", found == null ? null : found.offset());
+                });
+            }
             if (writer != null) note("fenced", "writer", writer);
             writer = id + "." + epochs++;
         }
 
-        boolean tryToTakeOver() {
-            producer = producer(Map.of("transactional.id", id, "transaction.timeout.ms", 10_000, "max.block.ms", 10_000));
-            try (var consumer = consumer(Map.of("group.id", id, "enable.auto.commit", false))) {
-                producer.initTransactions();
-                var found = consumer.committed(Set.of(BOOKMARK)).get(BOOKMARK);
-                note("resumed", "owner", id, "number", found == null ? null : found.offset());
-                return true;
-            } catch (org.apache.kafka.common.errors.TimeoutException error) {
-                producer.close(Duration.ZERO);
-                return false;
+        /** Repeats a call that has timed out. A new producer in its place might hide a hang. */
+        void insist(Runnable call) throws InterruptedException {
+            while (true) {
+                try {
+                    call.run();
+                    return;
+                } catch (org.apache.kafka.common.errors.TimeoutException error) {
+                    System.err.println(id + " repeats a call: " + error);
+                    Thread.sleep(100);
+                }
             }
         }
 

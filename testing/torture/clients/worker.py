@@ -102,6 +102,18 @@ def produce(name):
     producer.flush()
 
 
+def insist(call, *arguments):
+    """Repeats a call that has timed out. A new producer in its place might hide a hang."""
+    while True:
+        try:
+            return call(*arguments, Clerk.PATIENCE_S)
+        except KafkaException as error:
+            if not error.args[0].retriable():
+                raise
+            print(call.__name__, "is repeated:", error, file=sys.stderr)
+            time.sleep(0.1)
+
+
 class Clerk:
     """Writes transactions, each of which also commits its own number as an offset."""
 
@@ -133,10 +145,10 @@ class Clerk:
                 return self.haunt(transaction)
             if fate < 5:
                 self.producer.flush(self.PATIENCE_S)
-                self.producer.abort_transaction(self.PATIENCE_S)
+                insist(self.producer.abort_transaction)
             else:
                 outcome = "unknown"
-                self.producer.commit_transaction(self.PATIENCE_S)
+                insist(self.producer.commit_transaction)
                 outcome = "committed"
             is_in_doubt = False
         except KafkaException as error:
@@ -153,7 +165,7 @@ class Clerk:
                 self.send(self.producer, topic, self.writer, transaction)
         bookmark = [TopicPartition(LEDGER, 0, number)]
         group = self.group.consumer_group_metadata()
-        self.producer.send_offsets_to_transaction(bookmark, group, self.PATIENCE_S)
+        insist(self.producer.send_offsets_to_transaction, bookmark, group)
 
     def send(self, producer, topic, writer, transaction):
         tag = f"{writer}#{next(self.records)}"
@@ -189,7 +201,7 @@ class Clerk:
         try:
             for topic in self.partitions:
                 self.producer.list_topics(topic, timeout=self.PATIENCE_S)
-            self.producer.init_transactions(self.PATIENCE_S)
+            insist(self.producer.init_transactions)
             [found] = self.group.committed([TopicPartition(LEDGER, 0)], self.PATIENCE_S)
         except KafkaException as error:
             print(self.id, "cannot take over:", error, file=sys.stderr)

@@ -44,7 +44,9 @@ use crate::history::{Event, Moment, Partition};
 use crate::wire::Survey;
 
 /// Long enough for an overloaded machine: running out of it means stuck, not slow.
-const PATIENCE: Duration = Duration::from_secs(120);
+pub const PATIENCE: Duration = Duration::from_secs(120);
+/// The same for what takes clients only a few requests: a write, a read or a transaction.
+pub const LONGEST_STALL: Duration = Duration::from_secs(30);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// Between two rounds of the producer that each partition of a drawn topic has.
 const DRAWN_PAUSE: Duration = Duration::from_millis(100);
@@ -233,6 +235,13 @@ impl Recorder {
         Some(format!("{stalled} has not: {:?}", self.survey().placement(&stalled)))
     }
 
+    /// Names a stock client that has committed no transaction after `since`, or that reads without a
+    /// group and has been given no record of some partition.
+    pub fn stalled_stock_client(&self, since: Moment) -> Option<String> {
+        let scans = Vec::from_iter(topics::usual().filter(|it| it.topic == SCANS));
+        self.site.pen.progress(|it| it.idle_clerk(since).or_else(|| it.idle_reader(&scans, since)))
+    }
+
     /// Where the acknowledged records end in the partitions that keep them for only seconds.
     pub fn ends_of_expiring(&self) -> Vec<(Partition, i64)> {
         let with_end = |it: Partition| {
@@ -261,11 +270,20 @@ impl Recorder {
     }
 
     /// Polls until nothing is `lacking`, or notes in the history that the cluster is stuck.
-    pub fn wait(&self, what: &str, mut lacking: impl FnMut() -> Option<String>) -> Result<()> {
+    pub fn wait(&self, what: &str, lacking: impl FnMut() -> Option<String>) -> Result<()> {
+        self.wait_at_most(PATIENCE, what, lacking)
+    }
+
+    pub fn wait_at_most(
+        &self,
+        limit: Duration,
+        what: &str,
+        mut lacking: impl FnMut() -> Option<String>,
+    ) -> Result<()> {
         let start = Instant::now();
         while let Some(lack) = lacking() {
-            if start.elapsed() > PATIENCE {
-                let waiting_for = format!("waited {PATIENCE:?} for {what}; {lack}");
+            if start.elapsed() > limit {
+                let waiting_for = format!("waited {limit:?} for {what}; {lack}");
                 self.site.pen.write(Event::Stuck { waiting_for: waiting_for.clone() });
                 bail!(waiting_for);
             }

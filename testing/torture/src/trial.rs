@@ -28,7 +28,7 @@ use crate::nemesis::operator::{Desk, Operator};
 use crate::nemesis::oversized::Oversized;
 use crate::nemesis::plan::{Scope, Step};
 use crate::nemesis::{DISKS_PER_BROKER, DiskAt, Disks, Fault, FileKind, Nemesis};
-use crate::record::{Clients, Health, Pen, Recorder, replicas};
+use crate::record::{Clients, Health, LONGEST_STALL, PATIENCE, Pen, Recorder, replicas};
 use crate::wire::Survey;
 
 const LOG_LINES_SHOWN: usize = 12;
@@ -148,7 +148,16 @@ impl Trial {
     /// Every partition must take a write.
     pub fn progress(&self) -> Result<()> {
         let since = Moment::now();
-        self.wait("every partition to take a write", || self.recorder.stall(since))
+        let stall = || self.recorder.stall(since);
+        self.wait_at_most(LONGEST_STALL, "every partition to take a write", stall)
+    }
+
+    /// The stock clients must read and commit transactions, too.
+    pub fn progress_of_all_clients(&self) -> Result<()> {
+        self.progress()?;
+        let since = Moment::now();
+        let stall = || self.recorder.stalled_stock_client(since);
+        self.wait_at_most(LONGEST_STALL, "the stock clients to read and commit", stall)
     }
 
     /// No partition may take a write for this long.
@@ -259,8 +268,18 @@ impl Trial {
     }
 
     /// Polls until nothing is `lacking`, for as long as no node has crashed.
-    fn wait(&self, what: &str, mut lacking: impl FnMut() -> Option<String>) -> Result<()> {
-        self.recorder.wait(what, || lacking().filter(|_| self.nemesis.casualty().is_none()))?;
+    fn wait(&self, what: &str, lacking: impl FnMut() -> Option<String>) -> Result<()> {
+        self.wait_at_most(PATIENCE, what, lacking)
+    }
+
+    fn wait_at_most(
+        &self,
+        limit: Duration,
+        what: &str,
+        mut lacking: impl FnMut() -> Option<String>,
+    ) -> Result<()> {
+        let lacking = || lacking().filter(|_| self.nemesis.casualty().is_none());
+        self.recorder.wait_at_most(limit, what, lacking)?;
         self.pen.note(format!("       done waiting for {what}"));
         self.expect_no_casualty()
     }

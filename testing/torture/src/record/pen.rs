@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result};
 
-use crate::history::{Entry, Event, Moment, Partition, Tag};
+use crate::history::{Entry, Event, Moment, Outcome, Partition, Tag};
 
 #[derive(Clone, Debug)]
 pub struct Pen(Arc<Mutex<(BufWriter<File>, Progress)>>);
@@ -23,6 +23,10 @@ pub struct Progress {
     team_of: HashMap<String, String>,
     team_topics: BTreeSet<(String, String)>,
     furthest_read: HashMap<(String, Partition), i64>,
+    /// When each reader without a group was last given a record of a partition.
+    last_reads: HashMap<String, HashMap<Partition, Moment>>,
+    /// When each transactional id last committed.
+    last_commits: HashMap<String, Moment>,
     has_complaints: bool,
 }
 
@@ -82,7 +86,13 @@ impl Progress {
             }
             Event::Read { reader, partition, offset, .. } => {
                 let team = self.team_of[&reader].clone();
+                if team == reader {
+                    self.last_reads.entry(reader).or_default().insert(partition.clone(), at);
+                }
                 raise(self.furthest_read.entry((team, partition)).or_default(), offset);
+            }
+            Event::TransactionEnded { transaction, outcome: Outcome::Committed } => {
+                self.last_commits.insert(transaction.owner, at);
             }
             Event::Complaint { .. } => self.has_complaints = true,
             _ => {}
@@ -91,6 +101,18 @@ impl Progress {
 
     pub fn has_written(&self, partition: &Partition, since: Moment) -> bool {
         self.written.get(partition).is_some_and(|&sent| sent > since)
+    }
+
+    pub fn idle_clerk(&self, since: Moment) -> Option<String> {
+        let (clerk, _) = self.last_commits.iter().find(|(_, at)| **at <= since)?;
+        Some(format!("{clerk} has committed no transaction"))
+    }
+
+    pub fn idle_reader(&self, partitions: &[Partition], since: Moment) -> Option<String> {
+        self.last_reads.iter().find_map(|(reader, reads)| {
+            let idle = partitions.iter().find(|it| reads.get(it).is_some_and(|at| *at <= since))?;
+            Some(format!("{reader} has read nothing of {idle}"))
+        })
     }
 
     /// The greatest that any broker has named.

@@ -43,14 +43,14 @@ fn tell(setup: Setup, story: impl FnOnce(&mut Trial) -> Result<()> + Send) -> Re
     trial::run(setup, story).map(|summary| println!("{summary}"))
 }
 
-/// Each in turn: every partition must take writes while it lasts, and heal after it.
+/// Each in turn: writes, reads and transactions must go on while it lasts, and all heal after it.
 fn ride_out(setup: Setup, faults: &[Fault]) -> Result<()> {
     tell(setup, |trial| {
         faults.iter().try_for_each(|fault| {
             trial.sleep(seconds(1))?;
             trial.inject(fault)?;
             trial.sleep(seconds(2))?;
-            trial.progress()?;
+            trial.progress_of_all_clients()?;
             trial.sleep(seconds(1))?;
             trial.lift(fault)?;
             trial.heal()
