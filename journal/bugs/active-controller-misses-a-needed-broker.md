@@ -12,4 +12,4 @@ A controller that has given way makes no such offer for 4 s, doubling up to a mi
 
 **Cost.** A new message between controllers, from feature level 3. While all its partitions take writes, the broker stays fenced. Writes still stop if every controller lacks a link to some broker that is needed.
 
-**Tests.** `a_controller_hands_over_for_one_broker_only_once_writes_stop_without_it`, `a_broker_that_restarts_out_of_the_active_controllers_reach_gets_back_in` and `writes_go_on_although_each_controller_in_turn_loses_the_brokers`. `a_broker_that_hears_no_controller_does_not_pass_the_lead_round_for_ever` guards the fix.
+**Tests.** `a_controller_hands_over_for_one_broker_only_once_writes_stop_without_it`, `a_broker_that_restarts_out_of_the_active_controllers_reach_gets_back_in` and `writes_go_on_although_each_controller_in_turn_loses_the_brokers` were seen to fail without the standbys' message. `a_broker_that_hears_no_controller_does_not_pass_the_lead_round_for_ever` guards the fix.

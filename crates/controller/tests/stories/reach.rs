@@ -19,7 +19,7 @@ fn a_controller_that_the_brokers_cannot_reach_hands_over_instead_of_fencing_them
 
 #[test]
 fn a_controller_hands_over_for_one_broker_only_once_writes_stop_without_it() {
-    let mut world = three_controllers(0);
+    let mut world = World::new(0, 3, 5, Default::default());
     let scans = world.create_partition(&[A, B, C]);
     world.run_for(seconds(2));
     let old = world.active().unwrap();
