@@ -149,6 +149,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A DeleteGroups of 130,000 names helped to get a flooded broker fenced](deleting-many-groups-makes-a-long-step.md)
 - [A new partition was led by a broker that reached no follower, and took no writes](new-partition-led-by-a-cut-off-broker.md)
 - [Writes stopped for want of a broker that reached every controller but the active one](active-controller-misses-a-needed-broker.md)
+- [When every disk was slow, a follower that had a run of bad luck left the ISR](unlucky-follower-leaves-the-isr.md)
 - [A controller that the brokers could not reach took over, and stayed](cut-off-standby-stays.md)
 - [Records were kept longer if the cluster time went back twice](date-outlives-a-second-restore.md)
 - [A broker's restart or death could hang librdkafka's transactions and consumers](dead-broker-leaves-metadata-at-once.md)
@@ -269,7 +270,6 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Deleting a topic does not free a full disk whose journal files hold uncommitted batches](emergency-file-runs-out.md)
 - [Creating many partitions, changing many configs, and listing all topics each hold up writes for one long step](large-changes-and-listings-take-one-step.md)
 - [A repair gets far less than its 16 MB/s on a busy machine, if journal files are small](small-journal-files-slow-a-repair.md)
-- [When every disk is slow, a follower that has a run of bad luck leaves the ISR](unlucky-follower-leaves-the-isr.md)
 - [Two histories of the metadata that both changed topics cannot be joined](diverged-metadata.md)
 - [Emptied controllers found a second cluster if an emptied broker reaches them first](empty-broker-founds-a-second-cluster.md)
 - [A link that drops many packets gets a running broker fenced](lossy-link-fences-a-broker.md)

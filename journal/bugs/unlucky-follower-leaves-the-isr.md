@@ -1,17 +1,16 @@
-# When every disk is slow, a follower that has a run of bad luck leaves the ISR
+# When every disk was slow, a follower that had a run of bad luck left the ISR
 
-Open. A needless change of the ISR. No leader moves, and the follower catches up again.
+Fixed. A needless change of the ISR. No leader moved, and the follower caught up again.
 
 **How it showed.** When this was found, `every_disk_crawls` failed with `SIM_SEED` 226, 438 and 736, and with no other of 1 to 1,200.
 
-**Cause.** With three brokers, a follower is given six group commits of the faster of the leader's two peers. In those runs its own commits took three to five times as long for a few seconds, by chance.
-That looks just like one broker whose disk is failing. With seed 736 the leader was as slow, but its own disks do not count.
+**Cause.** With three brokers, a follower was given six group commits of the faster of the leader's two peers. In those runs its own commits took three to five times as long for a few seconds, by chance.
+And a broker took each piece of the maintenance that a commit waited for as the end of a commit. With seed 226 it reported commits of 1 s while one took 3.5 s.
 
-**Fix.** None yet. A longer allowance finds real faults later. Counting the leader's own disks was not tried.
+**Fix.** A follower is also given three commits of the slowest peer, up to three times what it had before. The time of a commit now includes that maintenance.
+Six commits of the slowest peer were tried first, and found a follower that gets no feed too late in 18 seeds of 220.
 
-**Tests.** `a_follower_is_given_three_commits_that_take_no_longer_than_its_leaders` is expected to fail. It stages the case of seed 736 for the detector alone.
+**Cost.** While several brokers' disks are slow, and one is over twice as slow as the others, a lagging follower or a broken link is found up to three times later. A disk that hangs is found as before.
 
-**Review.** The first such test searched up to 4,000 seeds, at over a second each, whenever another change had moved the three that it knew. The present one draws no random numbers.
-It does not cover a follower that is slower than both other brokers. `every_disk_crawls` can still fail by chance after about one change in 400.
-
-**Second review.** Read only. The unit test shows less than the search did: it would pass once the leader's own disks count, and the seeds 226 and 438 might still fail. So sweep `every_disk_crawls` before this entry is closed.
+**Tests.** `a_follower_is_given_three_commits_that_take_no_longer_than_its_leaders` and `a_group_commits_time_includes_the_maintenance_that_it_waits_for` were seen to fail. `every_disk_crawls` passes with seeds 1 to 1,200.
+`a_backlog_does_not_excuse_a_follower_that_gets_no_feed` misses its 2.5 s with one of those seeds, 756, as it did before.

@@ -22,6 +22,9 @@ use crate::clock::Every;
 /// The timeout is always at least as long as this many of its peers' group commits, or for a disk,
 /// of the steps in those.
 const WORK_PER_TIMEOUT: f64 = 6.0;
+/// Disks that share a cause of slowness differ by chance. So the followers' timeout also covers half
+/// as many of the slowest peer's group commits, but grows by at most this factor for that.
+const MOST_BAD_LUCK: u32 = 3;
 /// Overload comes in waves, so the peers' slowness decays with this half-life instead of at once.
 const HALF_LIFE: Duration = Duration::from_secs(3);
 
@@ -47,22 +50,22 @@ pub struct OverloadDetector {
 struct Slowness(f64);
 
 impl Slowness {
-    /// How much of `elapsed` counts, given how long each peer takes over a piece of work.
-    fn count(
-        &mut self,
-        mut times: Vec<Duration>,
-        timeout: Duration,
-        elapsed: Duration,
-    ) -> Duration {
-        times.sort_unstable_by_key(|&time| Reverse(time));
-        // One slow peer may be an independent failure. If at least two are slow, and a third of all
-        // the peers, they share a cause.
-        let shared = times.get((times.len() / 3).max(1)).or(times.last());
-        let slowness = shared.map_or(0.0, |it| it.div_duration_f64(timeout) * WORK_PER_TIMEOUT);
+    /// How much of `elapsed` counts, given how long a piece of work may take.
+    fn count(&mut self, work_time: Duration, timeout: Duration, elapsed: Duration) -> Duration {
+        let slowness = work_time.div_duration_f64(timeout) * WORK_PER_TIMEOUT;
         let remembered = self.0 * 0.5f64.powf(elapsed.div_duration_f64(HALF_LIFE));
         self.0 = slowness.max(remembered).max(1.0);
         elapsed.div_f64(self.0)
     }
+}
+
+/// The slowness that the peers share, and that of the slowest.
+fn shared_and_longest(mut times: Vec<Duration>) -> (Duration, Duration) {
+    times.sort_unstable_by_key(|&time| Reverse(time));
+    // One slow peer may be an independent failure. If at least two are slow, and a third of all
+    // the peers, they share a cause.
+    let shared = times.get((times.len() / 3).max(1)).or(times.last());
+    shared.map_or_else(Default::default, |&shared| (shared, times[0]))
 }
 
 impl OverloadDetector {
@@ -85,8 +88,10 @@ impl OverloadDetector {
             .map(|it| (it.group_commit_time, it.step_time.unwrap_or(it.group_commit_time)))
             .unzip();
         let elapsed = now - std::mem::replace(&mut self.advanced_at, now);
-        self.time = self.time + self.for_followers.count(commit_times, timeout, elapsed);
-        self.for_disks.count(step_times, timeout, elapsed)
+        let (shared, longest) = shared_and_longest(commit_times);
+        let commit_time = (longest / 2).clamp(shared, shared * MOST_BAD_LUCK);
+        self.time = self.time + self.for_followers.count(commit_time, timeout, elapsed);
+        self.for_disks.count(shared_and_longest(step_times).0, timeout, elapsed)
     }
 
     /// Whether this broker's own backlog must be reported to its peers now.
@@ -105,9 +110,7 @@ mod tests {
     use super::*;
     use crate::clock::TICK;
 
-    // A known bug: journal/bugs/unlucky-follower-leaves-the-isr.md
     #[test]
-    #[should_panic(expected = "the follower's time is up")]
     fn a_follower_is_given_three_commits_that_take_no_longer_than_its_leaders() {
         let (mut detector, start) = (OverloadDetector::default(), Instant::default());
         let (peers, timeout) = ([2, 3].map(NodeId::new), Duration::from_secs(1));

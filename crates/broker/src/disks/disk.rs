@@ -259,13 +259,9 @@ impl Disk {
             }
             Completion::Searching => self.reads.note_progress(),
             Completion::Durable { position, .. } => self.position = position,
-            Completion::Prepared => {
+            Completion::Prepared | Completion::CatchingUp => {
                 let now = env.view.now();
                 self.health.prepared(self.writes.backlog(now), now);
-            }
-            Completion::CatchingUp => {
-                let now = env.view.now();
-                self.health.finished(0, self.writes.backlog(now), now);
             }
             Completion::Usage { total_bytes, free_bytes, journal_bytes, .. } => {
                 self.journal_bytes = journal_bytes;
@@ -310,5 +306,30 @@ impl Disk {
         if reads_hang {
             self.reads.abandon(env.out);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hawser_model::{Now, Timestamp};
+    use hawser_storage::Change;
+
+    use super::*;
+    use crate::clock::TICK;
+    use crate::fixtures::shared;
+
+    #[test]
+    fn a_group_commits_time_includes_the_maintenance_that_it_waits_for() {
+        let (mut disk, mut shared) = (Disk::new(String::new(), Nonce::default(), true), shared());
+        let start = shared.view.now();
+        disk.writes.stage(Change::Delete { replica_id: ReplicaId::new(1) });
+        disk.writes.take_staged(start);
+
+        for instant in (1..=10).map(|ticks| start + TICK * ticks) {
+            shared.view.clock.advance(Now { instant, wall: Timestamp::new(0) });
+            disk.take_completion(&mut shared.env(), Completion::CatchingUp);
+        }
+
+        assert_eq!(disk.health.times(TICK * 10, shared.view.now()), [TICK * 10, TICK]);
     }
 }

@@ -62,11 +62,10 @@ impl Health {
     }
 
     pub fn has_written_within(&self, time: Duration, now: Instant) -> bool {
-        now - self.commits.last_finish < time
+        now - self.steps.last_finish < time
     }
 
-    /// Records that the disk has fsynced `bytes`, or has done a piece of the maintenance that its
-    /// writes are waiting for.
+    /// Records that the disk has fsynced `bytes`.
     pub fn finished(&mut self, bytes: usize, backlog: Duration, now: Instant) {
         self.commits.finished(backlog, now);
         self.steps.finished(backlog, now);
@@ -74,14 +73,14 @@ impl Health {
         self.debt = self.debt.saturating_sub(self.allowance + for_bytes);
     }
 
-    /// Records a step toward a group commit. It is work done, but its time is still part of that
-    /// commit's, since followers' lag includes it.
+    /// Records a step toward a group commit, or a piece of the maintenance that one is waiting for. It
+    /// is work done, but its time is still part of that commit's, since followers' lag includes it.
     pub fn prepared(&mut self, backlog: Duration, now: Instant) {
         self.steps.finished(backlog, now);
         self.debt = self.debt.saturating_sub(self.allowance);
     }
 
-    /// How long the disk has had writes to fsync without completing anything.
+    /// How long the disk has had writes to fsync without completing a group commit.
     pub fn silence(&self, backlog: Duration, now: Instant) -> Duration {
         self.commits.silence(backlog, now)
     }
