@@ -273,3 +273,4 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Two histories of the metadata that both changed topics cannot be joined](diverged-metadata.md)
 - [Emptied controllers found a second cluster if an emptied broker reaches them first](empty-broker-founds-a-second-cluster.md)
 - [A link that drops many packets gets a running broker fenced](lossy-link-fences-a-broker.md)
+- [A broker that stops hearing the active controller just as it registers stays out](deaf-broker-keeps-registering.md)

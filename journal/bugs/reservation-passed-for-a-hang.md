@@ -14,4 +14,4 @@ Fixed. A needless failover. Found by `every_disk_crawls`.
 
 **Review.** Of the seeds 1 to 300, `every_disk_crawls` still fails on one, whose cause was not looked into. `a_disk_that_hangs_among_slow_ones_is_found` misses its 2.5 s on three.
 In those three the peers had reported group commits of 700 to 800 ms a second before the hang, because a commit's time includes the reservations before it, and a disk is given six of its peers' commits.
-Leaving the reservations out of that time ended those three failures, but `every_disk_crawls` then failed on 14 seeds, so they stay in. Disks now have [a clock of their own](reservations-excuse-a-hung-disk.md). The one failure of `every_disk_crawls` is [a follower's](unlucky-follower-leaves-the-isr.md).
+Leaving the reservations out of that time ended those three failures, but `every_disk_crawls` then failed on 14 seeds, so they stay in. Disks now have [a clock of their own](reservations-excuse-a-hung-disk.md). The one failure of `every_disk_crawls` was [a follower's](unlucky-follower-leaves-the-isr.md).

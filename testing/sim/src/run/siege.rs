@@ -85,6 +85,7 @@ fn draw_plan(dice: &mut Dice) -> Plan {
     workload.transactional_ids = dice.number(1..=2);
     workload.group_members[dice.number(0..=1)] = dice.number(1..=2);
     (workload.operator_pause, workload.reconfigures_topics) = (None, false);
+    workload.sends_oversized_input = false;
     forecast.faults.retain(|fault| Fault::PASSING.contains(fault));
     forecast.longest = LONGEST_FAULT;
     *storm /= 2;

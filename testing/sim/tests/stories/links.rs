@@ -271,3 +271,24 @@ fn a_cut_off_holder_gives_way_to_crashed_ones_that_have_a_batch_of_a_later_epoch
     let leader = sim.leader(scans).unwrap();
     assert_ne!(leader, A, "the holder that is cut off still leads");
 }
+
+// A known bug: journal/bugs/deaf-broker-keeps-registering.md
+#[test]
+#[should_panic(expected = "still answers NotEnoughReplicas")]
+fn a_broker_that_stops_hearing_the_active_controller_as_it_registers_gets_in() {
+    let mut sim = Sim::with(Setup::default());
+    let scans = sim.create_partition([B, A]);
+    lose_follower(&mut sim, scans, A);
+    let answers = sim.hold(|packet| matches!(packet.message, Some(Message::ToBroker(_))));
+    sim.run_until(|sim| !sim.held(answers).is_empty());
+    let active = sim.held(answers)[0].from;
+    sim.clear(answers);
+
+    sim.lose(move |packet| {
+        (packet.from, packet.to) == (active, A)
+            && !matches!(packet.message, Some(Message::ToBroker(FromController::Challenge { .. })))
+    });
+    sim.start(A);
+
+    sim.write(&Parcel::plain(scans, "first"));
+}
