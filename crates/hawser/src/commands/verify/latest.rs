@@ -75,9 +75,9 @@ impl LatestRecords {
         self.only_suspects = true;
     }
 
-    /// Drops suspects, in the order of [`Self::first_missing`], until it comes to one whose latest
-    /// value is still where it was read. What replaced the others was compacted before it could be
-    /// read, and a replica that does that removes the value too.
+    /// Drops suspects, in the order of [`Self::first_missing`], until it comes to one of which some
+    /// replica still has the value that was read there. What replaced the others was compacted
+    /// before it could be read, and a replica that does that removes its value too.
     pub fn drop_compacted(
         &mut self,
         mut still_has: impl FnMut(usize, Offset) -> Result<bool>,
@@ -85,12 +85,12 @@ impl LatestRecords {
         let mut suspects = Vec::from_iter(self.keys.iter().map(|(&key, it)| (key, it.clone())));
         suspects.sort_by_key(|(_, latest)| latest.iter().copied().max());
         for (key, latest) in suspects {
-            let held =
-                latest.iter().enumerate().filter_map(|(replica, it)| Some(((*it)?, replica)));
-            if let Some((value, replica)) = held.filter(|(it, _)| !it.is_tombstone).max()
-                && still_has(replica, value.offset)?
-            {
-                break;
+            for (replica, version) in latest.iter().enumerate() {
+                if let Some(Version { offset, is_tombstone: false }) = *version
+                    && still_has(replica, offset)?
+                {
+                    return Ok(());
+                }
             }
             self.keys.remove(&key);
         }
@@ -186,9 +186,7 @@ mod tests {
         }
     }
 
-    // A known bug: journal/bugs/verify-asks-only-the-newest-holder.md
     #[test]
-    #[should_panic(expected = "the deleted value goes unreported")]
     fn a_deleted_value_is_reported_though_the_newer_one_has_since_been_compacted() {
         // Replica 1 has lost the new value and its tombstone. Replica 0 then removes all three.
         let mut latest = suspects(vec![(record(Some("old")), BOTH), (record(Some("new")), &[0])]);
