@@ -2,7 +2,7 @@
 //!
 //! # Invariant
 //!
-//! It takes none of the node's ports, and neither locks nor writes a disk, so the node may be running.
+//! It listens on none of the node's ports, and neither locks nor writes a disk, so the node may be running.
 
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
@@ -10,7 +10,6 @@ use std::time::Duration;
 
 use anyhow::Result;
 use hawser_controller::Store;
-use hawser_model::metadata::Address;
 use hawser_storage::fs::{FileSystem, OverlayFileSystem, RealFileSystem};
 use hawser_storage::{Owner, peek_at_owner};
 
@@ -30,7 +29,7 @@ pub fn check(config: &Config) -> Result<()> {
     secrets::node_secret(config)?;
     Authenticator::start(config, threads::spawn_pool("helper", 1)?, Arc::default())?;
     for (setting, address) in config.listeners() {
-        Port::bind(&Address { port: 0, ..address.clone() }, setting)?;
+        Port::check(address, setting)?;
     }
     check_disks(config)
 }

@@ -45,27 +45,29 @@ pub struct Port {
 
 impl Port {
     pub fn bind(address: &Address, setting: &str) -> Result<Self> {
-        let complaint = format!("cannot listen on {address}; free it, or change `{setting}`");
-        let bind = || {
-            let mut places = (address.host.as_str(), address.port).to_socket_addrs()?;
-            let place = places.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
-            let socket = socket2::Socket::new(Domain::for_address(place), Type::STREAM, None)?;
-            socket.set_reuse_address(true)?;
-            socket.set_nonblocking(true)?;
-            socket.bind(&place.into())?;
-            io::Result::Ok(socket)
-        };
         let start = Instant::now();
         loop {
-            match bind() {
+            match bind_once(address) {
                 Err(error)
                     if error.kind() == io::ErrorKind::AddrInUse
                         && start.elapsed() < BIND_TIMEOUT =>
                 {
                     std::thread::sleep(BIND_RETRY);
                 }
-                bound => return Ok(Self { socket: bound.context(complaint.clone())?, complaint }),
+                Err(error) => return Err(explain(error, address, setting)),
+                Ok(socket) => return Ok(Self { socket, complaint: complaint(address, setting) }),
             }
+        }
+    }
+
+    /// Fails if this process could not bind the port even if it were free. A socket that does not
+    /// listen is in the way of no node, since each allows its address to be reused.
+    pub fn check(address: &Address, setting: &str) -> Result<()> {
+        match bind_once(address) {
+            Err(error) if error.kind() != io::ErrorKind::AddrInUse => {
+                Err(explain(error, address, setting))
+            }
+            _ => Ok(()),
         }
     }
 
@@ -79,6 +81,31 @@ impl Port {
         let _entered = thread.enter();
         self.open()
     }
+}
+
+fn bind_once(address: &Address) -> io::Result<socket2::Socket> {
+    let mut places = (address.host.as_str(), address.port).to_socket_addrs()?;
+    let place = places.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
+    let socket = socket2::Socket::new(Domain::for_address(place), Type::STREAM, None)?;
+    socket.set_reuse_address(true)?;
+    socket.set_nonblocking(true)?;
+    socket.bind(&place.into())?;
+    Ok(socket)
+}
+
+fn complaint(address: &Address, setting: &str) -> String {
+    format!("cannot listen on {address}; free it, or change `{setting}`")
+}
+
+fn explain(error: io::Error, address: &Address, setting: &str) -> anyhow::Error {
+    let advice = match error.kind() {
+        io::ErrorKind::PermissionDenied => format!(
+            "cannot listen on {address}; a low port needs the capability CAP_NET_BIND_SERVICE, so \
+             grant that, or change `{setting}`"
+        ),
+        _ => complaint(address, setting),
+    };
+    anyhow::Error::new(error).context(advice)
 }
 
 /// Accepts the next connection. If file descriptors have run out, it evicts a connection from

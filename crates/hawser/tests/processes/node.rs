@@ -4,9 +4,10 @@ use std::fs;
 use std::io::ErrorKind;
 use std::net::TcpStream;
 use std::os::unix::net::UnixDatagram;
+use std::process::Command;
 
 use anyhow::Result;
-use hawser_harness::{Cluster, PATIENCE, wait_until};
+use hawser_harness::{Cluster, PATIENCE, Refused, Sandbox, skip, wait_until};
 use serde_json::json;
 
 use crate::{client, complaint_of, hawser, one_broker};
@@ -92,6 +93,28 @@ fn the_check_of_a_running_nodes_configuration_refuses_addresses_and_disks_of_oth
         check.args(settings.iter().flat_map(|setting| ["--set", setting]));
         assert!(complaint_of(&mut check).contains(complaint), "{settings:?}");
     }
+    cluster.finish()
+}
+
+#[test]
+fn the_check_refuses_a_low_port_unless_it_has_the_capability_to_bind_one() -> Result<()> {
+    Sandbox::install_tools()?;
+    let binary = hawser_harness::binary()?;
+    // A new network reserves the ports below 1024, whatever the machine's own does.
+    let _sandbox = match Sandbox::enter() {
+        Err(error) if error.is::<Refused>() => return skip(&error.to_string()),
+        entered => entered?,
+    };
+    let cluster = one_broker().start()?;
+    let check = |capability: &str| {
+        let mut check = Command::new("setpriv");
+        check.args(["--inh-caps=-all", "--bounding-set", capability]).arg(&binary);
+        check.args(&cluster.node(1).command[1..]).arg("--check");
+        check.arg("--set=listen.http=127.0.0.1:80");
+        check
+    };
+    assert!(complaint_of(&mut check("-net_bind_service")).contains("CAP_NET_BIND_SERVICE"));
+    assert!(check("+net_bind_service").status()?.success());
     cluster.finish()
 }
 
