@@ -44,6 +44,7 @@ pub fn review(partition: &mut Partition, environment: &impl Environment) {
         }
         // There is no leader. The replica that told of this commit may not be waited for again.
         Err(Comparison::Short { committed, .. }) => partition.known_committed = committed,
+        _ if partition.leader.is_none() => note_witnessed_commits(partition, environment),
         _ => set_leader(partition, None),
     }
     let leader = partition.leading_replica().map(|leader| leader.node);
@@ -78,6 +79,13 @@ fn elect(partition: &mut Partition, leader: Option<ReplicaId>, environment: &imp
         }
         None => set_leader(partition, None),
     }
+}
+
+/// A replica that is no holder is not waited for once it is away, so its word is kept at once.
+fn note_witnessed_commits(partition: &mut Partition, environment: &impl Environment) {
+    let witnesses = partition.replicas.iter().filter(|it| !it.state.is_holder());
+    let commits = witnesses.filter_map(|it| Some(environment.report(it)?.committed));
+    partition.known_committed = commits.fold(partition.known_committed, LogPosition::max);
 }
 
 fn note_joined(partition: &mut Partition) {

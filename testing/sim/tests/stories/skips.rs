@@ -166,7 +166,16 @@ fn a_commit_that_every_holder_lacks_is_not_forgotten_with_the_replica_that_told_
 
 #[test]
 fn nor_is_it_forgotten_while_the_comparison_waits_for_one_holder() {
-    let (mut sim, scans, used) = offline_on_a_new_replicas_word(&[C]);
+    lose_the_witness_while_waiting_for(&[C]);
+}
+
+#[test]
+fn nor_before_any_holder_has_reported() {
+    lose_the_witness_while_waiting_for(&[A, B, C]);
+}
+
+fn lose_the_witness_while_waiting_for(holders: &[NodeId]) {
+    let (mut sim, scans, used) = offline_on_a_new_replicas_word(holders);
 
     sim.kill(D, Blackout);
     sim.nodes().filter(|&node| node != D).for_each(|node| sim.start(node));
