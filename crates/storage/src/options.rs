@@ -33,6 +33,9 @@ pub struct Options {
     pub scrub_period: Duration,
     /// The longest pause between one pass of the scrub and the next.
     pub scrub_pause: Duration,
+    /// The least that a fill writes between two fsyncs, so that a repair's share of a busy device is
+    /// not spent on those.
+    pub fill_bytes: u64,
     /// For simulations, which must be repeatable: the secret that a disk takes for its key. Any
     /// other disk draws one at random.
     pub fixed_secret: Option<[u64; 2]>,
@@ -51,6 +54,7 @@ impl Default for Options {
             scrub_bytes_per_second: 2 * MIB,
             scrub_period: Duration::from_secs(3 * 24 * 3600),
             scrub_pause: Duration::from_secs(20),
+            fill_bytes: MIB,
             fixed_secret: None,
         }
     }
@@ -70,6 +74,7 @@ impl Options {
             scrub_bytes_per_second: 64 * KIB,
             scrub_period: Duration::from_secs(3600),
             scrub_pause: Duration::from_secs(2),
+            fill_bytes: KIB,
             fixed_secret: Some([1, 2]),
         }
     }
@@ -90,6 +95,11 @@ impl Options {
     /// How much a background job reads or writes before it lets another have a turn: usually 1 MiB.
     pub(crate) fn piece_bytes(&self) -> u64 {
         self.journal_file_bytes / 64
+    }
+
+    /// How much a fill writes at once, while other background jobs take `piece_bytes`.
+    pub(crate) fn fill_piece_bytes(&self, piece_bytes: u64) -> u64 {
+        piece_bytes.max(self.fill_bytes)
     }
 
     /// The most bytes that are read and skipped to find one batch: usually 128 KiB. Bisection of a

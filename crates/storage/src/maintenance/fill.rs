@@ -111,7 +111,8 @@ impl Fills {
             let (replica_id, chunk) = (fill.replica_id, &fill.chunk);
             let parts = fill.parts.get_or_insert_with(|| plan(replica_id, chunk, cx));
             if let Some(part) = parts.iter().position(|part| !part.unwritten.is_empty()) {
-                let batches = up_to_bytes(parts[part].unwritten.iter(), cx.piece_bytes as usize);
+                let bytes = cx.catalog.options.fill_piece_bytes(cx.piece_bytes);
+                let batches = up_to_bytes(parts[part].unwritten.iter(), bytes as usize);
                 return Some(Job { replica_id, part, segment: parts[part].segment, batches });
             }
         }

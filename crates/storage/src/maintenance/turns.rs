@@ -79,7 +79,8 @@ mod tests {
                 now = turn.unwrap();
                 continue;
             }
-            let cost = Cost::of_write(pacer.piece_bytes(options.piece_bytes()));
+            let cost =
+                Cost::of_write(options.fill_piece_bytes(pacer.piece_bytes(options.piece_bytes())));
             pacer.charge(cost, now);
             turns.last_share().charge(cost, now);
             written += cost.written_bytes;
@@ -87,9 +88,7 @@ mod tests {
         written / 10
     }
 
-    /// An open bug: `journal/bugs/small-journal-files-slow-a-repair.md`.
     #[test]
-    #[should_panic(expected = "with small journal files a repair crawls")]
     fn the_least_rate_of_a_repair_does_not_depend_on_the_size_of_journal_files() {
         let usual = least_rate_with(&Options::default());
         assert!(usual > 13_000_000, "{usual}");
