@@ -13,6 +13,7 @@
 mod aside;
 mod brake;
 mod request;
+pub mod rewrite;
 
 use std::collections::VecDeque;
 use std::io;
@@ -21,7 +22,7 @@ use std::time::Duration;
 
 use bytes::BytesMut;
 use hawser_format::FeatureLevel;
-use hawser_model::Instant;
+use hawser_model::{Instant, ReplicaId};
 
 use self::brake::Brake;
 pub use self::request::{Answer, Request, Serial};
@@ -64,6 +65,8 @@ pub struct Commits {
     has_changes: bool,
     /// Whether the disk is full, and much of its journal is no longer needed.
     must_free_space: bool,
+    /// The replicas whose uncommitted batches are to be [written again](rewrite).
+    pub stranded: Vec<ReplicaId>,
     pub brake: Brake,
     /// The ticks until an idle journal is ended with an empty group commit; see [`Self::tick`]. A
     /// group commit that has changes sets it.
@@ -133,6 +136,7 @@ impl Commits {
             space: Space::Enough,
             has_changes: catalog.head().byte > BLOCK,
             must_free_space: false,
+            stranded: Vec::new(),
             brake: Brake::default(),
             ticks_to_end_marker: None,
             buffer: BytesMut::new(),
@@ -189,12 +193,15 @@ impl Commits {
     }
 
     pub fn next_job(&mut self, catalog: &mut Catalog, pacer: &Pacer, now: Instant) -> Option<Job> {
-        let kind = self.choose(catalog, pacer, now)?;
+        let rewrite = self.choose_rewrite(catalog);
+        let is_rewrite = rewrite.is_some();
+        let kind = rewrite.or_else(|| self.choose(catalog, pacer, now))?;
         if let Kind::Seal { spare: Some(spare), .. } = kind {
             catalog.garbage.push(Name::Index(spare));
         }
         let (open, head, buffer) = (self.open.clone(), catalog.head(), take(&mut self.buffer));
         let emergency_bytes = match kind {
+            _ if is_rewrite => 0,
             Kind::Reserve(_) | Kind::Seal { .. } => self.emergency_bytes(catalog),
             Kind::Commit(_) | Kind::Raise(_) => 0,
         };
@@ -222,6 +229,24 @@ impl Commits {
     /// The journal takes no group commit before this time.
     pub fn next_commit_at(&self, pacer: &Pacer) -> Instant {
         pacer.next_commit_at().max(self.brake.until)
+    }
+
+    /// A rewrite frees space as sorting does, so it may use all of the emergency file. A request
+    /// that has its space already goes first, since a failed attempt may have left bytes at the head.
+    fn choose_rewrite(&mut self, catalog: &Catalog) -> Option<Kind> {
+        let needed = |bytes| catalog.head().byte + group_commit_bytes(bytes) + TRAILING_BYTES;
+        let reserved_bytes = self.open.reserved_bytes;
+        let has_space = |request: &Request| needed(request.most_bytes) <= reserved_bytes;
+        if self.stranded.is_empty() || self.waiting.front().is_some_and(has_space) {
+            return None;
+        }
+        let mut request = Request::internal(rewrite::records(catalog, &self.stranded), None);
+        if !has_space(&request) {
+            return Some(Kind::Reserve(needed(request.most_bytes)));
+        }
+        self.stranded.clear();
+        request.serial = self.applied;
+        Some(Kind::Commit(request))
     }
 
     /// Before any group commit, a file that is due is sealed and the reservation is extended.
@@ -323,6 +348,7 @@ impl Commits {
 
     /// Takes back a job that found no free space.
     pub fn put_off(&mut self, job: Job) {
+        self.stranded.clear();
         self.space = match job.kind {
             Kind::Commit(group) => {
                 self.waiting.push_front(group);

@@ -39,7 +39,7 @@ use self::turns::{Pacing, Turns};
 use crate::catalog::Catalog;
 use crate::checkpoint::CheckpointFiles;
 use crate::command::Completion;
-use crate::commits::Commits;
+use crate::commits::{Commits, rewrite};
 use crate::emergency;
 use crate::files::Files;
 use crate::folder::Label;
@@ -248,6 +248,8 @@ impl Maintenance {
                 let job = self.sorter.next_job(cx);
                 if job.is_none() {
                     self.survey(cx);
+                    // The file that has been sorted is freed only after the rewrite.
+                    self.resting.extend((!cx.commits.stranded.is_empty()).then_some(Task::Sort));
                 }
                 job.map(|job| Work::Sort(Box::new(job)))
             }
@@ -318,6 +320,11 @@ impl Maintenance {
         self.checkpointer.is_wanted |= !survey.unused.is_empty();
         (self.has_lost, cx.catalog.segments) = (survey.has_lost, survey.segments);
         self.sorter.review(&survey, self.space.free_bytes, cx);
+        let sorted_before = survey.oldest_unsorted.unwrap_or(cx.catalog.head().file);
+        cx.commits.stranded = match cx.is_full && self.sorter.is_wasteful {
+            true => rewrite::stranded(cx.catalog, sorted_before),
+            false => Vec::new(),
+        };
         let remaining_bytes =
             self.space.free_bytes.saturating_sub(cx.catalog.options.reserve_bytes);
         cx.commits.brake.remaining_bytes =

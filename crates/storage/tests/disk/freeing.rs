@@ -203,14 +203,18 @@ fn delete_from_a_full_disk(also: impl Fn(&mut Rig, u64)) -> Rig {
 }
 
 /// Each write also begins a log with one batch, which is committed up to `committed`.
-fn delete_among_tiny_logs(committed: Offset) -> Rig {
-    let mut rig = delete_from_a_full_disk(|rig, n| {
+fn full_of_tiny_logs(committed: Offset) -> Rig {
+    delete_from_a_full_disk(|rig, n| {
         let replica_id = ReplicaId::new(100 + n);
         rig.queue(vec![
             Change::Create { replica_id, partition: partition(replica_id) },
             Change::Append { replica_id, batches: batches(0..1), committed },
         ]);
-    });
+    })
+}
+
+fn delete_among_tiny_logs(committed: Offset) -> Rig {
+    let mut rig = full_of_tiny_logs(committed);
     rig.pass(6 * A_WHILE);
     rig
 }
@@ -220,11 +224,60 @@ fn a_delete_frees_a_full_disk_although_its_journal_files_hold_many_tiny_logs() {
     assert!(!delete_among_tiny_logs(Offset::new(1)).is_full());
 }
 
+/// Restarts the disk, and checks that each tiny log still has its one uncommitted batch.
+fn assert_tiny_logs_are_kept(rig: &mut Rig, count: usize) {
+    let found = rig.restart();
+    let tiny = Vec::from_iter(found.replicas.iter().filter(|it| it.replica_id.get() >= 100));
+    assert!(!found.lossy && tiny.len() >= count);
+    for log in tiny {
+        assert_eq!((log.committed, &log.uncommitted), (Offset::ZERO, &batches(0..1)));
+    }
+}
+
+#[test]
+fn a_delete_frees_a_full_disk_although_its_journal_files_hold_uncommitted_batches() {
+    let mut rig = delete_among_tiny_logs(Offset::ZERO);
+    assert!(!rig.is_full(), "the disk is still full");
+    assert_tiny_logs_are_kept(&mut rig, 21);
+
+    let replica_id = ReplicaId::new(100);
+    rig.write(Change::Append { replica_id, batches: batches(1..2), committed: Offset::new(2) });
+    rig.checkpoint();
+    let found = rig.restart().replicas.into_iter().find(|it| it.replica_id == replica_id).unwrap();
+    assert_eq!((found.missing, found.state.unwrap().replay.len()), (Vec::new(), 2));
+}
+
+#[test]
+fn a_power_loss_while_uncommitted_batches_are_written_again_loses_none() {
+    let mut has_moved = Vec::new();
+    for operations in 0..200 {
+        let mut rig = full_of_tiny_logs(Offset::ZERO);
+        while rig.work(WorkQueue::Journal) {}
+        // The oldest file is sorted, and the rewrite is the journal's next job.
+        let oldest = rig.files(".journal").remove(0);
+        rig.now.instant = rig.now.instant + rig.options.tick;
+        while rig.work(WorkQueue::Maintenance) {}
+        rig.memory.die_after(operations);
+        rig.pass(A_WHILE);
+        has_moved.push(rig.memory.files().iter().all(|(name, _)| *name != oldest));
+        assert_tiny_logs_are_kept(&mut rig, 21);
+    }
+    assert!(has_moved.contains(&false) && has_moved.contains(&true), "{has_moved:?}");
+}
+
 // A known bug: journal/bugs/emergency-file-runs-out.md
 #[test]
 #[should_panic(expected = "the disk is still full")]
-fn a_delete_frees_a_full_disk_although_its_journal_files_hold_uncommitted_batches() {
-    assert!(!delete_among_tiny_logs(Offset::ZERO).is_full(), "the disk is still full");
+fn a_delete_frees_a_full_disk_although_an_uncommitted_tail_is_larger_than_a_journal_file() {
+    let (replica_id, committed) = (ReplicaId::new(100), Offset::ZERO);
+    let mut rig = delete_from_a_full_disk(|rig, n| {
+        let create = Change::Create { replica_id, partition: partition(replica_id) };
+        let append =
+            Change::Append { replica_id, batches: batches(100 * n..100 * n + 100), committed };
+        rig.queue((n == 0).then_some(create).into_iter().chain([append]).collect());
+    });
+    rig.pass(6 * A_WHILE);
+    assert!(!rig.is_full(), "the disk is still full");
 }
 
 #[test]

@@ -1,0 +1,56 @@
+//! Writes uncommitted batches again at the journal's head, so that a full disk can free their file.
+//! Sorting takes only committed batches, and a partition may be unable to commit for any time.
+//!
+//! # Invariant
+//!
+//! A log is truncated and given the same batches again in one group commit, which comes before
+//! every request that waits. So it has the same contents after each group commit, and only their
+//! place changes. That is done only where it takes less space than it frees.
+
+use std::collections::BTreeMap;
+
+use hawser_model::ReplicaId;
+
+use crate::catalog::{Catalog, Log};
+use crate::name::JournalId;
+use crate::record::{Entry, LogEntry, Record};
+
+/// The replicas whose uncommitted batches begin in the oldest file before `sorted_before` that is
+/// worth freeing.
+pub fn stranded(catalog: &Catalog, sorted_before: JournalId) -> Vec<ReplicaId> {
+    let mut by_file = BTreeMap::<_, Vec<_>>::new();
+    for (&replica_id, log) in catalog.logs() {
+        if let Some(first) = log.uncommitted.front().filter(|it| it.position.file < sorted_before) {
+            by_file.entry(first.position.file).or_default().push(replica_id);
+        }
+    }
+    let is_worthwhile = |(file, replicas): &(JournalId, Vec<ReplicaId>)| {
+        let logs = replicas.iter().map(|replica_id| &catalog.logs()[replica_id]);
+        let bytes: u64 = logs.clone().flat_map(|it| &it.uncommitted).map(|it| it.frame_bytes).sum();
+        let file_bytes = catalog.contents.sealed.get(file).copied().unwrap_or_default();
+        bytes < file_bytes / 8 * 7 && logs.into_iter().all(is_intact)
+    };
+    by_file.into_iter().find(is_worthwhile).map(|(_, replicas)| replicas).unwrap_or_default()
+}
+
+/// What writes these replicas' uncommitted batches again, as they are now.
+pub fn records(catalog: &Catalog, replicas: &[ReplicaId]) -> Vec<Record> {
+    let mut records = Vec::new();
+    for &replica_id in replicas {
+        let log = catalog.logs().get(&replica_id);
+        let Some(log) = log.filter(|it| !it.uncommitted.is_empty() && is_intact(it)) else {
+            continue;
+        };
+        records.push(Record::of_replica(replica_id, LogEntry::Truncate(log.committed)));
+        records.extend(log.tail().map(|batch| {
+            let uncommitted = batch.header.end().get() - log.committed.get();
+            let entry = Entry::Appended(replica_id, batch.header, uncommitted);
+            Record { entry, body: Some(batch.body) }
+        }));
+    }
+    records
+}
+
+fn is_intact(log: &Log) -> bool {
+    log.severed().next().is_none()
+}
