@@ -202,6 +202,7 @@ impl ControllerLink {
             opened_disks: Vec::new(),
             disks: Vec::new(),
             unreadable: Vec::new(),
+            opening: Vec::new(),
             final_commits: Vec::new(),
             passed_over: Vec::new(),
             unreachable: Vec::new(),

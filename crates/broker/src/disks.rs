@@ -154,6 +154,9 @@ impl Disks {
             {
                 heartbeat.unreadable.push(disk.path().to_owned());
             }
+            if matches!(disk.stage(), Stage::Opening) && disk.is_configured() {
+                heartbeat.opening.push(disk.path().to_owned());
+            }
         }
         heartbeat.disks = self.reports(view.registered());
         heartbeat.final_commits = self.final_commits.still_due(view.cluster.broker(view.config.id));

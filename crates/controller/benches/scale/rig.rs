@@ -262,6 +262,7 @@ impl Rig {
                 .collect(),
             disks: disks.map(|disk| disk_report(disk, self.steps, self.free_bytes)).collect(),
             unreadable: Vec::new(),
+            opening: Vec::new(),
             final_commits: Vec::new(),
             controller_disk: None,
             rights_age: Default::default(),

@@ -26,8 +26,8 @@ pub struct Disks {
     positions: BTreeMap<Place, u64>,
     /// On each node with both roles, the path of the disk that has the controller's store.
     controller_disks: Map<NodeId, String>,
-    /// The paths that each broker could not open, as of its last heartbeat.
-    unreadable: Map<NodeId, Vec<String>>,
+    /// The paths that each broker could not open or was still opening, as of its last heartbeat.
+    unopened: Map<NodeId, Vec<(String, DiskState)>>,
 }
 
 impl Disks {
@@ -36,7 +36,9 @@ impl Disks {
             Some(path) => self.controller_disks.insert(id, path.clone()),
             None => self.controller_disks.remove(&id),
         };
-        self.unreadable.insert(id, heartbeat.unreadable.clone());
+        let failed = heartbeat.unreadable.iter().map(|path| (path.clone(), DiskState::Failed));
+        let opening = heartbeat.opening.iter().map(|path| (path.clone(), DiskState::Absent));
+        self.unopened.insert(id, failed.chain(opening).collect());
         let known = pending.broker(id);
         let is_new = |opened: &&OpenedDisk| !is_attached(known, opened);
         let opened_disks: Vec<_> = (heartbeat.opened_disks.iter().filter(is_new))
@@ -117,11 +119,11 @@ impl Disks {
             .then_some(path)
     }
 
-    /// The paths that the broker could not open, and at which the metadata has no disk to show it.
-    pub fn never_opened(&self, broker: &Broker) -> impl Iterator<Item = &String> {
+    /// The paths that the broker has not opened, and at which the metadata has no disk to show it.
+    pub fn never_opened(&self, broker: &Broker) -> impl Iterator<Item = &(String, DiskState)> {
         let known = broker.disks.values().filter(|disk| disk.state != DiskState::Replaced);
-        let paths = self.unreadable.get(&broker.id).into_iter().flatten();
-        paths.filter(move |&path| known.clone().all(|disk| disk.path != *path))
+        let paths = self.unopened.get(&broker.id).into_iter().flatten();
+        paths.filter(move |(path, _)| known.clone().all(|disk| disk.path != *path))
     }
 
     pub fn note_positions(&mut self, pending: &mut PendingImage) {

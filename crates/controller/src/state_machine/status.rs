@@ -228,11 +228,11 @@ impl StatusSources<'_> {
     }
 }
 
-fn never_opened((id, path): (DiskId, &String)) -> DiskStatus {
+fn never_opened((id, (path, state)): (DiskId, &(String, DiskState))) -> DiskStatus {
     DiskStatus {
         id,
         path: path.clone(),
-        state: DiskState::Failed,
+        state: *state,
         draining: false,
         replicas: 0,
         log_bytes: 0,

@@ -211,6 +211,8 @@ pub struct Heartbeat {
     /// The paths that could not be opened, among those that the broker's configuration or the
     /// metadata names.
     pub unreadable: Vec<String>,
+    /// The configured paths whose opening has not ended yet.
+    pub opening: Vec<String>,
     /// One report for each replica on a disk that has failed. They are repeated until the metadata
     /// shows that disk as out of use.
     pub final_commits: Vec<FinalCommit>,
@@ -460,6 +462,7 @@ hawser_format::schema! {
         20 unreachable: Vec<NodeId> [since 3, ignorable],
         30 controller_disk: Option<String> [since 3, ignorable],
         35 rights_age: Duration [since 3, ignorable],
+        37 opening: Vec<String> [since 3, ignorable],
     }
     struct OpenedDisk {
         0 disk: DiskId, 1 path: String, 2 disk_session: Nonce, 3 position: u64,

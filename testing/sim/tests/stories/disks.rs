@@ -2,6 +2,7 @@
 
 use hawser_model::metadata::{DiskState, Replica};
 use hawser_protocol::peer::admin::Request;
+use hawser_sim::Dice;
 
 use crate::stage::*;
 
@@ -11,6 +12,24 @@ fn two_disks() -> (Sim, PartitionId, PartitionId) {
     let [hurt, spared] = [(); 2].map(|()| sim.create_partition([A, B, C]));
     assert_ne!(sim.disk_holding(hurt, A), sim.disk_holding(spared, A));
     (sim, hurt, spared)
+}
+
+#[test]
+fn the_status_shows_a_new_disk_whose_first_opening_hangs() {
+    let mut sim = Sim::new(Setup::default(), Dice::new(Sim::story_seed()));
+    let hung = sim.bays(A).next().unwrap();
+    sim.drive(hung).pace = Pace::Hung;
+    let shown = |sim: &mut Sim| {
+        sim.run_for(seconds(20));
+        let disks = status(sim, B).brokers.into_iter().flat_map(|broker| broker.disks);
+        Vec::from_iter(
+            disks.filter(|it| it.state != DiskState::Online).map(|it| (it.path, it.state)),
+        )
+    };
+    assert_eq!(shown(&mut sim), [(hung.path(), DiskState::Absent)]);
+
+    sim.drive(hung).pace = Pace::Normal;
+    assert_eq!(shown(&mut sim), []);
 }
 
 #[test]

@@ -137,6 +137,7 @@ impl Broker {
             opened_disks: Vec::new(),
             disks: Vec::new(),
             unreadable: Vec::new(),
+            opening: Vec::new(),
             final_commits: Vec::new(),
             controller_disk: None,
             rights_age: run.rights_age,
