@@ -30,6 +30,7 @@ use hawser_protocol::batch::BatchHeader;
 use hawser_storage::{PAGES_SINCE, SavedState};
 
 pub use archive::Archive;
+use archive::Index;
 pub use epochs::Epochs;
 use expired::Expired;
 use overtaken::{Overtaken, OvertakenBatch};
@@ -90,8 +91,9 @@ struct Saved {
     expired: Option<Expired>,
     overtaken: Vec<OvertakenBatch>,
     remembers_from: Offset,
-    /// It goes with `expired`, and is empty wherever that is absent.
-    archive: Archive,
+    /// These two go with `expired`, and are empty wherever that is absent.
+    archive: Vec<Bytes>,
+    index: Index,
     /// See [`Transactions::listed_from`].
     listed_from: Offset,
 }
@@ -100,7 +102,8 @@ hawser_format::schema! {
     struct Saved {
         0 epochs: Epochs, 1 open: Vec<(ProducerId, Offset)>, 2 aborted: Vec<Aborted>,
         3 expired: Option<Expired>, 4 overtaken: Vec<OvertakenBatch>, 5 remembers_from: Offset,
-        6 archive: Archive [since 3], 7 listed_from: Offset [since 3],
+        6 archive: Vec<Bytes> [since 3], 7 listed_from: Offset [since 3],
+        12 index: Index [since 3],
     }
 }
 
@@ -142,7 +145,12 @@ impl ProducerState {
 
     /// About how much memory the producers take, in bytes.
     pub fn memory_bytes(&self) -> usize {
-        self.producers.count() * PRODUCER_MEMORY_BYTES + self.archive.memory_bytes()
+        self.table_bytes() + self.archive.memory_bytes()
+    }
+
+    /// The part of that which is not the archive's.
+    pub fn table_bytes(&self) -> usize {
+        self.producers.count() * PRODUCER_MEMORY_BYTES
     }
 
     /// A producer has expired once it has not written for `expiry`, unless it has a transaction
@@ -252,6 +260,7 @@ impl ProducerState {
     ) -> Bytes {
         let size = producers.len() * USUAL_PRODUCER_BYTES;
         let listed_from = Some(self.transactions.listed_from()).filter(|it| *it > known_until);
+        let archive = expired.map(|_| self.archive.clone()).unwrap_or_default();
         let saved = Saved {
             epochs: self.epochs.clone(),
             open: self.transactions.open().collect(),
@@ -259,12 +268,13 @@ impl ProducerState {
             expired: expired.cloned(),
             overtaken,
             remembers_from: self.remembers_from,
-            archive: expired.map(|_| self.archive.clone()).unwrap_or_default(),
+            archive: archive.hashes,
+            index: archive.index,
             listed_from: listed_from.unwrap_or_default(),
         };
         // Only a cluster of these levels has an archive, or forgets.
         let levels = [
-            (saved.archive.pages() > 0).then_some(PAGES_SINCE),
+            (!saved.archive.is_empty()).then_some(PAGES_SINCE),
             listed_from.and(Some(FORGETS_SINCE)),
         ];
         let level = levels.into_iter().flatten().max().unwrap_or(FeatureLevel::OLDEST);
@@ -300,7 +310,8 @@ impl ProducerState {
         self.transactions.restore(saved.open, saved.aborted, saved.listed_from);
         let is_whole = saved.expired.is_some();
         if let Some(expired) = saved.expired {
-            (self.expired, self.archive) = (expired, saved.archive);
+            self.expired = expired;
+            self.archive = Archive { hashes: saved.archive, index: saved.index };
         }
         for batch in saved.overtaken {
             self.overtaken.add(batch, self.producers.count());

@@ -4,7 +4,9 @@
 //!
 //! No producer is forgotten for lack of memory, and none that is in a replica's table is refused.
 //! Over the budget, the largest table's idle producers go to disk, so whoever fills some partitions
-//! with producers costs the others nothing. If producers come faster than that, new ones wait.
+//! with producers costs the others nothing. If producers come faster than that, new ones wait,
+//! but only for their table to be halved. The hashes of archived producers go to disk too, once they
+//! take a quarter of the budget.
 
 use hawser_replication::{Log, PRODUCER_MEMORY_BYTES};
 
@@ -23,7 +25,7 @@ pub fn has_room(view: &View, replicas: &Replicas, log: &Log) -> bool {
     // A table that is too small to be archived would never get room.
     let small = (view.config.settings.producer_memory_bytes / replicas.count() / 8)
         .max(least_archived_table(view) * PRODUCER_MEMORY_BYTES);
-    !is_far_over_budget(view, replicas) || log.producer_state().memory_bytes() <= small
+    !is_far_over_budget(view, replicas) || log.producer_state().table_bytes() <= small
 }
 
 pub fn is_far_over_budget(view: &View, replicas: &Replicas) -> bool {
@@ -31,11 +33,25 @@ pub fn is_far_over_budget(view: &View, replicas: &Replicas) -> bool {
     replicas.producer_bytes().saturating_sub(budget) > budget / 8
 }
 
-/// Halves the largest table if the budget is exceeded. Returns the CPU cost, as a save does.
+/// Shrinks the largest archive or table if the budget is exceeded. Returns the CPU cost, as a save does.
 pub fn relieve(view: &View, replicas: &mut Replicas) -> usize {
     if replicas.producer_bytes() <= view.config.settings.producer_memory_bytes {
         return 0;
     }
+    move_hashes(view, replicas).unwrap_or_else(|| halve_table(view, replicas))
+}
+
+/// Each move makes every later lookup in that replica read one more page, so none is small.
+fn move_hashes(view: &View, replicas: &mut Replicas) -> Option<usize> {
+    let sizes = || replicas.all().map(|it| (it.log.movable_hash_bytes(), it.id));
+    let (bytes, id) = sizes().max()?;
+    let is_due = bytes >= least_archived_table(view) * PRODUCER_MEMORY_BYTES
+        && sizes().map(|it| it.0).sum::<usize>() > view.config.settings.producer_memory_bytes / 4;
+    let hosted = is_due.then(|| replicas.edit(id))??;
+    Some(hosted.replica.log.move_hashes_to_disk())
+}
+
+fn halve_table(view: &View, replicas: &mut Replicas) -> usize {
     let level = view.cluster.feature_level();
     let largest = replicas.all().map(|it| (it.log.archivable_producers(level), it.id)).max();
     let least = least_archived_table(view);

@@ -31,9 +31,18 @@ pub(super) enum Archived {
     Unread(u32),
 }
 
+/// What the index pages that have been read say about one producer. They are read newest first.
+#[derive(Debug, Default)]
+struct Listing {
+    last_read: Option<u32>,
+    /// The pages that may have the producer, newest first.
+    pages: Vec<u32>,
+}
+
 #[derive(Debug, Default)]
 pub struct Lookups {
     read: BTreeMap<(u32, ProducerId), Archived>,
+    listings: BTreeMap<ProducerId, Listing>,
     wanted: BTreeSet<(u32, ProducerId)>,
     /// Whether a page has been found missing or corrupt, since the archive was last replaced.
     pub(super) has_missing_page: bool,
@@ -44,9 +53,9 @@ pub struct Lookups {
 }
 
 impl Lookups {
-    /// Forgets what was read, since the archive has been replaced or the cache is full.
+    /// Forgets what was read, since the archive or its index has changed, or the cache is full.
     pub(super) fn clear(&mut self) {
-        (self.read, self.wanted) = Default::default();
+        (self.read, self.listings, self.wanted) = Default::default();
     }
 }
 
@@ -59,14 +68,27 @@ impl Log {
     /// A producer's archived states, newest first.
     pub(super) fn archived(&self, id: ProducerId) -> impl Iterator<Item = Archived> {
         let look_up = move |page| self.lookups.read.get(&(page, id)).copied();
-        let pages = self.producer_state.archive.candidates(id);
+        let listed = self.lookups.listings.get(&id).into_iter().flat_map(|it| &it.pages).copied();
+        let pages = self.producer_state.archive.candidates(id).chain(listed);
         let all = pages.map(move |page| look_up(page).unwrap_or(Archived::Unread(page)));
+        let all = all.chain(self.next_index_page(id).map(Archived::Unread));
         all.filter(|it| !matches!(it, Archived::Absent))
+    }
+
+    fn next_index_page(&self, id: ProducerId) -> Option<u32> {
+        let last_read = self.lookups.listings.get(&id).and_then(|it| it.last_read);
+        self.producer_state.archive.next_index_page(id, last_read.unwrap_or(u32::MAX))
+    }
+
+    /// Every new producer has a listing, which is of little use once it is in the table.
+    pub(super) fn forget_spent_lookups(&mut self) {
+        self.lookups.listings.retain(|&id, _| self.producer_state.producers.get(id).is_none());
     }
 
     /// Asks for the producer to be looked up in this page.
     pub fn want_archived(&mut self, page: u32, id: ProducerId) {
-        if self.lookups.wanted.len() + self.lookups.read.len() >= MOST_LOOKUPS {
+        let Lookups { wanted, read, listings, .. } = &self.lookups;
+        if wanted.len() + read.len() + listings.len() >= MOST_LOOKUPS {
             self.lookups.clear();
         }
         self.lookups.wanted.insert((page, id));
@@ -90,7 +112,7 @@ impl Log {
     /// what must stand in for it.
     pub fn note_if_missing(&mut self, page: u32, body: &[u8]) -> Option<Bytes> {
         let given_up = Archive::given_up_page();
-        if *body == given_up || self.producer_state.archive.decode(page, body).is_some() {
+        if *body == given_up || self.producer_state.archive.is_page(page, body) {
             return None;
         }
         self.lookups.has_missing_page = true;
@@ -103,6 +125,21 @@ impl Log {
         let waiting = (page, ProducerId::new(0))..(page + 1, ProducerId::new(0));
         let waiting: Vec<_> = self.lookups.wanted.extract_if(waiting, |_| true).collect();
         if waiting.is_empty() {
+            return;
+        }
+        if let Some(pages_with) = self.producer_state.archive.open_index(page, body) {
+            for (_, id) in waiting {
+                if self.next_index_page(id) != Some(page) {
+                    continue;
+                }
+                let listing = self.lookups.listings.entry(id).or_default();
+                let pages = pages_with(id);
+                listing.last_read = Some(page);
+                listing.pages.extend(&pages);
+                // The search goes on by itself, so that it costs the producer few retries.
+                let next = pages.first().copied().or_else(|| self.next_index_page(id));
+                self.lookups.wanted.extend(next.map(|next| (next, id)));
+            }
             return;
         }
         let producers = self.producer_state.archive.decode(page, body);

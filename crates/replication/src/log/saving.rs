@@ -62,6 +62,7 @@ impl Log {
             return 0;
         }
         let cost = self.producer_state.search_cost();
+        self.forget_spent_lookups();
         let page = (level >= PAGES_SINCE).then_some(page_producers);
         let pages =
             self.producer_state.sweep(expiry, (page, expired_producers), now, self.committed);
@@ -86,9 +87,24 @@ impl Log {
     /// Returns the CPU cost, in the unit of [`Self::save`].
     pub fn archive_idle_producers(&mut self) -> usize {
         let cost = self.producer_state.search_cost();
+        self.forget_spent_lookups();
         let pages =
             self.producer_state.archive_idle_half(self.limits.page_producers, self.committed);
         cost + self.save_with_pages(pages)
+    }
+
+    /// How much memory the hashes of archived producers take that could move to disk.
+    pub fn movable_hash_bytes(&self) -> usize {
+        if self.producer_state_is_lost() { 0 } else { self.producer_state.archive.memory_bytes() }
+    }
+
+    /// Moves the oldest hashes of archived producers to disk. Some must be movable.
+    /// Returns the CPU cost, in the unit of [`Self::save`].
+    pub fn move_hashes_to_disk(&mut self) -> usize {
+        let pages = self.producer_state.archive.move_hashes(self.limits.page_producers);
+        self.lookups.clear();
+        self.producer_state.forget_saves();
+        self.save_with_pages(pages)
     }
 
     fn save_with_pages(&mut self, pages: Vec<(u32, Bytes)>) -> usize {

@@ -231,17 +231,56 @@ fn a_budget_for_producers_that_is_far_too_small_shuts_none_out() {
     }
 }
 
-// A known bug: journal/bugs/archived-producers-fill-their-budget.md
-#[test]
-#[should_panic(expected = "NotEnoughReplicas")]
-fn a_partition_takes_new_producers_however_many_it_has_archived() {
-    let mut setup = short_memory(3);
+/// So many producers have written that most of their hashes have left memory too.
+fn with_an_index_on_disk(brokers: u32) -> (Sim, PartitionId, Vec<(Sender, u64, Parcel)>) {
+    let mut setup = short_memory(brokers);
     (setup.broker.producer_memory_bytes, setup.broker.page_producers) = (1, 8);
     let (mut sim, scans, _) = three_replicas_in(setup);
-    for number in 0..400 {
-        let scan = sim.sender(scans).pack(&format!("scan {number}"));
-        sim.write(&scan);
+    let mut trucks = Vec::new();
+    for number in 0..600 {
+        let mut truck = sim.sender(scans);
+        let scan = truck.pack(&format!("scan {number}"));
+        trucks.push((truck, sim.write(&scan), scan));
     }
+    (sim, scans, trucks)
+}
+
+fn assert_all_go_on(sim: &mut Sim, trucks: Vec<(Sender, u64, Parcel)>) {
+    for (mut truck, offset, scan) in trucks.into_iter().step_by(7) {
+        assert_eq!(sim.write(&scan), offset);
+        sim.write(&truck.pack(&format!("after {offset}")));
+    }
+}
+
+#[test]
+fn a_partition_takes_new_producers_however_many_it_has_archived() {
+    let (mut sim, scans, trucks) = with_an_index_on_disk(3);
+    let newcomer = sim.sender(scans).pack("newcomer");
+    assert_eq!(sim.write_at(A, &newcomer), Err(ErrorCode::NotLeaderOrFollower), "no page is read");
+    sim.write(&newcomer);
+    assert_all_go_on(&mut sim, trucks);
+}
+
+#[test]
+fn an_index_on_disk_serves_a_new_replica_after_a_blackout() {
+    let (mut sim, scans, trucks) = with_an_index_on_disk(4);
+    reassign(&mut sim, scans, [D, B, C]);
+    sim.run_until_settled();
+    sim.kill(A, Blackout);
+    start_all(&mut sim);
+    sim.run_until_settled();
+    if sim.leader(scans) != Some(D) {
+        lead_again(&mut sim, scans, D);
+    }
+    assert_all_go_on(&mut sim, trucks);
+}
+
+#[test]
+fn an_index_on_disk_that_the_leader_has_lost_is_mended() {
+    let (mut sim, scans, trucks) = with_an_index_on_disk(3);
+    sim.run_for(seconds(10));
+    delete_saved_state(&mut sim, scans, A, &[".state", ".twin"]);
+    assert_all_go_on(&mut sim, trucks);
 }
 
 /// Deletes a broker's files of saved producer state, pages included, that have one of `endings`.
