@@ -16,6 +16,11 @@ impl Gaps {
         &self.0
     }
 
+    pub fn contains(&self, offset: Offset) -> bool {
+        let next = self.0.get(self.0.partition_point(|gap| gap.end <= offset));
+        next.is_some_and(|gap| gap.start <= offset)
+    }
+
     pub fn add(&mut self, mut gap: Range<Offset>) {
         if gap.is_empty() {
             return;

@@ -17,12 +17,14 @@ mod saving;
 mod scanning;
 mod severed;
 mod start;
+mod torn;
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
 use hawser_format::Unreadable;
-use hawser_model::{LeaderEpoch, LogPosition, Offset, PartitionId, ReplicaId};
+use hawser_model::{LeaderEpoch, LogPosition, Offset, PartitionId, ProducerId, ReplicaId};
 use hawser_protocol::batch::Batch;
 use hawser_protocol::kafka::fetch::Bounds;
 use hawser_storage::{Change, RecoveredReplica, SeveredBatch};
@@ -75,6 +77,8 @@ pub struct Log {
     /// The batches that were severed until a leader accepted this replica.
     spares: Vec<SeveredBatch>,
     gaps: Gaps,
+    /// The producers of the transactional batches that were found corrupt, by offset.
+    corrupt_transactional: BTreeMap<Offset, ProducerId>,
     /// The disk has been told to discard the records before this offset, and they are not all back.
     forgotten: Offset,
     pub(crate) compaction: Compaction,
@@ -149,6 +153,7 @@ impl Log {
             severed: found.severed,
             spares: Vec::new(),
             gaps,
+            corrupt_transactional: BTreeMap::new(),
             forgotten: Offset::ZERO,
             compaction: Compaction::new(found.marks),
             epochs: Epochs::default(),
@@ -168,6 +173,7 @@ impl Log {
             noted: committed,
             changes: Vec::new(),
         };
+        log.note_corrupt_headers(&found.corrupt_headers);
         log.withhold_unlisted();
         log.refold_uncommitted();
         Ok(log)

@@ -149,10 +149,8 @@ impl Machine {
         match queue {
             WorkQueue::Journal => {
                 // This queue also answers fills, so it alone can report corruption in their order.
-                let corrupt = self.catalog.unreported.drain(..);
-                out.extend(
-                    corrupt.map(|(replica_id, range)| Completion::Corrupt { replica_id, range }),
-                );
+                let corrupt = std::mem::take(&mut self.catalog.unreported).into_iter();
+                out.extend(corrupt.map(|(id, range)| self.catalog.report_corrupt(id, range)));
                 self.commits.next_job(&mut self.catalog, &self.pacer, now.instant).map(Job::Journal)
             }
             WorkQueue::Maintenance => {

@@ -105,6 +105,7 @@ impl ReplicaManager {
             severed: replica.log.severed_tail(),
             epoch_ends: replica.log.recent_epoch_ends(),
             has_had_leader: replica.log.has_had_leader(),
+            torn: replica.log.torn_transactions(),
             is_fsynced: replica.log.on_disk().end == replica.log.end(),
         })
     }
@@ -128,6 +129,7 @@ impl ReplicaManager {
             bytes_per_second: (traffic as f64 / elapsed.as_secs_f64()) as u64,
             backfill,
             gaps: reported_gaps(&hosted.replica.log),
+            torn: hosted.replica.log.torn_transactions(),
             in_conflict: hosted.replica.follower().is_some_and(Follower::is_in_conflict),
         })
     }

@@ -7,12 +7,13 @@
 //! replica is replaced by a fresh one. The offsets that no remaining replica has are written off,
 //! or none could ever become complete, and they are exactly those that the operator is told of.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use hawser_model::metadata::{
     EVIDENCE_LEVEL, OffsetSkip, Partition, Replica, ReplicaState, Truncation, WriteOff,
 };
-use hawser_model::{LogPosition, Offset, PartitionId, ReplicaId};
+use hawser_model::{LogPosition, Offset, PartitionId, ProducerId, ReplicaId};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::admin::Place;
 use hawser_protocol::peer::control::{Candidate, ProducerStateCondition};
@@ -176,7 +177,9 @@ fn write_off_leaders_gaps(
     if gaps.is_empty() {
         return write_off_skipped_records(pending, progress, id);
     }
-    let loss = describe_gaps(&gaps, &pending.partition(id).skips);
+    let reports = pending.partition(id).replicas.iter().filter_map(|it| progress.report(it.id));
+    let tearing = describe_tearing(&gaps, reports.flat_map(|it| &it.torn));
+    let loss = format!("{}; {tearing}", describe_gaps(&gaps, &pending.partition(id).skips));
     let away = pending.partition(id).replicas.iter().filter(|it| !pending.is_running(it));
     let fresh = (pending.cluster().next_replica().get()..).map(ReplicaId::new);
     let replacements: Vec<_> = away.map(|replica| replica.id).zip(fresh).collect();
@@ -255,7 +258,10 @@ fn describe_loss(
     skips: &[OffsetSkip],
 ) -> String {
     let (mut losses, skips) = (Vec::new(), skips_in_log_of(survivor, skips));
-    losses.extend((!survivor.gaps.is_empty()).then(|| describe_gaps(&survivor.gaps, skips)));
+    if !survivor.gaps.is_empty() {
+        losses.push(describe_gaps(&survivor.gaps, skips));
+        losses.push(describe_tearing(&survivor.gaps, &survivor.torn));
+    }
     // Even a holder's disk may have gone back to before a later leader replaced its last batches.
     let (committed, end) = (survivor.committed.end, survivor.position.end);
     losses.push(match committed < end {
@@ -291,6 +297,21 @@ pub(super) fn describe_gaps(gaps: &[Range<Offset>], skips: &[OffsetSkip]) -> Str
         gaps.iter().map(|gap| bounds(gap.start, gap.end)).collect::<Vec<_>>().join(", ")
     };
     format!("{} records {places} are lost", count_records(gaps, skips))
+}
+
+/// Warns that lost records leave their transactions incomplete, and names those that are known.
+fn describe_tearing<'a>(
+    gaps: &[Range<Offset>],
+    torn: impl IntoIterator<Item = &'a (Offset, ProducerId)>,
+) -> String {
+    let lost = torn.into_iter().filter(|(base, _)| gaps.iter().any(|gap| gap.contains(base)));
+    let name = |(base, id): &(Offset, ProducerId)| format!("producer id {id} at offset {base}");
+    let names = Vec::from_iter(BTreeSet::from_iter(lost).into_iter().map(name)).join(", ");
+    let known = if names.is_empty() { names } else { format!(", as those of {names} are") };
+    format!(
+        "if any of them are part of a transaction{known}, read_committed consumers are still \
+         shown the rest of it once it has committed"
+    )
 }
 
 /// A replica of an earlier epoch than a skip's may have records at the skipped offsets.

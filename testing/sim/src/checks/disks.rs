@@ -356,7 +356,7 @@ impl Checks {
                 self.note_reach(disk, *replica_id);
                 self.coverage.count("log: backfilled a chunk");
             }
-            Completion::Corrupt { replica_id, range } => {
+            Completion::Corrupt { replica_id, range, .. } => {
                 assert!(
                     shadow.is_tampered_with,
                     "{range:?} of replica {replica_id} is corrupt without cause"

@@ -72,6 +72,8 @@ struct Story {
     given_up: BTreeSet<u64>,
     /// Whether the operator has been told that some transactions are hidden.
     hides_transactions: bool,
+    /// All that the operator has been told.
+    told: String,
 }
 
 impl Story {
@@ -88,8 +90,8 @@ impl Story {
         let scans =
             sim.create_partition(if case.role == Role::Leader { [C, A, B] } else { [A, B, C] });
         let trucks = start_trucks(&mut sim, scans);
-        let (committed, given_up, hides_transactions) = Default::default();
-        Self { sim, scans, trucks, committed, given_up, hides_transactions }
+        let (committed, given_up, hides_transactions, told) = Default::default();
+        Self { sim, scans, trucks, committed, given_up, hides_transactions, told }
     }
 
     /// Enough producers that their state does not fit into the checkpoint.
@@ -211,6 +213,20 @@ impl Story {
         let told = plans[0].as_ref().expect("the status advised it").remarks.concat();
         self.hides_transactions |= told.contains("are not shown");
         self.given_up.extend(told.split("between offsets ").skip(1).flat_map(range_at_start_of));
+        self.told += &told;
+    }
+
+    /// The operator must have been told if giving up this batch has torn a committed transaction.
+    fn check_naming_of(&self, Batch { header, .. }: &Batch) {
+        let (base, contents) = (header.base.get(), header.contents);
+        let Some(stamp) = contents.producer.filter(|_| self.given_up.contains(&base)) else {
+            return;
+        };
+        let is_named = self.told.contains(&format!("producer id {} at offset {base}", stamp.id));
+        let is_torn = contents.kind == Kind::Transactional && self.committed.contains(&base);
+        // Without its producer state, a replica does not know which transactions aborted.
+        let may_be_wrong = is_named && self.told.contains("rebuilt");
+        assert!(is_named == is_torn || may_be_wrong, "offset {base}: {}", self.told);
     }
 
     /// The offsets that Java's consumer would hand over with `isolation.level=read_committed`.
@@ -317,6 +333,11 @@ fn tell(case: &Case, seed: u64) {
         |flip: &&Flip| matches!(flip, Flip::Body(_) | Flip::BeyondRecognition(_));
     let allowed = case.flips.iter().filter(may_cost_a_batch).count();
     assert!(story.given_up.len() <= allowed, "{:?} were given up", story.given_up);
+    for &flip in &case.flips {
+        if let Flip::Body(place) = flip {
+            story.check_naming_of(&batches[place]);
+        }
+    }
     let is_outcome_unknown = matches!(case.flips[0], Flip::BeyondRecognition(_));
     assert!(is_outcome_unknown || !story.hides_transactions, "a known outcome was hidden");
     story.sim.run_until_settled();

@@ -212,6 +212,7 @@ impl Broker {
                     let position = LogPosition { epoch: LeaderEpoch::default(), end };
                     let (epoch, complete) = (partition.epoch, true);
                     heartbeat.candidates.push(Candidate {
+                        torn: Vec::new(),
                         partition: id,
                         replica_id,
                         epoch,
@@ -236,6 +237,7 @@ impl Broker {
 
 fn figures(partition: PartitionId, replica_id: ReplicaId, bytes: u64) -> ReplicaReport {
     ReplicaReport {
+        torn: Vec::new(),
         partition,
         replica_id,
         bytes,

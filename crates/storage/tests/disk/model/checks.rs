@@ -144,7 +144,7 @@ impl World {
                 assert!(stored || self.trouble == Trouble::Full);
                 self.filled.extend(stored.then_some((instance, range)));
             }
-            Completion::Corrupt { replica_id, range } => {
+            Completion::Corrupt { replica_id, range, .. } => {
                 let log = self.references[self.durable].logs.get(&replica_id).cloned();
                 log.into_iter().for_each(|log| self.note_admitted(replica_id, &log, range.clone()));
             }
