@@ -38,7 +38,7 @@ a batch of another size. So the first such batch is refused, which makes sarama 
 
 A partition can never know that a producer is gone for good, so it forgets none. Once 8,192 have expired they are written to disk as one *page*, and
 memory keeps four bytes of each. A Bloom filter would have been smaller, but it fills up, and then every newcomer costs a read. The four bytes
-still grow without bound, by a thirtieth of what the table did. They count toward the budget below. A sorted file that storage merges would end that.
+still grow without bound, by a thirtieth of what the table did. They count toward the budget below, and [move to index pages](bugs/archived-producers-fill-their-budget.md) when that is short.
 
 A returning producer gets one retriable error while its page is read. Holding its request would let its next batch overtake. What is read stays in the
 leader's cache and never enters the producer state, so followers need no disk to apply a batch.

@@ -72,6 +72,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 ## Fixed: wrong answers
 
 - [`hawser cluster down` in a copy of a folder stopped the original](cluster-down-in-a-copy.md)
+- [A commit was forgotten with its witness, if that left before any holder had reported](commit-forgotten-before-any-holder-reports.md)
 - [A commit was still forgotten with its witness while a comparison waited for a holder](commit-forgotten-while-a-holder-is-awaited.md)
 - [The controllers forgot a commit that every holder lacked, and its offsets were used again](commit-forgotten-with-its-witness.md)
 - [A topic config read back changed](config-reads-back-changed.md)
@@ -115,6 +116,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [An unclean election counted skipped offsets as records](skipped-offsets-counted-as-records.md)
 - [A partition forgot transactional producers, once 147,456 had expired there](unarchived-producers-are-forgotten.md)
 - [`hawser group list` showed a lag of 0 that it did not know](unknown-lag-shown-as-zero.md)
+- [`hawser verify` could miss a replica's deleted value, if the others purged its tombstone during the run](verify-asks-only-the-newest-holder.md)
 - [`hawser verify` said that replicas differed which had only compacted while it read them](verify-blames-compaction.md)
 - [`hawser verify` said that all agree although a replica of a compacted topic lacked a key's latest record](verify-misses-a-lost-latest-record.md)
 - [A replica could serve an aborted record that its leader's list of aborted transactions left out](unlisted-abort-is-served.md)
@@ -127,11 +129,13 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Large admin requests could pile up at the controller](admin-requests-pile-up-at-the-controller.md)
 - [aiokafka was refused for good if the leader changed right after a batch that was too large](aiokafka-refused-after-change-of-leader.md)
 - [aiokafka was refused for good after a batch that was too large](aiokafka-refused-for-good.md)
+- [After a billion archived producers, a broker's fullest partitions took no new ones](archived-producers-fill-their-budget.md)
 - [A backfill crawled through offsets that compaction had emptied](backfill-crawls-through-removed-offsets.md)
 - [One broken link kept a coordinator loading](broken-link-keeps-coordinator-loading.md)
 - [One broken link left transactions open, and visible in only some of their partitions](broken-link-leaves-transactions-open.md)
 - [A saturated disk filled with expired records](busy-disk-fills-with-expired-records.md)
 - [A partition stayed without a leader if its move was called off during a comparison](called-off-move-leaves-no-leader.md)
+- [`hawser node --check` passed a port below 1024 that the node could not bind](check-passed-a-low-port.md)
 - [`hawser node --check` passed a node that could not start](check-passed-a-node-that-could-not-start.md)
 - [On a saturated disk, checkpoints starved repairs and moves](checkpoints-starve-a-repair.md)
 - [Client ids escaped a coordinator's memory budget](client-ids-escape-the-budget.md)
@@ -194,6 +198,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Restored controllers began a second history by finishing a change of voters](restored-controllers-finish-a-change-of-voters.md)
 - [After a salvage under clocks that were behind, offsets, producers and transactional ids expired late](salvage-under-slow-clocks-delays-expiry.md)
 - [Restored controllers waited for ever for one that had been removed since their backup](salvage-waits-for-a-removed-controller.md)
+- [A repair got far less than its 16 MB/s on a busy machine, if journal files were small](small-journal-files-slow-a-repair.md)
 - [The status said "Healthy" beside a failed disk that had never been opened](status-omits-a-disk-that-never-opened.md)
 - [Raised limits let the metadata outgrow one message](metadata-outgrows-a-message.md)
 - [A move to a disk that was slower than the partition's writes never ended](move-to-slower-disk-never-ends.md)
@@ -228,6 +233,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Requests that stalled halfway stopped all large writes](stalled-requests-stop-large-writes.md)
 - [A topic that was slow to compact held up the compaction of all others](slow-topic-delays-compaction.md)
 - [The status offered a loss where removing a broker would have lost nothing](status-offers-a-needless-loss.md)
+- [The status said "Healthy" beside a new disk whose first opening hung](status-omits-a-disk-whose-opening-hangs.md)
 - [A command that was stopped and continued failed](stopped-command-fails.md)
 - [A stranger without a password stopped a broker's writes](stranger-stops-writes.md)
 - [Torture stopped a cluster in the middle of a move, and called the unfinished replicas broken](torture-stops-a-cluster-that-is-moving.md)
@@ -237,6 +243,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A user with many connections got most turns, and could take all fetch sessions](turns-go-by-connection.md)
 - [An unclean election lost records that it did not name](unclean-election-understates-its-loss.md)
 - [A broker with emptied disks let restored controllers commit a change that had been replaced](emptied-broker-ends-the-wait-for-a-witness.md)
+- [Deleting a topic did not free a full disk whose journal files held uncommitted batches](uncommitted-batches-keep-a-disk-full.md)
 - [An uncommitted change in a controller's backup passed for a second history](uncommitted-change-in-a-backup.md)
 - [Batches were stored that stock consumers cannot read](unreadable-batches-are-stored.md)
 - [franz-go was taken for KafkaJS, and its transactions failed](franz-go-taken-for-kafkajs.md)
@@ -263,13 +270,10 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A reader sees the rest of a committed transaction of which a batch was given up](given-up-batch-tears-a-transaction.md)
 - [A late EndTxn of transactions v1 can end the next transaction, if it is its connection's first request](late-end-passes-for-a-timely-one.md)
 - [An aborted transaction's offsets join the next one if a KafkaJS application sent them twice and both copies are late](late-copies-far-apart-pass-for-a-repeat.md)
-- [After a billion archived producers, a broker's fullest partitions take no new ones](archived-producers-fill-their-budget.md)
 - [In data of feature level 2, a record can pass for the frames behind its own corrupt header](record-of-level-2-passes-for-frames-behind-damage.md)
-- [`hawser verify` can miss a replica's deleted value, if the others purge its tombstone during the run](verify-asks-only-the-newest-holder.md)
 - [A broker's death can still hang a librdkafka client that asks for all topics](dead-broker-leaves-a-listing-of-all-topics.md)
-- [Deleting a topic does not free a full disk whose journal files hold uncommitted batches](emergency-file-runs-out.md)
+- [Deleting a topic does not free a full disk if uncommitted batches that exceed a journal file are spread over many](emergency-file-runs-out.md)
 - [Creating many partitions, changing many configs, and listing all topics each hold up writes for one long step](large-changes-and-listings-take-one-step.md)
-- [A repair gets far less than its 16 MB/s on a busy machine, if journal files are small](small-journal-files-slow-a-repair.md)
 - [Two histories of the metadata that both changed topics cannot be joined](diverged-metadata.md)
 - [Emptied controllers found a second cluster if an emptied broker reaches them first](empty-broker-founds-a-second-cluster.md)
 - [A link that drops many packets gets a running broker fenced](lossy-link-fences-a-broker.md)

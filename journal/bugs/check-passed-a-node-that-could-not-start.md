@@ -19,4 +19,4 @@ It also passed a secret that only root can read, because the runbooks ran it as 
 **Second review.** 21 more configurations were checked and then started. One that starts was refused: a node that had had both roles and was now only a controller. Four that exit still passed: a copied disk, one disk under two names,
 a controller that gained the broker's role without moving its store, and a wildcard listener on another's port. The check now shares the start's judgement of labels, and looks for the store where a start does.
 `the_check_finds_the_store_and_a_copied_disk_as_a_start_does` and a further case of the test above failed before that. No configuration that starts was refused for its listeners.
-A port below 1024 still passes for a user who may not bind it: the service may have a capability that the check lacks.
+A port below 1024 still passed for a user who may not bind it, which [is fixed](check-passed-a-low-port.md).

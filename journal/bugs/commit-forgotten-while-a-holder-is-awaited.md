@@ -9,7 +9,7 @@ Fixed. A wrong answer, and lost data. Found by a reviewer of [the first fix](com
 **Fix.** It is recorded as soon as the best holder that has reported falls short of it. A sound holder never does, so ordinary failures write nothing more.
 
 **Cost.** The short holders' disks count as old at once. If the awaited holder turns out to be sound it leads unaided, but skips offsets if fewer holders than `min.insync.replicas` are left.
-A witness that is gone before any holder has reported is still forgotten, like one that is away from the start.
+A witness that was gone before any holder had reported was still forgotten, which [is fixed](commit-forgotten-before-any-holder-reports.md).
 
 **Tests.** `nor_is_it_forgotten_while_the_comparison_waits_for_one_holder` failed before the fix. `a_sound_holder_that_comes_late_leads_unaided_although_another_was_shown_to_be_old` passes with and without it.
 

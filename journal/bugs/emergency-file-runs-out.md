@@ -1,14 +1,15 @@
-# Deleting a topic does not free a full disk whose journal files hold uncommitted batches
+# Deleting a topic does not free a full disk if uncommitted batches that exceed a journal file are spread over many
 
-Open. A stop. What [the emergency file](full-disk-has-no-room-to-sort.md) has left.
+Open. A stop. What [writing uncommitted batches again](uncommitted-batches-keep-a-disk-full.md) has left.
 
-**How it showed.** In a test, each journal file of a full disk holds an uncommitted batch of a tiny log. A quarter of the data is deleted, and the disk stays full. With those batches committed it is freed.
+**How it shows.** In a test, one log goes on writing and never commits, so every journal file of a full disk holds some of its batches. A quarter of the data is deleted, and the disk stays full.
+With the default size of journal files, it takes 56 MiB of uncommitted batches in the logs that begin in one file.
 
-**Cause.** Only committed batches are sorted, so such a file cannot be freed. Copying its other batches takes space and gives none back.
+**Cause.** A log's uncommitted batches must lie in the journal in order, so they can only be written again all at once. The emergency file has no space for that beside the sorting.
 
-**Fix.** None yet. Uncommitted batches would have to be written again at the journal's head. On a cluster it takes several partitions that cannot commit, each since another time.
+**Fix.** None yet. They would have to move piece by piece, which needs a new kind of journal entry that readers and recovery both follow.
 
 Another program that takes every freed byte at once keeps a disk full too. No cure is possible for that, since the file system gives those bytes to whoever asks first.
 `a_delete_frees_a_full_disk_although_another_program_took_each_freed_byte_for_a_while` shows that the disk recovers afterwards, if the program struck between the disk's jobs and not within one.
 
-**Tests.** `a_delete_frees_a_full_disk_although_its_journal_files_hold_uncommitted_batches` is expected to fail. `a_delete_frees_a_full_disk_although_its_journal_files_hold_many_tiny_logs` is its control.
+**Tests.** `a_delete_frees_a_full_disk_although_an_uncommitted_tail_is_larger_than_a_journal_file` is expected to fail.

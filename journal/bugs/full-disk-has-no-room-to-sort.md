@@ -11,8 +11,8 @@ In the same state a trim freed nothing after the last saved producer state (R12)
 A full disk sorts one journal file at a time, and frees it before it begins the next. The journal may take three eighths of the file to reach a trim, a deletion or an adoption that waits behind other writes.
 The free space is also looked at whenever the journal takes some.
 
-If the writes that wait need more than that share, a trim still frees only what precedes the last durable save, and the rest once that has made room for them. A journal file that holds an uncommitted batch is not freed
-until that is committed or truncated, so several such files can [use up the emergency file](emergency-file-runs-out.md). A program that takes every freed byte at once can do so too.
+If the writes that wait need more than that share, a trim still frees only what precedes the last durable save, and the rest once that has made room for them. A journal file that holds an uncommitted batch needed
+[a further fix](uncommitted-batches-keep-a-disk-full.md). A program that takes every freed byte at once can [use up the emergency file](emergency-file-runs-out.md).
 
 **Cost.** About 130 MiB of each busy disk, and 400 KiB of an idle one. A disk that is full when this release first opens it gets the file only once it has had space for it.
 

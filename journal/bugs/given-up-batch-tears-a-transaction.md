@@ -11,5 +11,9 @@ a `read_committed` consumer gets the transaction's other records. One flipped bi
 What could be built, and has not been, is to hide the rest from later readers of this partition. The survivor would read its headers back before the election, and report the producer and the first and last offset of each transaction that
 has a batch in a gap. The write-off would keep those, and `read_committed` fetches would leave the batches out.
 That withholds intact, acknowledged records, which `a_corrupt_batch_at_any_position_costs_only_itself` demands, so the operator should be the one to choose.
+It would also leave the transaction torn for every reader of its other partitions.
 
-**Tests.** `given_up_batch_tears_a_transaction` is expected to fail.
+`hawser elect-unclean` now says, also before `--accept-loss`, that readers are still shown the rest of such a transaction. It names the producer id and the offset of up to 20 corrupt batches for each replica, if their headers survive
+and their transactions did not abort, so that the application's owner can make up for them. It cannot name a batch that the replica never had, nor any below feature level 3. That is a warning, and no cure.
+
+**Tests.** `given_up_batch_tears_a_transaction` is expected to fail. `a_corrupt_batch_at_any_position_costs_only_itself` and its neighbours check that exactly the torn transactions are named.

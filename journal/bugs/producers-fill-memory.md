@@ -18,7 +18,7 @@ Below feature level 3 nothing can be archived, so new producers wait until old o
 `a_connection_that_keeps_adding_producers_is_slowed_down_and_no_other_is` fails without the share. With default settings the review's script now leaves the brokers at 107 to 144 MiB.
 
 **Review.** The review's script still broke, since one connection could take the whole budget, so the share was added. A client that opens a connection for every few hundred producers looks like a fleet behind one address,
-and is bound only by the budget. A smaller budget would not do: a fleet's producers would be archived between any two writes. One [stop is left](archived-producers-fill-their-budget.md).
+and is bound only by the budget. A smaller budget would not do: a fleet's producers would be archived between any two writes. One [stop was left](archived-producers-fill-their-budget.md), which is fixed.
 
 A second review tried the share. It found no fault in `the_batches_behind_a_slowed_one_are_retried_and_stored_once_and_in_order`, nor in 200 seeds with a share of one pair.
 By arithmetic, `hawser-bench crowd` stays within it, with 125,000 pairs on a connection. So does a fleet that restarts, since each connection has its own.

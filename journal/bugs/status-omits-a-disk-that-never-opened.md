@@ -8,7 +8,7 @@ Fixed. A broken promise, found by the check of the promises (P48).
 
 **Fix.** The active controller keeps each broker's latest list of unreadable paths, and the status shows those without a known disk as failed. A broker leaves out a path that neither its configuration nor the metadata names, so a mistyped `hawser disk open` does not degrade the cluster. No format has changed.
 
-**Cost.** The list is not in the metadata, so a new active controller shows such a disk only from the broker's next heartbeat. A new disk whose first opening hangs has not failed, and shows only in its node's `/health`, as recovering. During an upgrade, an older broker still reports mistyped paths.
+**Cost.** The list is not in the metadata, so a new active controller shows such a disk only from the broker's next heartbeat. A new disk whose first opening hangs needed [a further fix](status-omits-a-disk-whose-opening-hangs.md). During an upgrade, an older broker still reports mistyped paths.
 
 **Tests.** `the_status_shows_a_configured_disk_that_has_never_opened_but_no_mistyped_path`, which times out without the fix.
 

@@ -15,5 +15,5 @@ A build that hid one replica's record from itself still reported it.
 
 **Review.** Read only. A key is excused only if its value's holder has dropped that value, or no replica has one. So a lost latest record that another replica still has is still reported.
 
-**Review.** It [can hide a real difference for one run](verify-asks-only-the-newest-holder.md), which a unit test shows. The rest was only read. A key is dropped only if a replica's log changed during the run, so a partition at rest hides nothing.
+**Review.** It [could hide a real difference for one run](verify-asks-only-the-newest-holder.md), which is fixed. The rest was only read. A key is dropped only if a replica's log changed during the run, so a partition at rest hides nothing.
 A fetch that fails or comes back empty is an error, and excuses no key. A replica that wrongly removes the value during the run passes for one that has compacted it, and the next run reports that if another replica still has the value.
