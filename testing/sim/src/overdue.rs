@@ -40,10 +40,13 @@ pub fn see_everything_else_expire(sim: &mut Sim, storm: &mut Storm, committers: 
         (settings.coordinator.offset_retention, settings.coordinator.transactional_id_expiry);
     let mut await_none = |sim: &mut Sim, retention, what, is_left: &dyn Fn(&mut Sim) -> bool| {
         let deadline = sim.now() + began + retention;
+        // A question that is lost with its broker takes long to fail, and says nothing of that time.
+        let mut asked_at = sim.now();
         while is_left(sim) {
-            assert!(sim.now() < deadline, "this is overdue: {what}");
+            assert!(asked_at < deadline, "this is overdue: {what}");
             sim.run_for(seconds(1));
             storm.mend(sim);
+            asked_at = sim.now();
         }
         sim.coverage().count(what);
     };
