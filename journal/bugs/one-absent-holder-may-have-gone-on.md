@@ -17,5 +17,8 @@ A restarted replica is also no longer elected alone beside two unheard holders. 
 With two of three holders absent, the third no longer serves reads. Records that only the absent holder has are passed over, as in any skip. A topic with the default settings and one dead broker pays nothing.
 [One case is still open](absent-broker-became-a-holder-after-the-backup.md).
 
+The first form of this fix took a running broker whose only disk had failed for unheard, and so ignored its word for a complete replica. The review's case for K19 showed that
+(`brokers_whose_only_disks_have_failed_vouch_for_a_replica_after_a_restart_of_the_quorum`).
+
 **Tests.** `restored_controllers_do_not_use_the_offsets_of_one_absent_holder_again` was the expected failure. See also `restored_controllers_do_not_use_the_offsets_of_an_absent_holder_and_its_new_replica_again`, and the model's
 `restored_controllers_use_no_offset_of_an_absent_holder_again`. `a_clean_restart_of_the_cluster_skips_no_offset_if_the_brokers_start_one_after_another` and `one_of_two_replicas_goes_on_alone_after_a_restart_of_the_quorum` are the controls.

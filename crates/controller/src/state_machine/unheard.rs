@@ -10,7 +10,7 @@
 
 use hawser_model::NodeId;
 use hawser_model::metadata::EVIDENCE_LEVEL;
-use hawser_protocol::peer::control::Heartbeat;
+use hawser_protocol::peer::control::{DiskReport, Heartbeat};
 
 use super::pending::PendingImage;
 use crate::notes::Note;
@@ -22,9 +22,14 @@ pub fn note_restart(pending: &mut PendingImage) {
     }
 }
 
-/// A disk is attached only if the metadata accounts for all that it has seen.
+/// A disk is attached only if the metadata accounts for all that it has seen. One that has failed
+/// since counts too, for its broker has kept running.
 pub fn hear(pending: &mut PendingImage, from: NodeId, heartbeat: &Heartbeat) {
-    if pending.notes().is_unheard(from) && heartbeat.disks.iter().any(|it| it.state.is_in_use()) {
+    let is_shown = |report: &DiskReport| {
+        let known = pending.broker(from).disks.get(&report.disk);
+        report.state.is_in_use() || known.is_some_and(|it| it.disk_session == report.disk_session)
+    };
+    if pending.notes().is_unheard(from) && heartbeat.disks.iter().any(is_shown) {
         pending.note(Note::Unheard(from, false));
         let offline = pending.elections().keys().copied();
         let is_here = |id: &_| pending.partition(*id).holders().any(|it| it.node == from);

@@ -256,3 +256,20 @@ fn a_broker_whose_disk_fails_as_it_is_being_closed_still_tells_what_was_committe
     sim.reopen(disk);
     assert_eq!(sim.consume(scans), ["first", "second"]);
 }
+
+#[test]
+fn brokers_whose_only_disks_have_failed_vouch_for_a_replica_after_a_restart_of_the_quorum() {
+    let (mut sim, scans, mut truck) =
+        three_replicas_in(Setup { disks_per_broker: 1, ..Setup::default() });
+    sim.write(&truck.pack("kept"));
+    sim.run_for(seconds(3));
+    let disks = [A, B].map(|node| sim.disk_holding(scans, node));
+    crate::salvage::CONTROLLERS.into_iter().chain([C]).for_each(|node| sim.kill(node, Crash));
+    disks.into_iter().for_each(|disk| sim.break_disk(disk, hawser_storage::fs::Fault::Eio));
+    sim.run_for(seconds(10));
+
+    start_all(&mut sim);
+    sim.run_for(seconds(5));
+
+    assert_eq!(sim.leader(scans), Some(C));
+}
