@@ -22,5 +22,15 @@ They ran on one 32-core machine that did nothing else, on `ab53891` and `6b8602c
 The slowest writes are slower: p99 by about 5 ms, and p99.9 by about 25 ms. Which fix costs this has not been traced. No cost in CPU or in the stalls shows through the noise.
 An earlier comparison, of `26c88fc`, showed none in p99 either (48.6, 47.1 and 57.6 ms, against 60.4, 45.6 and 53.5). A new cluster also waits 0.8 s longer for its brokers.
 
-Not measured: the highest rate, large batches (which are now hashed with SHA-256), capped devices (which now get one more fsync a second, and the outline's bytes),
-and a partition with one replica. Later, each group commit got [a second fsync](bugs/damage-on-every-holder-reuses-an-offset.md), whose entry has its own figures.
+[The second fsync of each group commit](bugs/damage-on-every-holder-reuses-an-offset.md) came later. The first command was run for it alone, in the same way:
+
+| | `dbc09ee`, before it | `cc5b1b6` |
+|---|---|---|
+| events acknowledged a second | 60,250, 59,879, 59,857 | 59,850, 59,784, 60,066 |
+| p50, in ms | 19.5, 17.2, 16.0 | 18.2, 21.0, 22.3 |
+| p99, in ms | 56.6, 54.3, 54.0 | 53.8, 59.4, 62.0 |
+| cores that the nodes used | 9.1, 8.3, 7.4 | 7.1, 7.3, 7.1 |
+
+The medians rose by 4 ms at p50 and 5 ms at p99, though the ranges overlap.
+
+Not measured: the highest rate, large batches (which are now hashed with SHA-256), and capped devices, where the second fsync and the outline's bytes will cost more.
