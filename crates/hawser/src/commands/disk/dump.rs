@@ -18,7 +18,8 @@ const UNKNOWN_PARTITION: i32 = -1;
 
 #[derive(clap::Args)]
 #[command(
-    after_help = "The disk is only read. Exit code: 0 intact, 2 some data is missing or corrupt."
+    after_help = "The disk is only read. Exit code: 0 intact, 2 some data is missing or corrupt, \
+                  or the files were searched."
 )]
 pub struct Arguments {
     /// The disk's folder
