@@ -123,6 +123,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Fixed: stalls, crashes and other broken promises
 
+- [An `accept_loss` that was left in a file consented to another loss](consent-fits-another-loss.md)
 - [The reads of clients that had gone held up all others](abandoned-reads-hold-up-a-disk.md)
 - [A compacted topic's list of aborted transactions only grew](aborted-transactions-pile-up.md)
 - [Listing all ACLs held up writes for one long step](acls-listed-in-one-step.md)

@@ -90,7 +90,8 @@ impl ControllerLink {
         match (std::mem::replace(&mut self.was_unreachable, is_unreachable), is_unreachable) {
             (false, true) if self.broker_epoch.is_none() => {
                 tracing::warn!(
-                    "waiting for an active controller; the broker cannot start without one"
+                    "waiting for an active controller to register this broker; if there is one, \
+                     its log says why it has not"
                 );
             }
             (false, true) => tracing::warn!(

@@ -12,6 +12,7 @@
 mod access_answers;
 mod active;
 mod clock;
+mod consent;
 mod controller;
 mod creation_queue;
 mod event;
@@ -34,6 +35,7 @@ mod timekeeper;
 mod wall_clocks;
 mod witnesses;
 
+pub use consent::loss_number;
 pub use controller::Controller;
 pub use event::{Effect, Event};
 pub use settings::Settings;

@@ -294,11 +294,11 @@ impl Quorum {
                  start a controller that has the latest. If none has, start them all, with empty \
                  disks for those that have lost theirs"
             ),
-            _ if let Some((brokers, index)) = &self.guard.unheard => tracing::warn!(
+            _ if let Some((brokers, number)) = &self.guard.unheard => tracing::warn!(
                 ?missing, brokers = ?Vec::from_iter(brokers.iter().map(|it| it.get())),
                 "no active controller; waiting for voters or witnesses. Start a missing controller, \
                  or these brokers. If they are gone, and no controller's disk was restored, restart \
-                 each running controller with controller.accept_loss={index}"
+                 this controller with controller.accept_loss={number}"
             ),
             _ => tracing::warn!(?missing, "no active controller; waiting for voters or witnesses"),
         }

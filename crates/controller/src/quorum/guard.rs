@@ -20,6 +20,7 @@ use hawser_model::metadata::{Controller, Position, Witness};
 use hawser_model::{Instant, MetadataLogId, NodeId};
 use rand::Rng;
 
+use crate::consent::loss_number;
 use crate::image::LEAST_TERMS_SKIPPED;
 use crate::membership::Membership;
 
@@ -74,9 +75,9 @@ pub struct Guard {
     last_awaited: Option<Instant>,
     /// Whether a broker that testified had seen any of the log. One with emptied disks has not.
     has_heard_a_witness: bool,
-    /// The operator lets us go on with any witness, if the furthest log ends at this index.
+    /// The operator lets us go on with any witness, if this is the [`loss_number`] of the furthest log.
     accept_loss: Option<u64>,
-    /// The witnesses that the survey waits for, and the index with which an operator can end that.
+    /// The witnesses that the survey waits for, and the number with which an operator can end that.
     pub unheard: Option<(Vec<NodeId>, u64)>,
 }
 
@@ -242,9 +243,11 @@ impl Guard {
             let witnesses: BTreeSet<_> = furthest.flat_map(|r| r.witnesses.clone()).collect();
             let is_too_soon = waited < WAIT_FOR_ANY_TO_SPEAK && witnesses.is_empty();
             let witnesses = Vec::from_iter(witnesses);
-            if is_too_soon || !self.has_enough_witnesses(now, waited, &witnesses, floor) {
+            let log = own.committed.map_or(MetadataLogId::new(0), |it| it.metadata_log_id);
+            let number = loss_number(log, floor, floor);
+            if is_too_soon || !self.has_enough_witnesses(now, waited, &witnesses, number) {
                 let unheard = witnesses.into_iter().filter(|&it| !self.has_heard(now, it));
-                self.unheard = Some((unheard.collect(), floor.index));
+                self.unheard = Some((unheard.collect(), number));
                 return None;
             }
             if !std::mem::replace(&mut self.has_skipped_terms, true) {
@@ -260,14 +263,14 @@ impl Guard {
         now: Instant,
         waited: Duration,
         known: &[NodeId],
-        floor: Position,
+        loss_number: u64,
     ) -> bool {
         let heard = self.count_heard(now, known);
         self.reported_at.values().any(|&at| now - at < EVIDENCE_LIFE)
             && (heard == known.len()
                 || (2 * heard > known.len() && waited >= WAIT_FOR_ALL_WITNESSES)
                 || (2 * heard == known.len() && waited >= WAIT_FOR_MOST_WITNESSES)
-                || self.accept_loss == Some(floor.index))
+                || self.accept_loss == Some(loss_number))
     }
 
     /// Called when no leader has emerged for a while. The voter whose log set the floor may have

@@ -21,6 +21,7 @@ use super::message::Body;
 use super::voters::locate;
 use super::{Quorum, RECONSIDER_AFTER, WARNING_INTERVAL};
 use crate::Effect;
+use crate::consent::loss_number;
 use crate::image::{Branches, MetadataImage, Testimony};
 use crate::item::Item;
 use crate::membership::Membership;
@@ -186,8 +187,12 @@ impl Quorum {
             let is_astray = |said: &Testimony| said.seen.iter().any(|&it| !branches.keeps(it));
             let astray = branches.testimonies.iter().filter(|(_, said)| is_astray(said));
             let astray: Vec<_> = astray.map(|(broker, _)| broker.get()).collect();
+            let disks = match astray.is_empty() {
+                true => "disks that no longer report".to_owned(),
+                false => format!("the disks of brokers {astray:?}"),
+            };
             format!(
-                "they have made others since, which the disks of brokers {astray:?} contradict. \
+                "they have made others since, which {disks} contradict. \
                  Those disks would be left as they are, and refused"
             )
         } else if let Some(lost) = lost.max() {
@@ -205,9 +210,12 @@ impl Quorum {
         } else {
             return None;
         };
-        let index = seen.iter().max_by_key(|it| it.position)?.position.index;
-        (self.accept_loss != Some(index)).then(|| {
-            format!("{risk}. To accept that, restart this node with controller.accept_loss={index}")
+        let furthest = seen.iter().map(|it| it.position).max()?;
+        let number = loss_number(kept.metadata_log_id, kept.last_structural, furthest);
+        (self.accept_loss != Some(number)).then(|| {
+            format!(
+                "{risk}. To accept that, restart this node with controller.accept_loss={number}"
+            )
         })
     }
 

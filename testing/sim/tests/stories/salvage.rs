@@ -1,6 +1,8 @@
 //! Controllers that have lost decisions for good, and carry on from what is left.
 
-use hawser_model::metadata::BrokerState;
+use hawser_controller::loss_number;
+use hawser_model::MetadataLogId;
+use hawser_model::metadata::{BrokerState, Position, Witness};
 
 use crate::restored_controllers::*;
 use crate::stage::*;
@@ -15,6 +17,11 @@ pub fn leave_one_behind(sim: &mut Sim) -> [NodeId; 2] {
     sim.kill(behind, PowerLoss);
     sim.run_for(seconds(2));
     [first, second]
+}
+
+/// The number that consents to losing all that has been decided since.
+fn loss_since(sim: &Sim, kept: Witness) -> u64 {
+    loss_number(kept.metadata_log_id, kept.last_structural, sim.cluster().position)
 }
 
 pub fn lose(sim: &mut Sim, controllers: &[NodeId]) {
@@ -253,14 +260,23 @@ fn a_topic_that_nobody_remembers_is_given_up_only_if_an_operator_names_that_very
     let (mut sim, scans, mut truck) = three_replicas();
     sim.write(&truck.pack("kept"));
     let pair = leave_one_behind(&mut sim);
+    let kept = sim.cluster().witness().unwrap();
     let forgotten = sim.create_partition([A, B, C]);
     sim.write(&Parcel::plain(forgotten, "set aside"));
-    let (loss, replica) = (sim.cluster().position.index, sim.replica_on(forgotten, A).unwrap());
+    let (loss, replica) = (loss_since(&sim, kept), sim.replica_on(forgotten, A).unwrap());
+    let (log, seen) = (kept.metadata_log_id, sim.cluster().position);
+    let other_losses = [
+        seen.index,
+        loss_number(MetadataLogId::new(7), kept.last_structural, seen),
+        loss_number(log, seen, seen),
+        loss_number(log, kept.last_structural, Position { term: seen.term + 1, ..seen }),
+        loss_number(log, kept.last_structural, Position { index: seen.index - 1, ..seen }),
+    ];
     drop_metadata_copies(&mut sim);
     black_out_brokers(&mut sim);
     lose(&mut sim, &pair);
 
-    for accepted in [None, Some(loss - 1), Some(loss)] {
+    for accepted in other_losses.map(Some).into_iter().chain([None, Some(loss)]) {
         sim.controller_settings().accept_loss = accepted;
         sim.kill(CONTROLLERS[2], Crash);
         start_all(&mut sim);
@@ -286,14 +302,14 @@ fn a_backup_of_one_controllers_disk_is_good_for_its_very_last_decision() {
     let mut sim = Sim::with_brokers(3);
     let [copied, _] = leave_one_behind(&mut sim);
     let scans = sim.create_partition([A, B, C]);
-    let backup = sim.back_up(Bay::Store(copied));
+    let (backup, kept) = (sim.back_up(Bay::Store(copied)), sim.cluster().witness().unwrap());
     CONTROLLERS.into_iter().for_each(|node| sim.kill(node, Crash));
     start_all(&mut sim);
     assert!(carries_on(&mut sim));
     let mut truck = sim.sender(scans);
     sim.write(&truck.pack("kept"));
     sim.create_partition([A, B, C]);
-    sim.controller_settings().accept_loss = Some(sim.cluster().position.index);
+    sim.controller_settings().accept_loss = Some(loss_since(&sim, kept));
 
     drop_metadata_copies(&mut sim);
     black_out_brokers(&mut sim);
