@@ -10,6 +10,7 @@ mod controllers;
 mod damage;
 mod disks;
 mod empty_aborts;
+mod forgery;
 mod groups;
 mod in_sync;
 mod last_holder;
