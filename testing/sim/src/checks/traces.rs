@@ -28,6 +28,8 @@ struct Trace {
     bytes: Range<u64>,
     is_fsynced: bool,
     is_harmed: bool,
+    /// Whether it went together with its file's first block, which no torn write touches.
+    is_wiped: bool,
     /// Whether the file `durable`, unharmed, has its end in place of an outline.
     is_noted: bool,
     has_header: bool,
@@ -58,7 +60,17 @@ impl Traces {
         // Those were torn.
         while self.0.pop_if(|it| it.file == file && it.bytes.start >= bytes.start).is_some() {}
         let (is_harmed, is_noted, has_header, outline) = (false, false, true, None);
-        self.0.push(Trace { file, bytes, is_fsynced, is_harmed, is_noted, has_header, outline });
+        let is_wiped = false;
+        self.0.push(Trace {
+            file,
+            bytes,
+            is_fsynced,
+            is_harmed,
+            is_wiped,
+            is_noted,
+            has_header,
+            outline,
+        });
     }
 
     pub fn note_outline(&mut self, written: &Written) {
@@ -79,6 +91,7 @@ impl Traces {
         for trace in self.0.iter_mut().filter(|it| it.file == file) {
             if kind == "journal" {
                 trace.is_harmed |= is_hit(&trace.bytes);
+                trace.is_wiped |= reach.start == 0 && is_hit(&trace.bytes);
                 trace.has_header &= !is_hit(&(trace.bytes.start..trace.bytes.start + HEADER_BYTES));
             } else if kind == "outline" {
                 trace.outline.take_if(|frame| is_hit(frame));
@@ -93,8 +106,10 @@ impl Traces {
 
     /// How many group commits are lost at the end, where no later one shows that they were durable.
     pub fn count_like_torn_writes(&self) -> usize {
-        let shows_itself =
-            self.0.iter().rposition(|it| it.is_noted || it.is_fsynced && !it.is_lost());
+        let shows_itself = self
+            .0
+            .iter()
+            .rposition(|it| it.is_noted || it.is_fsynced && (it.is_wiped || !it.is_lost()));
         let shows_earlier = self.0.iter().rposition(|it| it.is_fsynced && it.has_header);
         let shown = shows_itself.map_or(0, |place| place + 1).max(shows_earlier.unwrap_or(0));
         self.0[shown..].iter().filter(|it| it.is_lost()).count()

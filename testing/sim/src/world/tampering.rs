@@ -122,7 +122,7 @@ impl Sim {
         let is_deleted = self.dice.chance(0.5);
         info!("{} {name} on {bay:?}", if is_deleted { "delete" } else { "blank" });
         // A device that is about to lose its power may refuse any part of this.
-        _ = match is_deleted {
+        let outcome = match is_deleted {
             true => files.remove(&name).and_then(|()| files.sync_folder()),
             false => files.open(&name, Access::Buffered).and_then(|file| {
                 file.write_at(0, &vec![0; size as usize])?;
@@ -131,7 +131,9 @@ impl Sim {
         };
         if kind == ".journal" {
             self.coverage().count("fault: journal file lost");
-            self.confess(bay, &name, 0..size);
+            // Zeros that were not fsynced may spare the first block.
+            let from = if outcome.is_err() && !is_deleted { BLOCK_BYTES as u64 } else { 0 };
+            self.confess(bay, &name, from..size);
         } else {
             self.coverage().count("fault: index lost");
         }
