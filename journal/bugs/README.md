@@ -76,6 +76,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A commit was still forgotten with its witness while a comparison waited for a holder](commit-forgotten-while-a-holder-is-awaited.md)
 - [The controllers forgot a commit that every holder lacked, and its offsets were used again](commit-forgotten-with-its-witness.md)
 - [A topic config read back changed](config-reads-back-changed.md)
+- [A flipped bit in one frame's header hid other batches from a salvage](flipped-bit-hides-batches-from-a-salvage.md)
 - [`flush.ms=banana` was accepted](config-without-effect-takes-any-text.md)
 - [Damage to the last writes before a power loss let an only replica use their offsets again](damage-after-a-power-loss-reuses-an-offset.md)
 - [Damage to the last write on every holder, after a power loss, let its offset be used again](damage-on-every-holder-reuses-an-offset.md)

@@ -33,9 +33,13 @@ pub struct Salvage {
 /// Where a batch's body is: the index of its file, and its bytes there.
 type Place = (usize, Range<usize>);
 
-/// The batches of one replica that have been found so far, by their first offset.
+/// The batches of one replica that have been found so far.
 #[derive(Default)]
-struct Found(BTreeMap<Offset, (BatchHeader, Place)>);
+struct Found {
+    by_base: BTreeMap<Offset, (BatchHeader, Place)>,
+    /// Where the batch that was found last ends.
+    next: Offset,
+}
 
 impl Salvage {
     pub fn of(folder: &Path) -> Result<Self, OpenError> {
@@ -81,7 +85,7 @@ impl Salvage {
                 found.add(header, place);
             }
         })?;
-        for (header, (file, bytes)) in found.0.into_values() {
+        for (header, (file, bytes)) in found.by_base.into_values() {
             let mut body = vec![0; bytes.len()];
             let file = self.fs.open(&self.files[file].1, Access::Buffered)?;
             file.read_at(bytes.start as u64, &mut body)?;
@@ -113,12 +117,20 @@ impl Salvage {
 impl Found {
     /// A batch displaces those that it overlaps, unless one of them is from a later leader. A file
     /// that has been reused still holds older frames after its own.
+    ///
+    /// One leader gives no offset to two batches, so rivals of one epoch are copies, or one has a
+    /// corrupt header. That is taken to be the one which is out of sequence, or spans more offsets.
     fn add(&mut self, header: BatchHeader, place: Place) {
-        let earlier = self.0.range(..header.end()).rev().map(|(_, (it, _))| *it);
+        let is_in_sequence = std::mem::replace(&mut self.next, header.end()) == header.base;
+        let displaces = |rival: &BatchHeader| match header.epoch == rival.epoch {
+            true => is_in_sequence && header.contents.span <= rival.contents.span,
+            false => header.epoch > rival.epoch,
+        };
+        let earlier = self.by_base.range(..header.end()).rev().map(|(_, (it, _))| *it);
         let rivals = Vec::from_iter(earlier.take_while(|it| it.end() > header.base));
-        if rivals.iter().all(|rival| rival.epoch <= header.epoch) {
-            rivals.iter().for_each(|rival| _ = self.0.remove(&rival.base));
-            self.0.insert(header.base, (header, place));
+        if rivals.iter().all(displaces) {
+            rivals.iter().for_each(|rival| _ = self.by_base.remove(&rival.base));
+            self.by_base.insert(header.base, (header, place));
         }
     }
 }

@@ -1,0 +1,13 @@
+# A flipped bit in one frame's header hid other batches from a salvage
+
+Fixed. Lost data, on a disk that only `hawser disk dump --salvage` can read. Found by seed 2504 of storage's test of any damage.
+
+**How it showed.** One flipped bit made a batch claim five offsets instead of one. The salvage gave it in place of the four intact batches that followed.
+
+**Cause.** A salvage has no key, so it checks only bodies. Of two batches that overlapped, it kept the one that it found later, unless the other had a later leader epoch.
+
+**Fix.** Within one epoch, a batch displaces another only if it follows the batch that was found before it, and spans no more offsets.
+
+**Cost.** A salvage may give a batch as it was before compaction, where the disk has both. It still cannot check a header, so the damaged batch itself may be given with a wrong one.
+
+**Tests.** `no_flipped_bit_in_one_header_hides_other_batches_from_a_salvage` fails without the fix.
