@@ -17,3 +17,6 @@ With `hawser-bench speed fleet --rate 60000` on one quiet 32-core machine, in tu
 So the median write is about 5 ms slower, which is within the noise, and rate and CPU are the same. Capped devices and the highest rate have not been measured, and will show more. [performance.md](../../docs/performance.md) is from before this.
 
 **Tests.** `nor_does_the_same_damage_on_every_holder` and `an_outline_outlasts_a_power_loss_at_once` fail without the second fsync. The simulator and storage's model test no longer excuse a short outline after a power loss.
+
+**Review.** Reading found no fault. A rolling upgrade from `ab53891` under load, with a rollback, the rise to level 3 and two crashes of all nodes, kept all 73,314 records.
+The simulator's new check was looser in one case: it excused a journal file that was wholly lost together with its outline. It demands a report of that again.

@@ -13,3 +13,6 @@ Reserving the outline's space would double the journal's reservation, and halve 
 **Cost.** One more file on each disk, which the previous release ignores. A file system that copies on write may have no space even to write over that block.
 
 **Tests.** `damage_to_the_last_write_of_a_full_disk_does_not_pass_for_a_torn_write` and `nor_after_a_power_loss_at_any_step_of_a_recovery_that_finds_it_full` fail without the fix. The simulator demands the same.
+
+**Review.** Three times, a disk of level 2 was filled under load, killed, opened by `ab53891`, and then by this release. Twice the file had a new position. No record was lost, and no loss was reported.
+By reading, a position that is out of date can only make a disk report a loss. A disk that is already full when this release first opens it has no such file until a later opening, or until an outline lacks space while a block is free.

@@ -3,7 +3,7 @@
 Open. Lost data, if no other replica has the records. What is left of [a journal without an outline](journal-without-an-outline-is-not-mended.md).
 
 **How it shows.** The previous release stops, a sector that it wrote since its last checkpoint is destroyed, and this release opens the disk. The disk is lossy, and serves nothing from the rest of that journal file.
-The same happens at level 2 if the outline is damaged too, and in an older file if its index is. What follows the sector is kept in `*.aside` files, where `hawser disk dump --salvage` reads it.
+The same happens at level 2 if the outline is damaged too. What follows the sector is kept in `*.aside` files, where `hawser disk dump --salvage` reads it.
 
 **Cause.** Such a journal has no key. Behind a lost header nothing says where a record ends, and a record can hold the very bytes that the following group commits would have.
 
@@ -12,8 +12,9 @@ The same happens at level 2 if the outline is damaged too, and in an older file 
 The rest of the damaged file cannot be had safely. A disk that wrote those group commits, and one whose record only holds them, have the same bytes once the header before them is lost. Reading on was built, and
 [took a record for the journal](record-passes-for-the-journal-behind-damage.md), which lets a client write to any replica of the disk. An upgrade that waits for a healthy cluster before each broker avoids the loss, since the other replicas then repair the disk.
 
-**Cost.** A rebuilt index used to search such a file, and [was fooled too](record-of-level-2-passes-for-frames-behind-damage.md). Giving that up has added the case of the lost index.
-
 **Tests.** `a_bad_sector_in_a_journal_of_the_previous_release_costs_only_the_batch_in_it` is expected to fail. `a_bad_sector_in_such_a_journal_costs_nothing_in_any_other_file` and
-`a_record_is_never_taken_for_the_journal_when_recovery_goes_on_in_a_later_file` cover the fix. `after_any_damage_a_disk_serves_nothing_wrong_and_every_intact_batch_can_be_salvaged` now names these batches as not served,
-where it used to demand nothing beyond the end of a log that was cut short. It still demands that a salvage finds them.
+`a_record_is_never_taken_for_the_journal_when_recovery_goes_on_in_a_later_file` cover the fix. `after_any_damage_a_disk_serves_nothing_wrong_and_every_intact_batch_can_be_salvaged` used to demand nothing beyond the end of a log that was cut short.
+It now demands the later files too, and excuses only the gap that a lossy disk reports in their place. It still demands that a salvage finds them.
+
+**Review.** The same change had stopped the search when an index is rebuilt, which cost the rest of an older file too, and had made that test excuse it. [That is undone](record-of-level-2-passes-for-frames-behind-damage.md).
+Going on in a later file stands: each log begins a new segment there, so no read reaches the part that was left out.

@@ -13,3 +13,5 @@ still knows a keyed header by its layout and its body's checksum, and reports th
 **Cost.** None of its own. Without a key a record can pass for such a header, which only turns a torn write into a reported loss. A record could do that before.
 
 **Tests.** `a_bad_sector_with_the_key_in_it_costs_nothing_just_after_a_power_loss`, and `a_bad_sector_in_the_group_commit_with_the_key_does_not_pass_for_a_torn_write`, which was expected to fail.
+
+**Review.** Reading found no fault. The cost is a little wider than stated: such a header is not checked against the disk's id, so a client need not know that.

@@ -1,21 +1,26 @@
 # In data of feature level 2, a record can pass for the frames behind its own corrupt header
 
-Open, but narrowed to the offsets whose headers are destroyed. Security and a wrong answer. What [a fix](record-passes-for-frames.md) has left.
+Open, but narrowed. Security and a wrong answer. What [a fix](record-passes-for-frames.md) has left.
 
 **How it shows.** A client that knows a disk's id writes a batch of several records, one of which is a row of frames, while the disk is at level 2. Later the header of that batch's frame is corrupted, by more than one bit.
-Reads of that batch's later offsets, and of other batches whose headers the same damage has destroyed, then return the forged batches. It used to be any offsets that followed, and in the journal those of any replica.
+Reads of that batch's later offsets, and of other batches whose headers the same damage has destroyed, then return the forged batches. It used to be any offsets that followed.
+In a sealed journal file whose index is lost as well, it can still be any offsets of any replica that has batches in that file or around it.
 
 **Cause.** Nothing else says where that record ends, so the reader searches for the next frame, and without a key anyone can compute a frame's tag. Raising the level does not rewrite what is stored, so the risk lasts until that expires.
 
 **Fix.** In part. A record cannot hide the real frames from a search. So a reader now looks at all frames in the 4 MiB behind the damage, and passes over those that share bytes with another, or offsets with a later one.
-A batch that has survived is therefore not replaced, unless the forger's batch is larger than that, or a second header is destroyed in it. The journal is no longer searched when an index is rebuilt: the rest of that file
-[becomes gaps](journal-of-level-2-is-not-read-past-damage.md). `hawser disk dump --salvage` still searches.
+A batch that has survived is therefore not replaced, unless the forger's batch is larger than that, or a second header is destroyed in it. The rebuilding of an index and `hawser disk dump --salvage` search as before.
+Comparing would not do for an index, since the real batch may lie in another file.
 
 No reader of one disk can do the rest. Take two honest batches, and a forger's batch with the same offsets that holds the second one's frame. Once the first header is destroyed, the two files can be equal byte for byte.
 Serving the second batch is then wrong on one disk, and not serving it loses the rest of a segment, on the other, to each bad sector. Asking another replica first, or rewriting old segments with the key, would tell them apart. Neither is built.
 
 **Cost.** Each read that meets a corrupt header of level 2 searches up to 4 MiB. A forger can widen that gap to the end of the segment's file, which other replicas then repair.
 
-**Tests.** `a_record_of_level_2_is_never_taken_for_the_frames_of_its_own_offsets` is expected to fail, and `nor_for_the_frames_of_its_own_offsets` is the same at level 3.
-`a_record_is_never_taken_for_the_frames_behind_a_corrupt_header` at level 2 and `a_record_of_level_2_is_never_taken_for_frames_when_an_index_is_rebuilt` failed before.
+**Tests.** `a_record_of_level_2_is_never_taken_for_the_frames_of_its_own_offsets` and `a_record_of_level_2_is_never_taken_for_frames_when_an_index_is_rebuilt` are expected to fail. `nor_for_the_frames_of_its_own_offsets` is the first at level 3.
+`a_record_is_never_taken_for_the_frames_behind_a_corrupt_header` at level 2 failed before.
 `no_damage_to_its_file_lets_a_record_replace_another` draws the frames and the damage from a seed.
+
+**Review.** No way past the comparison was found, by reading, beyond those named above. The fix had also stopped the search for a rebuilt index, and that is undone. It turned each bad sector in a file without an index into the loss of
+the rest of that file, for all replicas, and a full disk had no space to set those batches aside. A forgery takes the same two faults, an attacker, and damage at one exact header.
+`a_bad_sector_in_a_journal_file_that_has_lost_its_index_costs_only_the_batch_in_it` failed until then. The test that draws from a seed therefore spares the index at level 2.

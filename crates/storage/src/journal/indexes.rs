@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use super::index::{Index, Run};
 use crate::folder::Folder;
 use crate::frame::{Frame, Scanner};
-use crate::fs::{Access, BLOCK_BYTES, if_found, unless_full};
+use crate::fs::{Access, BLOCK_BYTES};
 use crate::name::{JournalId, Name};
 use crate::options::Options;
 use crate::record::{Entry, Record};
@@ -124,7 +124,7 @@ impl Indexes {
     }
 
     /// Returns true once the index is whole. A batch is left out if its header is beyond repair, or
-    /// the file ends within it. Without a key, so are those that follow such a header.
+    /// the file ends within it.
     fn rebuild_piece(&self, folder: &Folder, file: JournalId, end: u64) -> io::Result<bool> {
         let (mut index, mut position) = self.unfinished.lock().remove(&file).unwrap_or_default();
         let mut scanner = Scanner::open(folder, Name::Journal(file), Access::Buffered, end)?;
@@ -132,10 +132,7 @@ impl Indexes {
         let until = end.min(position + scanner.read_ahead_bytes);
         while position < until {
             let mut frame = scanner.frame_despite_flipped_bit(position)?;
-            if frame.is_none() && !scanner.salt.scheme(position).is_keyed() {
-                position = pass_over(folder, file, &mut scanner, position)?;
-                continue;
-            } else if frame.is_none() {
+            if frame.is_none() {
                 frame = scanner.search(position..until)?;
             }
             position = match &frame {
@@ -156,32 +153,4 @@ impl Indexes {
         }
         Ok(position >= end)
     }
-}
-
-/// Returns the next place behind a lost header without a key where no client's bytes can lie, or none
-/// that can pass for a frame. The batches in between become gaps, so it keeps a copy for a salvage.
-fn pass_over(
-    folder: &Folder,
-    file: JournalId,
-    scanner: &mut Scanner,
-    from: u64,
-) -> io::Result<u64> {
-    // A file begins with an empty group commit.
-    if from < BLOCK_BYTES as u64 {
-        return Ok(BLOCK_BYTES as u64);
-    }
-    let to = scanner.salt.scheme_end(from).min(scanner.end);
-    let (name, bytes) =
-        (format!("{}.from-{from}.aside", Name::Journal(file)), scanner.bytes(from..to)?);
-    let Some(last) = bytes.iter().rposition(|&byte| byte != 0) else { return Ok(to) };
-    let copy = || {
-        let aside = match if_found(folder.fs.open(&name, Access::Buffered))? {
-            Some(earlier) if earlier.size()? > last as u64 => return Ok(()),
-            Some(earlier) => earlier,
-            None => folder.fs.create(&name, Access::Buffered)?,
-        };
-        aside.write_at(0, &bytes[..=last])?;
-        aside.sync().and_then(|()| folder.fs.sync_folder())
-    };
-    unless_full(copy()).map(|()| to)
 }

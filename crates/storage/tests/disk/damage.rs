@@ -62,7 +62,7 @@ fn places(rig: &Rig, end: u64) -> Vec<(u64, String, Range<u64>)> {
 struct Blows {
     /// The offsets of the batches that are hit.
     hit: BTreeSet<u64>,
-    /// Those that lie behind damage in a journal file whose outline or index is damaged too.
+    /// Those that lie behind damage in a journal file whose outline is damaged too.
     behind: BTreeSet<u64>,
     story: String,
 }
@@ -87,8 +87,7 @@ fn strike(rig: &Rig, end: u64, count: usize, random: &mut SmallRng) -> Blows {
     let is_struck = |name: &str, before| struck.iter().any(|it| it.0 == name && it.1 < before);
     let is_behind = |(_, name, frame): &&(u64, String, Range<u64>)| {
         let Some(file) = name.strip_suffix(".journal") else { return false };
-        let is_lacking = |kind| is_struck(&format!("{file}.{kind}"), u64::MAX);
-        is_struck(name, frame.start) && ["outline", "index"].into_iter().any(is_lacking)
+        is_struck(name, frame.start) && is_struck(&format!("{file}.outline"), u64::MAX)
     };
     Blows { hit, behind: places.iter().filter(is_behind).map(|it| it.0).collect(), story }
 }
@@ -184,12 +183,52 @@ fn after_any_damage_a_disk_serves_nothing_wrong_and_every_intact_batch_can_be_sa
         assert_has_the_rest(&salvage(&rig), end, &hit, &story);
 
         if let Some(kept) = kept {
-            rig.restart();
+            let found = rig.restart();
             let served = read_and_repair(&mut rig, kept);
             assert!(served.iter().all(|batch| batches(0..end).contains(batch)));
-            // A known bug: journal/bugs/journal-of-level-2-is-not-read-past-damage.md
-            let excused = if level == FeatureLevel::OLDEST { &hit | &behind } else { hit };
+            // A lossy disk of level 2 ends its log at damage that it cannot mend, or leaves a gap if
+            // it goes on in a later file: journal/bugs/journal-of-level-2-is-not-read-past-damage.md
+            let gaps = found.replicas.iter().flat_map(|it| &it.missing);
+            let left_out = gaps.flat_map(|gap| gap.start.get()..gap.end.get());
+            let is_cut =
+                |n: &u64| level == FeatureLevel::OLDEST && found.lossy && behind.contains(n);
+            let excused = &hit | &left_out.filter(is_cut).collect();
             assert_has_the_rest(&served, kept, &excused, &story);
         }
     });
+}
+
+#[test]
+fn a_bad_sector_in_a_journal_file_that_has_lost_its_index_costs_only_the_batch_in_it() {
+    for level in [FeatureLevel::OLDEST, FeatureLevel::NEWEST] {
+        let sort_delay = Duration::from_secs(1 << 30);
+        let mut rig = Rig::at_level(level, Options { sort_delay, ..quiet() });
+        (0..40).for_each(|n| rig.append(n..n + 1));
+        rig.checkpoint();
+        let (name, at) = rig.find(".journal", 1);
+        rig.memory.damage(&name, at, Damage::BlankBlock);
+        rig.remove(&name.replace("journal", "index"));
+
+        rig.restart();
+
+        assert_eq!(rig.read(2..40), Ok(batches(2..40)), "{level}");
+    }
+}
+
+#[test]
+fn no_flipped_bit_in_one_header_hides_other_batches_from_a_salvage() {
+    let mut rig = Rig::new();
+    rig.append(0..12);
+    rig.checkpoint();
+    let (name, before) = rig.find(".segment", 4);
+    let header = before + value(4).len() as u64..rig.find(".segment", 5).1;
+    for bit in 8 * header.start..8 * header.end {
+        rig.memory.flip_bit(&name, bit);
+
+        let found = salvage(&rig);
+
+        let mut others = [batches(0..4), batches(6..12)].concat().into_iter();
+        assert!(others.all(|it| found.contains(&it)), "bit {bit}");
+        rig.memory.flip_bit(&name, bit);
+    }
 }
