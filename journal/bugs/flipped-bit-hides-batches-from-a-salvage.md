@@ -6,7 +6,7 @@ Fixed. Lost data, on a disk that only `hawser disk dump --salvage` can read. Fou
 
 **Cause.** A salvage has no key, so it checks only bodies. Of two batches that overlapped, it kept the one that it found later, unless the other had a later leader epoch.
 
-**Fix.** Within one epoch, a batch displaces another only if it follows the batch that was found before it, and spans no more offsets.
+**Fix.** Within one epoch, a batch displaces another only if it follows the batch or the truncation that was found before it, and spans no more offsets.
 
 **Cost.** A salvage may give a batch as it was before compaction, where the disk has both. It still cannot check a header, so the damaged batch itself may be given with a wrong one.
 

@@ -20,7 +20,7 @@ use hawser_protocol::batch::{Batch, BatchHeader};
 use crate::fs::{Access, BadSectorFileSystem, Claim, FileSystem, RealFileSystem};
 use crate::name::Name;
 use crate::opening::OpenError;
-use crate::record::Entry;
+use crate::record::{Entry, LogEntry};
 use crate::{frame, recovery};
 
 pub struct Salvage {
@@ -33,13 +33,9 @@ pub struct Salvage {
 /// Where a batch's body is: the index of its file, and its bytes there.
 type Place = (usize, Range<usize>);
 
-/// The batches of one replica that have been found so far.
+/// The batches of one replica that have been found so far, by their first offset.
 #[derive(Default)]
-struct Found {
-    by_base: BTreeMap<Offset, (BatchHeader, Place)>,
-    /// Where the batch that was found last ends.
-    next: Offset,
-}
+struct Found(BTreeMap<Offset, (BatchHeader, Place)>);
 
 impl Salvage {
     pub fn of(folder: &Path) -> Result<Self, OpenError> {
@@ -66,7 +62,7 @@ impl Salvage {
     /// Each replica, with the ranges of offsets that its batches cover.
     pub fn replicas(&self) -> io::Result<BTreeMap<ReplicaId, Vec<Range<Offset>>>> {
         let mut all = BTreeMap::<_, BTreeMap<Offset, Offset>>::new();
-        self.search(|replica_id, header, _| {
+        self.search(|replica_id, header, _, _| {
             let ranges = all.entry(replica_id).or_default();
             let before = ranges.range(..=header.base).next_back().filter(|it| *it.1 >= header.base);
             let start = before.map_or(header.base, |(&start, _)| start);
@@ -80,12 +76,12 @@ impl Salvage {
 
     pub fn read(&self, replica_id: ReplicaId, mut visit: impl FnMut(&Batch)) -> io::Result<()> {
         let mut found = Found::default();
-        self.search(|owner, header, place| {
+        self.search(|owner, header, place, is_in_sequence| {
             if owner == replica_id {
-                found.add(header, place);
+                found.add(header, place, is_in_sequence);
             }
         })?;
-        for (header, (file, bytes)) in found.by_base.into_values() {
+        for (header, (file, bytes)) in found.0.into_values() {
             let mut body = vec![0; bytes.len()];
             let file = self.fs.open(&self.files[file].1, Access::Buffered)?;
             file.read_at(bytes.start as u64, &mut body)?;
@@ -94,7 +90,9 @@ impl Salvage {
         Ok(())
     }
 
-    fn search(&self, mut visit: impl FnMut(ReplicaId, BatchHeader, Place)) -> io::Result<()> {
+    /// Also tells `visit` whether each batch begins where its replica's last entry left the log.
+    fn search(&self, mut visit: impl FnMut(ReplicaId, BatchHeader, Place, bool)) -> io::Result<()> {
+        let mut ends = BTreeMap::new();
         for (index, (name, file)) in self.files.iter().enumerate() {
             let (bytes, mut position) = (self.fs.read(file)?, 0);
             while position < bytes.len() {
@@ -103,10 +101,14 @@ impl Salvage {
                     continue;
                 };
                 position += size;
-                if let (_, Entry::Appended(replica_id, header, _))
-                | (Name::Segment(replica_id, _), Entry::Sorted(header, _)) = (*name, entry)
-                {
-                    visit(replica_id, header, (index, position - body.len()..position));
+                match (*name, entry) {
+                    (_, Entry::Appended(id, header, _))
+                    | (Name::Segment(id, _), Entry::Sorted(header, _)) => {
+                        let is_in_sequence = ends.insert(id, header.end()) == Some(header.base);
+                        visit(id, header, (index, position - body.len()..position), is_in_sequence);
+                    }
+                    (_, Entry::Replica(id, LogEntry::Truncate(end))) => _ = ends.insert(id, end),
+                    _ => {}
                 }
             }
         }
@@ -118,19 +120,18 @@ impl Found {
     /// A batch displaces those that it overlaps, unless one of them is from a later leader. A file
     /// that has been reused still holds older frames after its own.
     ///
-    /// One leader gives no offset to two batches, so rivals of one epoch are copies, or one has a
-    /// corrupt header. That is taken to be the one which is out of sequence, or spans more offsets.
-    fn add(&mut self, header: BatchHeader, place: Place) {
-        let is_in_sequence = std::mem::replace(&mut self.next, header.end()) == header.base;
+    /// Within one epoch, a batch that is out of sequence or spans more than its rival is taken to
+    /// have a corrupt header, and displaces nothing.
+    fn add(&mut self, header: BatchHeader, place: Place, is_in_sequence: bool) {
         let displaces = |rival: &BatchHeader| match header.epoch == rival.epoch {
             true => is_in_sequence && header.contents.span <= rival.contents.span,
             false => header.epoch > rival.epoch,
         };
-        let earlier = self.by_base.range(..header.end()).rev().map(|(_, (it, _))| *it);
+        let earlier = self.0.range(..header.end()).rev().map(|(_, (it, _))| *it);
         let rivals = Vec::from_iter(earlier.take_while(|it| it.end() > header.base));
         if rivals.iter().all(displaces) {
-            rivals.iter().for_each(|rival| _ = self.by_base.remove(&rival.base));
-            self.by_base.insert(header.base, (header, place));
+            rivals.iter().for_each(|rival| _ = self.0.remove(&rival.base));
+            self.0.insert(header.base, (header, place));
         }
     }
 }
