@@ -146,14 +146,18 @@ fn besiege(sim: &mut Sim) -> Vec<NodeId> {
 }
 
 /// Whether only the besieged broker can show that a partition's other holders lack nothing: they
-/// have all crashed, or there is no leader and most controllers have been down.
+/// have all crashed, or one has crashed or all have restarted, and the controllers may have been
+/// restored. One restarted controller of three is enough for that, with another that lagged.
 fn awaits(sim: &Sim, partition: &Partition, broker: NodeId) -> bool {
     let (here, others): (Vec<&_>, Vec<&_>) = partition.holders().partition(|it| it.node == broker);
     let restarted = sim.setup.controllers().filter(|it| sim.life_of(*it) > 1).count() as u32;
     let may_have_lost_metadata = 2 * (restarted + 1) > sim.setup.controllers;
+    let crashed = others.iter().filter(|it| it.state == ReplicaState::Doubtful).count();
+    let may_be_behind = crashed > 0 || others.iter().all(|it| sim.life_of(it.node) > 1);
     !here.is_empty()
-        && (others.iter().all(|it| it.state == ReplicaState::Doubtful)
-            || partition.leader.is_none() && may_have_lost_metadata)
+        && !others.is_empty()
+        && (crashed == others.len()
+            || may_be_behind && partition.leader.is_none() && may_have_lost_metadata)
 }
 
 fn takes_a_write(sim: &mut Sim, id: PartitionId) -> bool {
