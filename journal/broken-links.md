@@ -16,6 +16,7 @@ So a leader could end up alone, an idle coordinator never finished loading, a mo
 | Brokers report broken links, and the controller decides | Built. It knows which holder reaches enough others, so leadership comes to rest, and the status can name the link |
 
 Transaction messages are small, and harmless when repeated, so those alone go through the controller. It is the one node that both ends are known to reach.
+While no controller answers, [they go through a third broker](bugs/broken-link-without-controllers.md).
 
 None of these was measured. The reports are kept only in the active controller's memory, since every heartbeat repeats them.
 

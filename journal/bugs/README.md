@@ -155,6 +155,9 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A DeleteGroups of 130,000 names helped to get a flooded broker fenced](deleting-many-groups-makes-a-long-step.md)
 - [A new partition was led by a broker that reached no follower, and took no writes](new-partition-led-by-a-cut-off-broker.md)
 - [Writes stopped for want of a broker that reached every controller but the active one](active-controller-misses-a-needed-broker.md)
+- [The controllers passed the lead round for a broker that heard none of them, and then gave up on it for good](pleas-for-a-broker-that-hears-no-standby.md)
+- [A broker that stopped hearing the active controller just as it registered stayed out](deaf-broker-keeps-registering.md)
+- [A broken link stopped transactions once all controllers were down](broken-link-without-controllers.md)
 - [When every disk was slow, a follower that had a run of bad luck left the ISR](unlucky-follower-leaves-the-isr.md)
 - [A controller that the brokers could not reach took over, and stayed](cut-off-standby-stays.md)
 - [Records were kept longer if the cluster time went back twice](date-outlives-a-second-restore.md)
@@ -279,4 +282,5 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Two histories of the metadata that both changed topics cannot be joined](diverged-metadata.md)
 - [Emptied controllers found a second cluster if an emptied broker reaches them first](empty-broker-founds-a-second-cluster.md)
 - [A link that drops many packets gets a running broker fenced](lossy-link-fences-a-broker.md)
-- [A broker that stops hearing the active controller just as it registers stays out](deaf-broker-keeps-registering.md)
+- [Writes stop if every controller lacks a link to some broker that is needed](no-controller-reaches-every-needed-broker.md)
+- [Brokers whose links each work in only one direction take no writes](ring-of-one-way-links.md)

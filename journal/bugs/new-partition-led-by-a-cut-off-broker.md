@@ -11,3 +11,5 @@ Fixed. A stall. The simulator's sieges found it.
 **Cost.** None.
 
 **Tests.** `a_new_partition_is_not_led_by_a_broker_that_is_cut_off` was seen to fail.
+
+**Review.** Read only. Nothing was found.

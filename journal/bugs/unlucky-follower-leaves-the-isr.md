@@ -14,3 +14,6 @@ Six commits of the slowest peer were tried first, and found a follower that gets
 
 **Tests.** `a_follower_is_given_three_commits_that_take_no_longer_than_its_leaders` and `a_group_commits_time_includes_the_maintenance_that_it_waits_for` were seen to fail. `every_disk_crawls` passes with seeds 1 to 1,200.
 `a_backlog_does_not_excuse_a_follower_that_gets_no_feed` misses its 2.5 s with one of those seeds, 756, as it did before.
+
+**Review.** Read only. One slow disk among sound ones leaves the ISR as soon as before: a broker reports no commit time under 100 ms, so the shared time is zero, and so is three times that.
+Once the sound peer's commits take 100 ms, the followers' timeout can be 1.8 s instead of 1.2 s, which before took commits of 300 ms. The slow broker's own verdict on its disk is not delayed.

@@ -21,7 +21,7 @@ use crate::env::Shared;
 use crate::event::{DiskEvent, Effect, Event};
 use crate::group_lag::{self, GroupOffsets};
 use crate::lifecycle::Phase;
-use crate::links::Links;
+use crate::links::{self, Links};
 use crate::metadata::{self, Affected};
 use crate::metadata_copy;
 use crate::metrics::BrokerMetrics;
@@ -142,6 +142,11 @@ impl Broker {
             Message::Transaction(message) => {
                 self.coordinators.receive(env, replicas, from, message)
             }
+            Message::Detour { from, to, message } if to == env.view.config.id => {
+                self.coordinators.receive(env, replicas, from, *message)
+            }
+            Message::Detour { to, .. } if links::may_relay(env.view) => env.out.send(to, message),
+            Message::Detour { .. } => {}
             Message::AccessVersion(theirs) => self.access_watch.learn_of(theirs),
             Message::AccessReport(report) => {
                 self.access_watch.take_report(env.view, env.out, from, *report)
@@ -281,7 +286,7 @@ impl Broker {
             // The active controller sends metadata changes before it answers a heartbeat. So a
             // controller that has committed less than this broker has applied is a deposed one.
             FromController::Alive { .. } => {}
-            FromController::Standby => controller.lose(from),
+            FromController::Standby => controller.hear_from_standby(from),
             FromController::Referral(controllers) => controller.take_referral(out, controllers),
             FromController::Challenge { boot, latest } if boot == own_boot => {
                 controller.take_challenge(latest)

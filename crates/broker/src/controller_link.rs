@@ -50,6 +50,8 @@ pub struct ControllerLink {
     active: Option<NodeId>,
     /// The controllers that standbys have named since the metadata's list last changed.
     referrals: BTreeSet<NodeId>,
+    /// The standbys that have answered since the last report.
+    standbys: BTreeSet<NodeId>,
     last_heard: Instant,
     /// The state that was last logged.
     was_unreachable: bool,
@@ -108,6 +110,11 @@ impl ControllerLink {
 
     pub fn lose(&mut self, node: NodeId) {
         self.active.take_if(|active| *active == node);
+    }
+
+    pub fn hear_from_standby(&mut self, standby: NodeId) {
+        self.lose(standby);
+        self.standbys.insert(standby);
     }
 
     /// Notes an answer from the active controller. Returns true if it is a different one than before.
@@ -175,6 +182,8 @@ impl ControllerLink {
         stopping: bool,
     ) -> FromBroker {
         let (config, clock) = (&view.config, view.clock.reading(view.config.boot));
+        let unanswered_for = view.now() - self.last_heard;
+        let standbys = Vec::from_iter(std::mem::take(&mut self.standbys));
         let Some(broker_epoch) = self.broker_epoch else {
             return FromBroker::Register(Box::new(Registration {
                 boot: config.boot,
@@ -185,6 +194,8 @@ impl ControllerLink {
                 witness_report: on_disks,
                 metadata_copy,
                 clock,
+                unanswered_for,
+                standbys,
                 feature_levels: FeatureLevels::SUPPORTED,
                 disks: Vec::new(),
             }));
@@ -194,7 +205,8 @@ impl ControllerLink {
             broker_epoch,
             serial: self.serial,
             applied: view.cluster.position,
-            unanswered_for: view.now() - self.last_heard,
+            unanswered_for,
+            standbys,
             rights_age: Duration::ZERO,
             witness_report: WitnessReport::Seen(view.cluster.witness()),
             metadata_copy,

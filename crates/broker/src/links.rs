@@ -8,7 +8,7 @@
 //!
 //! A wrong verdict costs a failover or a duplicate message, and never a record. While a link is
 //! broken, each transaction message that is sent over it also goes through the active controller,
-//! which every running broker reaches.
+//! which every running broker reaches. While no controller answers, it goes through a third broker.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -32,6 +32,7 @@ const RELAY_SINCE: FeatureLevel = FeatureLevel::new(3);
 pub struct Links {
     links: BTreeMap<NodeId, Link>,
     pinging: Every,
+    detours: usize,
 }
 
 #[derive(Default)]
@@ -82,16 +83,16 @@ impl Links {
         });
     }
 
-    /// Notes the links that the step has used, and has the controller pass on the transaction messages
-    /// that met a broken one.
+    /// Notes the links that the step has used, and has others pass on the transaction messages that
+    /// met a broken one.
     pub fn relay(&mut self, env: &mut Env) {
-        let may_relay = env.view.cluster.feature_level() >= RELAY_SINCE;
         let mut stranded = Vec::new();
         for effect in env.out.effects() {
             let Effect::Send { to, message } = effect else { continue };
             match message {
                 Message::Transaction(message) => {
-                    let is_due = self.links.entry(*to).or_default().is_broken && may_relay;
+                    let is_due =
+                        self.links.entry(*to).or_default().is_broken && may_relay(env.view);
                     stranded.extend(is_due.then(|| (*to, Box::new(message.clone()))));
                 }
                 Message::RangeRequest(_) => _ = self.links.entry(*to).or_default(),
@@ -99,8 +100,29 @@ impl Links {
             }
         }
         for (to, message) in stranded {
+            if env.controller.is_unreachable(env.view.now())
+                && let Some(via) = self.next_go_between(env.view)
+            {
+                let (from, message) = (env.view.config.id, message.clone());
+                env.out.send(via, Message::Detour { from, to, message });
+            }
             let witness = env.view.cluster.witness().map(Box::new);
             env.controller.send(env.view, env.out, FromBroker::Relay { to, message, witness });
         }
     }
+
+    /// The brokers within reach take turns, since any of them may lack the onward link.
+    fn next_go_between(&mut self, view: &View) -> Option<NodeId> {
+        let running = view.cluster.brokers().filter(|it| it.is_up()).map(|it| it.id);
+        let is_cut_off = |node: &NodeId| self.links.get(node).is_some_and(|it| it.is_broken);
+        let near = Vec::from_iter(running.filter(|it| *it != view.config.id && !is_cut_off(it)));
+        let via = near[self.detours.checked_rem(near.len())?];
+        self.detours += 1;
+        self.links.entry(via).or_default();
+        Some(via)
+    }
+}
+
+pub fn may_relay(view: &View) -> bool {
+    view.cluster.feature_level() >= RELAY_SINCE
 }

@@ -215,6 +215,9 @@ impl Controller {
             Some((Standing::Foreign, _)) => return,
             _ => {}
         }
+        if said.hears(self.id) {
+            self.quorum.plead(now, from, out);
+        }
         let needs_referral = match &said {
             FromBroker::Heartbeat(heartbeat) => heartbeat.applied < self.cluster().position,
             _ => matches!(said, FromBroker::Register(_)),

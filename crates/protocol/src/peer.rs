@@ -19,6 +19,7 @@ pub mod transaction;
 pub use frame::{BadFrame, Greeting, Hello, Unsendable};
 
 use bytes::Bytes;
+use hawser_model::NodeId;
 use hawser_model::metadata::AccessVersion;
 
 #[derive(Clone, Debug)]
@@ -35,6 +36,12 @@ pub enum Message {
     /// The source is still reading the chunk for this request.
     RangeDelayed(backfill::RangeRequest),
     Transaction(transaction::Message),
+    /// A transaction message that a third broker passes on, because the direct link is broken.
+    Detour {
+        from: NodeId,
+        to: NodeId,
+        message: Box<transaction::Message>,
+    },
     /// Handled by the `node` crate itself, and not by the broker or controller state machine.
     StatusQuery(status_query::Message),
     /// Asks a broker for a [`Pong`](Self::Pong), to learn whether it is running.
@@ -62,9 +69,8 @@ impl Message {
             Self::Pull(_) | Self::Feed(_) | Self::BacklogReport(_) | Self::Transaction(_) => {
                 Channel::Live
             }
-            Self::Ping | Self::Pong | Self::AccessVersion(_) | Self::AccessReport(_) => {
-                Channel::Live
-            }
+            Self::Ping | Self::Pong | Self::Detour { .. } => Channel::Live,
+            Self::AccessVersion(_) | Self::AccessReport(_) => Channel::Live,
             Self::RangeRequest(_) | Self::RangeReply(_) | Self::RangeDelayed(_) => Channel::Bulk,
         }
     }
@@ -92,6 +98,7 @@ hawser_format::schema! {
         15 AccessVersion(version: AccessVersion) [since 3],
         16 AccessReport(report: Box<control::AccessReport>) [since 3],
         25 RangeDelayed(request: backfill::RangeRequest) [since 3],
+        29 Detour { 0 from: NodeId, 1 to: NodeId, 2 message: Box<transaction::Message> } [since 3],
     }
     enum Channel { 0 Control, 1 Live, 2 Bulk }
 }

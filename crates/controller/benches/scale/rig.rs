@@ -238,6 +238,8 @@ impl Rig {
                 witness_report,
                 clock,
                 feature_levels: FeatureLevels::SUPPORTED,
+                unanswered_for: Default::default(),
+                standbys: Vec::new(),
                 metadata_copy: None,
                 disks: Vec::new(),
             };
@@ -253,6 +255,7 @@ impl Rig {
             serial: self.steps,
             applied: self.cluster().position,
             unanswered_for: Duration::ZERO,
+            standbys: Vec::new(),
             witness_report,
             clock,
             stopping: false,

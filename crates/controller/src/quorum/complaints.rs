@@ -3,9 +3,8 @@
 //! # Invariant
 //!
 //! The lead does not go round and round. A controller that has given way makes no offer for a while,
-//! and none for a broker that stayed fenced under its own lead.
+//! and no controller makes one for a single broker that does not hear it.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use hawser_model::metadata::BrokerState;
@@ -35,8 +34,6 @@ pub enum Complaint {
 pub struct Retreat {
     at: Instant,
     silence: Duration,
-    /// The brokers that were fenced then, and have been ever since.
-    unhelped: BTreeSet<NodeId>,
 }
 
 impl Quorum {
@@ -47,15 +44,10 @@ impl Quorum {
             Some(last) if now - last.at < RELAPSE_WITHIN => HUMBLED_FOR.min(2 * last.silence),
             _ => FIRST_SILENCE,
         };
-        self.last_retreat = Some(Retreat { at: now, silence, unhelped: self.fenced_brokers() });
+        self.last_retreat = Some(Retreat { at: now, silence });
     }
 
     pub(super) fn complain(&mut self, now: Instant, leader: NodeId, out: &mut Vec<Effect>) {
-        let mut fenced = self.fenced_brokers();
-        if let Some(last) = &mut self.last_retreat {
-            last.unhelped.retain(|it| fenced.contains(it));
-            fenced.retain(|it| now - last.at >= last.silence && !last.unhelped.contains(it));
-        }
         // Fenced brokers count too: the leader may have fenced them for not reaching it.
         let brokers: Vec<_> = self.image.cluster.brokers().map(|broker| broker.id).collect();
         if self.last_retreat.as_ref().is_none_or(|last| now - last.at >= HUMBLED_FOR)
@@ -63,14 +55,18 @@ impl Quorum {
         {
             out.push(self.seal(leader, Body::Complaint));
         }
-        if self.image.cluster.feature_level() >= PLEAS_SINCE {
-            let callers = fenced.into_iter().filter(|&it| self.guard.has_heard(now, it));
-            out.extend(callers.map(|broker| self.seal(leader, Body::Plea(broker))));
-        }
     }
 
-    fn fenced_brokers(&self) -> BTreeSet<NodeId> {
-        let brokers = self.image.cluster.brokers();
-        brokers.filter(|it| it.state == BrokerState::Fenced).map(|it| it.id).collect()
+    /// Offers to take over for a broker that calls us and hears our answers, if it is fenced.
+    pub fn plead(&mut self, now: Instant, broker: NodeId, out: &mut Vec<Effect>) {
+        let cluster = &self.image.cluster;
+        if let Some(leader) = self.leader().filter(|_| !self.is_leader())
+            && self.may_campaign()
+            && cluster.feature_level() >= PLEAS_SINCE
+            && cluster.broker(broker).is_some_and(|it| it.state == BrokerState::Fenced)
+            && self.last_retreat.as_ref().is_none_or(|last| now - last.at >= last.silence)
+        {
+            out.push(self.seal(leader, Body::Plea(broker)));
+        }
     }
 }

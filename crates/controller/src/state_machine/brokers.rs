@@ -6,8 +6,6 @@
 //! hears. A controller cannot know what its predecessors heard, so it acts only on heartbeats sent
 //! since it took over.
 
-use std::time::Duration;
-
 use hawser_model::metadata::{Broker, BrokerState, Cluster, DiskState, Position};
 use hawser_model::{FeatureLevel, Instant, Map, NodeId, Nonce};
 use hawser_protocol::peer::control::{Heartbeat, Registration};
@@ -61,7 +59,7 @@ impl Sessions {
         let (now, known) = (pending.now(), pending.cluster().broker(id));
         match known {
             Some(known) if known.boot == registration.boot => {
-                self.contact(id).hear(now, Duration::ZERO);
+                self.contact(id).hear(now, registration.unanswered_for);
                 note_end(pending, id, false);
                 return Admission::Repeated;
             }

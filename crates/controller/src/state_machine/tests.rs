@@ -53,6 +53,8 @@ fn registration() -> Registration {
         witness_report: WitnessReport::Seen(None),
         clock: Default::default(),
         feature_levels: FeatureLevels::SUPPORTED,
+        unanswered_for: Default::default(),
+        standbys: Vec::new(),
         metadata_copy: None,
         disks: Vec::new(),
     }

@@ -347,6 +347,8 @@ fn a_second_process_cannot_take_the_id_of_a_running_broker() {
         witness_report,
         clock: Default::default(),
         feature_levels: hawser_model::FeatureLevels::SUPPORTED,
+        unanswered_for: Default::default(),
+        standbys: Vec::new(),
         metadata_copy: None,
         disks: Vec::new(),
     });

@@ -63,6 +63,35 @@ fn a_broker_that_hears_no_controller_does_not_pass_the_lead_round_for_ever() {
 }
 
 #[test]
+fn a_broker_that_heard_no_controller_gets_back_in_once_it_hears_the_standbys() {
+    let mut world = three_controllers(0);
+    let scans = world.create_partition(&[A, B]);
+    world.cuts.extend(world.controller_ids().into_iter().map(|id| (id, A)));
+    world.run_for(seconds(20));
+
+    let active = world.active().unwrap();
+    world.cuts.retain(|&(from, _)| from == active);
+
+    assert!(world.wait_for(seconds(30), |it| it.partition(scans).meets_min_isr()).is_some());
+}
+
+#[test]
+fn a_starved_broker_that_keeps_recovering_does_not_pass_the_lead_round() {
+    let mut world = three_controllers(0);
+    world.create_partition(&[A, B]);
+    let term = world.cluster().position.term;
+
+    for _ in 0..10 {
+        world.cuts.extend(world.controller_ids().into_iter().map(|id| (id, A)));
+        world.run_for(seconds(4));
+        world.cuts.clear();
+        world.run_for(seconds(2));
+    }
+
+    assert_eq!(world.cluster().position.term, term);
+}
+
+#[test]
 fn brokers_that_hear_no_controller_do_not_pass_the_lead_round_for_ever() {
     let mut world = three_controllers(0);
     let term = world.cluster().position.term;

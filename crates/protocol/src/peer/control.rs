@@ -42,6 +42,17 @@ pub enum FromBroker {
     },
 }
 
+impl FromBroker {
+    /// Whether the broker says that this standby's answers reach it.
+    pub fn hears(&self, standby: NodeId) -> bool {
+        match self {
+            Self::Register(registration) => registration.standbys.contains(&standby),
+            Self::Heartbeat(heartbeat) => heartbeat.standbys.contains(&standby),
+            _ => false,
+        }
+    }
+}
+
 #[derive(Clone, Debug)]
 pub enum FromController {
     /// Says that the sender is not the active controller.
@@ -116,6 +127,10 @@ pub struct Registration {
     pub feature_levels: FeatureLevels,
     /// The latest copy of the metadata on the broker's disks.
     pub metadata_copy: Option<Witness>,
+    /// As in a [`Heartbeat`].
+    pub unanswered_for: Duration,
+    /// As in a [`Heartbeat`].
+    pub standbys: Vec<NodeId>,
     /// The disks that it has opened so far.
     pub disks: Vec<DiskId>,
 }
@@ -198,6 +213,8 @@ pub struct Heartbeat {
     /// How long ago the broker last received [`FromController::Alive`]. A broker that can send but
     /// not receive is fenced.
     pub unanswered_for: Duration,
+    /// The standby controllers that it has heard since its last report.
+    pub standbys: Vec<NodeId>,
     /// How long ago its users and ACLs were last known to be the latest.
     pub rights_age: Duration,
     pub witness_report: WitnessReport,
@@ -438,6 +455,8 @@ hawser_format::schema! {
         0 boot: Nonce, 1 replaces: Option<Nonce>, 2 rack: Option<String>, 3 kafka: Address,
         4 peer: Address, 5 witness_report: WitnessReport, 6 clock: ClockReading,
         7 feature_levels: FeatureLevels, 8 metadata_copy: Option<Witness> [since 3, ignorable],
+        18 unanswered_for: Duration [since 3, ignorable],
+        19 standbys: Vec<NodeId> [since 3, ignorable],
         20 disks: Vec<DiskId> [since 3, ignorable],
     }
     struct AccessReport { 0 version: AccessVersion, 1 clock: ClockReading, 2 heard: Option<ClockReading> }
@@ -464,6 +483,7 @@ hawser_format::schema! {
         14 metadata_copy: Option<Witness> [since 3, ignorable],
         17 passed_over: Vec<PartitionId> [since 3, ignorable],
         20 unreachable: Vec<NodeId> [since 3, ignorable],
+        29 standbys: Vec<NodeId> [since 3, ignorable],
         30 controller_disk: Option<String> [since 3, ignorable],
         35 rights_age: Duration [since 3, ignorable],
         37 opening: Vec<String> [since 3, ignorable],

@@ -132,6 +132,24 @@ fn transactions_end_and_begin_although_their_coordinator_cannot_reach_the_leader
 }
 
 #[test]
+fn transactions_go_round_a_broken_link_while_all_controllers_are_down() {
+    let (mut sim, mut truck) = truck(Protocol::V2);
+    let [coordinator, leader] = [truck.log, truck.scans].map(|id| sim.leader(id).unwrap());
+    truck.write(&mut sim, "before").unwrap();
+    cut(&mut sim, coordinator, leader);
+    _ = truck.end(&mut sim, Commit);
+    sim.run_for(seconds(10));
+    setup().controllers().for_each(|it| sim.kill(it, Crash));
+    sim.run_for(seconds(5));
+
+    assert_eq!(truck.write(&mut sim, "after"), Ok(2));
+    assert_eq!(truck.end(&mut sim, Commit), Ok(()));
+    assert_eq!(truck.bounds(&mut sim), [4, 4]);
+    start_all(&mut sim);
+    mend_and_audit(sim);
+}
+
+#[test]
 fn a_move_ends_although_the_leader_cannot_reach_the_new_replica() {
     let (mut sim, scans, mut truck) = three_replicas_in(short_memory(4));
     write_history(&mut sim, &mut truck, 10);
@@ -272,9 +290,7 @@ fn a_cut_off_holder_gives_way_to_crashed_ones_that_have_a_batch_of_a_later_epoch
     assert_ne!(leader, A, "the holder that is cut off still leads");
 }
 
-// A known bug: journal/bugs/deaf-broker-keeps-registering.md
 #[test]
-#[should_panic(expected = "still answers NotEnoughReplicas")]
 fn a_broker_that_stops_hearing_the_active_controller_as_it_registers_gets_in() {
     let mut sim = Sim::with(Setup::default());
     let scans = sim.create_partition([B, A]);
@@ -291,4 +307,29 @@ fn a_broker_that_stops_hearing_the_active_controller_as_it_registers_gets_in() {
     sim.start(A);
 
     sim.write(&Parcel::plain(scans, "first"));
+}
+
+// A known bug: journal/bugs/no-controller-reaches-every-needed-broker.md
+#[test]
+#[should_panic(expected = "a partition is under min ISR")]
+fn writes_go_on_although_each_broker_has_lost_its_link_to_another_controller() {
+    let mut sim = Sim::with(Setup::default());
+    let partitions = [[A, B], [B, C], [C, A]].map(|brokers| sim.create_partition(brokers));
+    let cuts = Vec::from_iter(Setup::default().controllers().zip([A, B, C]));
+    sim.lose(move |it| cuts.contains(&(it.from, it.to)) || cuts.contains(&(it.to, it.from)));
+    sim.run_for(seconds(30));
+
+    let is_stopped = |sim: &Sim| partitions.iter().any(|&id| !sim.partition(id).meets_min_isr());
+    assert!(!sim.run_at_most(seconds(60), |sim| is_stopped(sim)), "a partition is under min ISR");
+}
+
+// A known bug: journal/bugs/ring-of-one-way-links.md
+#[test]
+#[should_panic(expected = "still answers NotEnoughReplicas")]
+fn writes_go_on_in_a_ring_of_one_way_links() {
+    let (mut sim, _, mut truck) = three_replicas();
+    sim.lose(|it| [(A, B), (B, C), (C, A)].contains(&(it.from, it.to)));
+    sim.run_for(seconds(30));
+
+    sim.write(&truck.pack("first"));
 }

@@ -52,6 +52,7 @@ pub struct Run {
     replaces: Option<Nonce>,
     serial: u64,
     answered_at: Instant,
+    standbys: Vec<NodeId>,
 }
 
 /// What a stand-in broker would otherwise learn by replicating.
@@ -76,6 +77,7 @@ impl Broker {
         let applied = run.cluster.position;
         match message {
             FromController::Alive { .. } => (run.active, run.answered_at) = (Some(from), now),
+            FromController::Standby => run.standbys.push(from),
             FromController::Challenge { boot, latest } if boot == run.boot => {
                 run.replaces = Some(latest);
             }
@@ -121,6 +123,8 @@ impl Broker {
                 witness_report,
                 clock,
                 feature_levels: FeatureLevels::SUPPORTED,
+                unanswered_for: now - run.answered_at,
+                standbys: run.standbys.clone(),
                 metadata_copy: None,
                 disks: self.disks.iter().map(|disk| disk.id).collect(),
             };
@@ -140,6 +144,7 @@ impl Broker {
             opening: Vec::new(),
             final_commits: Vec::new(),
             controller_disk: None,
+            standbys: run.standbys.clone(),
             rights_age: run.rights_age,
             passed_over: Vec::new(),
             unreachable: Vec::new(),
@@ -156,6 +161,7 @@ impl Broker {
     pub fn has_spoken(&mut self, now: Instant) {
         let run = self.run.as_mut().expect("only a running broker speaks");
         run.serial += 1;
+        run.standbys.clear();
         run.next_heartbeat = now + HEARTBEAT_INTERVAL;
     }
 
