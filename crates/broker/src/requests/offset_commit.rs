@@ -39,6 +39,9 @@ const ABORTABLE_VERSION: i16 = 4;
 const TRANSACTIONS_V2_VERSION: i16 = 5;
 /// The newest version of TxnOffsetCommit that KafkaJS sends.
 const KAFKAJS_VERSION: i16 = 1;
+/// The newest that kafka-python 2 sends. Answers of later versions earn no trust after an abort,
+/// since their clients need none, and may send offsets many times for one AddOffsetsToTxn.
+const KAFKA_PYTHON_2_VERSION: i16 = 2;
 
 /// A request that waits for its offsets to be committed.
 #[derive(Debug)]
@@ -48,7 +51,7 @@ pub struct OffsetCommit {
     stored: Result<(), ErrorCode>,
     /// A transaction's offsets, while they wait for the group's partition to be added to it.
     joining: Option<Joining>,
-    /// Where a transaction's offsets are being stored and by whom, if all of them are valid.
+    /// Where a transaction's offsets are being stored and by whom, if their answer earns trust.
     storing: Option<(PartitionId, ProducerId, Source)>,
 }
 
@@ -240,7 +243,8 @@ impl OffsetCommit {
                     offsets,
                     are_all_valid,
                 } = joining;
-                self.storing = are_all_valid.then_some((partition, producer.id, source));
+                let earns_trust = are_all_valid && version <= KAFKA_PYTHON_2_VERSION;
+                self.storing = earns_trust.then_some((partition, producer.id, source));
                 let write = (source, contents(&request.group_id, &offsets));
                 let admission =
                     admission.and_then(|()| cx.refuse_if_late(partition, producer, write));

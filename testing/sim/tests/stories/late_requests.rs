@@ -24,6 +24,9 @@ use crate::transactions::{Truck, result, truck};
 /// The newest version of EndTxn and AddPartitionsToTxn that KafkaJS sends.
 const KAFKAJS: i16 = 1;
 
+/// The newest version of TxnOffsetCommit that kafka-python 2 sends.
+const KAFKA_PYTHON_2: i16 = 2;
+
 fn connect(sim: &mut Sim, partition: PartitionId) -> Connection {
     connect_to(sim, sim.leader(partition).unwrap())
 }
@@ -287,7 +290,12 @@ impl Unnamed {
     fn send_offset(&mut self, offset: i64) -> Result<(), ErrorCode> {
         self.add_offsets();
         let request = self.truck.offset_request(&self.sim, offset);
-        commit(&mut self.sim, &self.group, &request)
+        self.send(&request, KAFKA_PYTHON_2)
+    }
+
+    fn send(&mut self, request: &TxnOffsetCommitRequest, version: i16) -> Result<(), ErrorCode> {
+        let answer = self.sim.request_on(&self.group, request, version)?;
+        result(answer.topics[0].partitions[0].error_code)
     }
 
     fn end(&mut self, outcome: Outcome) {
@@ -305,6 +313,20 @@ fn a_client_that_never_repeats_its_offsets_sends_them_after_an_abort() {
         }
         client.end(outcome);
     }
+}
+
+// A known bug: journal/bugs/kafka-python-2-hangs-at-a-new-coordinator.md
+#[test]
+#[should_panic(expected = "the only try to send offsets is refused")]
+fn a_client_that_never_repeats_its_offsets_sends_them_to_a_coordinator_that_has_returned() {
+    let mut client = Unnamed::new();
+    client.send_offset(72).unwrap();
+    client.end(Commit);
+    let offsets = coordinate(&mut client.sim, Topic::GROUPS);
+    lead_elsewhere(&mut client.sim, offsets, |_| {});
+    client.control = connect(&mut client.sim, client.truck.log);
+
+    assert_eq!(client.send_offset(73), Ok(()), "the only try to send offsets is refused");
 }
 
 #[test]
@@ -326,13 +348,25 @@ fn late_offsets_are_kept_out_although_earlier_ones_were_answered_on_their_connec
 }
 
 #[test]
+fn late_offsets_are_kept_out_although_a_newer_client_added_their_group_only_once() {
+    let mut client = Unnamed::new();
+    let [answered, late] = [72, 73].map(|it| client.truck.offset_request(&client.sim, it));
+    client.add_offsets();
+    client.send(&answered, 3).unwrap();
+    client.end(Abort);
+    client.add_offsets();
+
+    assert_eq!(client.send(&late, 3), Err(CoordinatorLoadInProgress));
+}
+
+#[test]
 fn the_late_retry_of_offsets_that_were_refused_in_part_is_kept_out() {
     let mut client = Unnamed::new();
     client.add_offsets();
     let mut request = client.truck.offset_request(&client.sim, 73);
     let unknown = request.topics[0].partitions[0].clone().with_partition_index(1);
     request.topics[0].partitions.push(unknown);
-    commit(&mut client.sim, &client.group, &request).unwrap();
+    client.send(&request, KAFKA_PYTHON_2).unwrap();
     client.end(Abort);
 
     assert_eq!(client.send_offset(73), Err(CoordinatorLoadInProgress));
