@@ -25,11 +25,12 @@ The coordinator (`transactions/late_calls.rs`) takes calls on the connection tha
 one connection for these calls, so it notices only after a change of coordinator. A leader (`coordinators/late_writes.rs`) counts from the producer's last abort marker,
 and for offsets also from its last TxnOffsetCommit. It needs no rule after a commit: every write of a committed transaction was acknowledged, so a late one is a duplicate.
 
-A repeat is weaker proof than a new connection, because a client may repeat a write that has timed out without closing its connection, as KafkaJS does with records. So a leader asks for a repeat in two cases only.
-One is records from librdkafka on a connection that is under 20 s old; it replaces an older one at once. That is safe because the answer to its abort makes it take a new epoch. The other is offsets from a client that gives no name, since KafkaJS does not send them again on a new connection.
+A repeat is weaker proof than a new connection, because a client may repeat a write that has timed out without closing its connection, as KafkaJS does with records. So a leader asks for a repeat in three cases only.
+One is records from librdkafka on a connection that is under 20 s old; it replaces an older one at once. That is safe because the answer to its abort makes it take a new epoch. Another is offsets from a client that gives no name, since KafkaJS does not send them again on a new connection.
+The third is any write of aiokafka, which [a closure can kill](bugs/closure-kills-aiokafka.md), and which keeps no connection after a timeout.
 A copy that comes within 50 ms closes the connection, and the refusal of records is held back for that long.
 
-An abort leaves the connection for offsets trusted if [each AddOffsetsToTxn was followed by offsets that were answered there](bugs/kafka-python-2-hangs-after-an-abort.md), and its client gives no name.
+An abort leaves the connection for offsets trusted if [each AddOffsetsToTxn was followed by offsets that were answered there](bugs/kafka-python-2-hangs-after-an-abort.md), and its client gives no name and uses no later version than kafka-python 2.
 
 None of this is stored, since a connection does not outlive its broker. A coordinator or leader that has just taken over cannot know what happened elsewhere,
 so it does not trust the connections that were open before.

@@ -16,3 +16,5 @@ A forgotten partition appends each sealed stand-in once. The record gained a fie
 
 **Tests.** `a_skipped_commit_is_sent_again_after_many_partitions_and_a_skip_of_its_coordinator` was an expected failure, and `a_skipped_marker_keeps_its_outcome_though_its_producer_goes_on_after_skips_of_its_coordinator` fails without the fix too.
 Their controls are `a_stand_in_commits_no_transaction_whose_record_a_skip_lost` and `a_sealed_stand_in_commits_no_transaction_whose_record_an_earlier_skip_lost`.
+
+**Review.** By reading only, with one skip and several, and with partitions that were remembered, forgotten and used again. No way was found for a stand-in to commit a transaction whose record was lost.

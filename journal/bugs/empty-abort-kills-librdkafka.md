@@ -24,3 +24,6 @@ Their controls are `librdkafka_is_never_told_that_it_has_aborted_what_it_committ
 In one run each of the workload that showed it, 6 of 12 producers died without the last two parts, and one with them, when its coordinator moved.
 
 **Review.** Of the first part only. The exception for a skipped log came from that review.
+
+**Second review.** The last two parts were read, and no fault was found. A request that shows that the producer has gone on has passed the guard against late calls. Had it not been refused, it would have opened a transaction whose abort succeeds.
+So it gives no new way to report an abort for a committed transaction. Each commit and each change of coordinator clears that knowledge.

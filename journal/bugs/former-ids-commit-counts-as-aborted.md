@@ -15,3 +15,5 @@ The record's transactional id begins with a zero byte and `retired-`. Clients ma
 A former id's lost marker is sent again only when the leader asks, and no longer before the next transaction writes there.
 
 **Tests.** `a_commit_can_be_sent_again_after_many_partitions_and_a_new_producer_id` was an expected failure. It now also covers a failover, a later commit in the same partition, and the record's expiry.
+
+**Review.** By reading only. No fault was found with a crash between the two records, a skip or an unclean election that loses them, or feature level 2, at which there is nothing to move.

@@ -20,3 +20,5 @@ The same review found that [kafka-python 2 hangs after an abort](kafka-python-2-
 
 **Later.** A refused ApiVersions now lists only its own versions, as Kafka's does, so franz-go asks again. Without its name it was asked for repeats, which are weaker proof than a new connection,
 and that answer has no feature levels either. `a_client_from_the_future_learns_how_to_ask_again_in_the_oldest_format` replaces the test that expected the whole list.
+
+**Second review.** The shorter refusal was read. Its test compares the whole list, and so is as strict as the one that it replaces.

@@ -7,7 +7,7 @@ The connection must be under 20 s old, so it takes a request timeout of a few se
 
 **Cause.** On a young connection, the leader took a copy that came 50 ms after the refusal as proof that the client had read it. That holds only for a client that sends no copy while it waits.
 
-**Fix.** The leader closes the connection, and asks for no repeat. There are two exceptions, for clients that closing would harm.
+**Fix.** The leader closes the connection, and asks for no repeat. There are two exceptions, for clients that closing would harm. [aiokafka](closure-kills-aiokafka.md) later became a third.
 
 - **Records from librdkafka 2 or later**, on a connection that is under 20 s old. It waits longer before each reconnection, so closing took a loop of one abort and one commit from 0.7 s to 10 s a round.
   Instead, the coordinator aborts its transaction and answers `INVALID_PRODUCER_ID_MAPPING`. librdkafka then takes a new epoch, and reports success to its application. The late copies are of the old epoch, and are refused.

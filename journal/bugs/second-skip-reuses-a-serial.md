@@ -12,3 +12,5 @@ So the partition had that marker already, from before the forgotten transaction,
 **Cost.** A field in the record, within feature level 3.
 
 **Tests.** `the_next_transaction_does_not_decide_the_first_after_a_skip_if_a_second_skip_lost_that` fails without the fix.
+
+**Review.** No fault found. In a story, a disk was restored to before the first skip. The controllers noticed, and no second skip followed. By reading, a load would count both skips there too.

@@ -97,6 +97,9 @@ fn may_repeat(software: Software, connection_age: Duration, contents: Contents) 
         (Software::Librdkafka, Contents::Records(_)) => connection_age < SETTLED_AGE,
         // KafkaJS sends its offsets again only once they are refused, and never after a closure.
         (Software::Unnamed, Contents::Offsets { .. }) => true,
+        // It closes a connection before it repeats a request that got no answer. And a closure is
+        // fatal to it if it has sent a FindCoordinator behind the write.
+        (Software::Aiokafka, _) => true,
         _ => false,
     }
 }

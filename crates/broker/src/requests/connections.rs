@@ -80,7 +80,10 @@ impl Connections {
         if let Some(connection) = self.open.get_mut(&id)
             && connection.source.software == Software::Unnamed
         {
-            connection.purpose.note(cx, id, request);
+            match request.header.client_id.as_ref().is_some_and(|it| it.starts_with("aiokafka")) {
+                true => connection.source.software = Software::Aiokafka,
+                false => connection.purpose.note(cx, id, request),
+            }
         }
     }
 

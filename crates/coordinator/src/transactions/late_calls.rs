@@ -40,6 +40,8 @@ pub enum Software {
     Librdkafka,
     /// Of version 1, or of none that can be told.
     OldLibrdkafka,
+    /// It gives no name there, but its client id begins with its name unless its application sets one.
+    Aiokafka,
     Other,
 }
 

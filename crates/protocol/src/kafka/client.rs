@@ -11,8 +11,20 @@ use super::frame;
 use super::{Malformed, StrBytes, Unencodable};
 use crate::batch::Submitted;
 
+pub const CLIENT_ID: &str = "hawser";
+
 /// Appends a request's frame.
 pub fn encode_request<C: Call>(
+    request: &C,
+    version: i16,
+    correlation_id: i32,
+    out: &mut BytesMut,
+) -> Result<(), Unencodable> {
+    encode_request_as(CLIENT_ID, request, version, correlation_id, out)
+}
+
+pub fn encode_request_as<C: Call>(
+    client_id: &'static str,
     request: &C,
     version: i16,
     correlation_id: i32,
@@ -22,7 +34,7 @@ pub fn encode_request<C: Call>(
         .with_request_api_key(C::KEY)
         .with_request_api_version(version)
         .with_correlation_id(correlation_id)
-        .with_client_id(Some(StrBytes::from_static_str("hawser")));
+        .with_client_id(Some(StrBytes::from_static_str(client_id)));
     codec::framed(out, |out| {
         header.write_body(C::header_version(version), out)?;
         request.write_body(version, out)

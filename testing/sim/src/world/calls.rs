@@ -166,6 +166,14 @@ impl Sim {
         connection
     }
 
+    /// Connects like [`Self::open`], as a client with this `client.id`.
+    pub fn open_with_id(&mut self, node: NodeId, client_id: &'static str) -> Connection {
+        let connection = self.new_connection(node);
+        self.connections.names.insert(connection.ends.0, client_id);
+        self.request_on(&connection, &ApiVersionsRequest::default(), 0).expect("an answer");
+        connection
+    }
+
     pub fn is_open(&self, connection: &Connection) -> bool {
         self.is_connected(connection.ends)
     }

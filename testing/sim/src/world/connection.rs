@@ -58,6 +58,8 @@ impl Reply {
 pub struct Connections {
     calls_made: i32,
     connections_made: u64,
+    /// The `client.id` of each client that has one of its own.
+    pub(super) names: BTreeMap<ClientId, &'static str>,
     /// The clients' ends.
     sockets: BTreeMap<(ClientId, NodeId), Socket>,
     /// The brokers' ends. Each is forgotten once it is closed and owed nothing.
@@ -121,7 +123,9 @@ impl Sim {
         self.connections.calls_made += 1;
         let call = CallId(self.connections.calls_made);
         let mut bytes = BytesMut::new();
-        client::encode_request(request, version, call.0, &mut bytes).expect("a valid request");
+        let name = self.connections.names.get(&client).unwrap_or(&client::CLIENT_ID);
+        client::encode_request_as(name, request, version, call.0, &mut bytes)
+            .expect("a valid request");
         self.add_to_trace(&bytes);
         if !self.connections.sockets.contains_key(&(client, node)) {
             self.connect(client, node);

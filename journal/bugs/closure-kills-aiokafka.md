@@ -1,0 +1,24 @@
+# A running broker can kill an aiokafka producer whose client id does not begin with `aiokafka`
+
+Open under such a client id, and fixed under the default one. A refusal of a correct client. It came with [the cure for late requests](../late-requests.md).
+
+**How it showed.** In the check from outside, four of 16 transactional producers of aiokafka 0.15 died before any fault, with `Unexpected error during batch delivery`. Nothing was lost, and nothing aborted was read.
+
+**Cause.** aiokafka sends FindCoordinator on a connection that carries its records, and a closure is fatal to that request alone. A leader closed that connection at the first write after an abort or an election.
+A producer looks its group's coordinator up for its first offsets, just as it sends that transaction's records. A transaction coordinator that had loaded closed the connection too, since it took aiokafka for KafkaJS.
+
+**Fix.** In part. aiokafka gives no name in ApiVersions, so it is known by its client id. It is asked to repeat its write, and is not taken for KafkaJS.
+A repeat is proof in its case, because it closes a connection before it repeats a request that got no answer. That was read in versions 0.12 and 0.15.
+
+**Why the rest is open.** Under another client id only its versions could tell it apart, and a wrong guess would [let an aborted write in](late-copies-far-apart-pass-for-a-repeat.md). Let the application's `client_id` begin with `aiokafka`.
+Answers leave in order, so the lookup cannot be answered before the write. To refuse the write and close a little later would make the deaths rarer, and has not been tried.
+
+Under any id, aiokafka still dies if the broker that it asks is just stopping, as it does with Kafka. A broker's connections stay open for 30 ms after its last answer, which makes that likelier.
+By reading, it can also die if its broker is cut off from the controller, or has just refused a late copy of its write. Both close the connection.
+
+**Cost.** One refusal where there was a closure. After an abort its next offsets are refused once too. No other client may have a client id that begins with `aiokafka`.
+
+**Tests.** `aiokafka_keeps_its_connection_through_an_abort` and `a_new_coordinator_does_not_take_aiokafka_for_kafkajs` fail without the fix.
+`aiokafka_keeps_its_connection_through_an_abort_under_a_client_id_of_its_applications` is expected to fail.
+In one run each without faults, two of 16 producers died before the fix, and none after it, with version 0.15 or 0.12. None died while brokers were paused and cut off.
+In 14 restarts 12 died, each on a connection to the broker that was stopping.
