@@ -27,6 +27,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [The loss of controllers' disks deleted or stranded records that were intact on three brokers](lost-controller-disks.md)
 - [`hawser trust-clocks` deleted records that were seconds old by their timestamps and by right clocks](made-up-outage-overrules-timestamps.md)
 - [The copy of the metadata kept a full disk from freeing its journal](metadata-copy-jams-a-full-disk.md)
+- [`hawser remove-broker` removed the last intact replica, if the others were severed](last-intact-replica-removed-beside-severed-ones.md)
 - [A waiting move dropped the last intact replica](move-drops-last-intact-replica.md)
 - [A committed offset expired as soon as its topic's subscriber was briefly away](offset-expires-during-a-short-absence.md)
 - [Old disks led while the intact ones were away](old-disks-lead-without-the-intact-one.md)
@@ -147,6 +148,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A librdkafka consumer read nothing if its coordinator moved just after an assignment](consumer-stalls-when-coordinator-moves.md)
 - [Repeated changes of large configs grew a controller by gigabytes](config-changes-fill-controller.md)
 - [Consumers that replayed history almost stopped a repair](consumers-starve-a-repair.md)
+- [A clean restart of the cluster skipped offsets, if one replica had been released while it stopped](clean-restart-skips-beside-a-released-replica.md)
 - [`hawser controller add` with a broker's id cut that broker off, even after it was called off](controller-with-a-brokers-id.md)
 - [One heartbeat converted a classic group into gigabytes](converting-a-group-takes-gigabytes.md)
 - [A copy of a disk displaced the original, and a mistyped path became a disk](copy-of-a-disk-displaced-it.md)

@@ -12,3 +12,5 @@ and then the holders. One was elected without a skip, and gave out the same offs
 **Cost.** One more change of the metadata for an offline partition that has such a replica running. A witness that is away from the start is still not waited for.
 
 **Tests.** `nor_before_any_holder_has_reported` fails without it.
+
+**Review.** Reading found no flaw. What a witness knows to be committed is on every sound holder, so recording it sooner bars none. It can only lengthen a skip, or show up an old disk.

@@ -12,3 +12,5 @@ Where the doubtful holders do lack a committed batch, refusing writes is still t
 **Cost.** One more field in a candidate's report.
 
 **Tests.** `a_cut_off_holder_gives_way_to_crashed_ones_that_have_a_batch_of_a_later_epoch` was the expected failure. The model's `a_holder_that_is_cut_off_gives_way_to_no_old_disk` checks the wider rule.
+
+**Review.** Reading found no flaw: a log in which the bound's epoch ends at or after the bound has that very batch, since one epoch has one leader.

@@ -18,3 +18,7 @@ since none can then show where the log ended. Those replicas fill one another's 
 
 **Tests.** `replicas_that_each_have_another_uncommitted_batch_corrupt_repair_one_another` was the expected failure, and now has fifteen cases. See also `replicas_that_have_mended_their_tails_skip_no_offset`, `a_power_loss_while_the_tails_are_mended_costs_no_batch`,
 `an_unclean_election_gives_up_only_the_uncommitted_batch_that_is_corrupt_everywhere`, `a_leader_fills_its_gap_with_a_batch_that_a_corrupt_one_had_severed_from_a_follower` and `bad_sectors_in_three_journals_without_outlines_cost_no_record`.
+
+**Review.** Every user of a partition's holders was read. One [took a severed replica for an intact one](last-intact-replica-removed-beside-severed-ones.md), which is fixed. A severed replica now also counts as one of
+the two reports that `controller.comparison_wait` asks for. Reading found no way to mend in a batch of another history. A mend needs an equal header. A backfill names the epoch from its own epoch cache, which is
+a guess only after a rebuild of the producer state, and the unclean election that installs that leaves no other replica. The model check has no severed tails, so only the simulator covers them.

@@ -9,6 +9,7 @@ use hawser_model::{LogPosition, Offset, ReplicaId};
 use hawser_protocol::peer::control::FinalCommit;
 
 use super::links::{blocks_move, is_stranded, unless_stranded};
+use super::rivals::is_skip_due;
 use super::{
     Comparison, Environment, Health, compare, holds_up_election, may_be_outrun, set_leader,
 };
@@ -68,10 +69,10 @@ pub fn review(partition: &mut Partition, environment: &impl Environment) {
 fn elect(partition: &mut Partition, leader: Option<ReplicaId>, environment: &impl Environment) {
     let newcomer = leader.and_then(|id| partition.replica(id));
     let newcomer = newcomer.filter(|it| it.state != ReplicaState::InSync);
-    let Some(newcomer) = newcomer.filter(|_| may_be_outrun(partition, environment)) else {
+    let Some(newcomer) = newcomer.filter(|it| may_be_outrun(partition, it, environment)) else {
         return set_leader(partition, leader);
     };
-    let is_due = partition.leader.is_none() && environment.has_grace_expired();
+    let is_due = partition.leader.is_none() && is_skip_due(partition, environment);
     match environment.report(newcomer).filter(|it| is_due && it.committed.end == it.position.end) {
         Some(report) => {
             set_leader(partition, leader);

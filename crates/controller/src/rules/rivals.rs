@@ -34,14 +34,33 @@ pub fn holds_up_election(partition: &Partition, environment: &impl Environment) 
             || !has_kept_running(partition, environment))
 }
 
-/// Whether no holder has kept running, and an unheard holder may have gone on without those at hand.
+/// Whether no holder has kept running, and an unheard holder may have gone on without this replica.
 /// It may have done so alone, with other unheard brokers, or with followers that recorded nothing of it.
-pub fn may_be_outrun(partition: &Partition, environment: &impl Environment) -> bool {
+/// But a follower has what was committed with it, so one that is not ahead of this replica took no part.
+pub fn may_be_outrun(
+    partition: &Partition,
+    replica: &Replica,
+    environment: &impl Environment,
+) -> bool {
+    let report = |it| environment.report(it).filter(|_| partition.leader.is_none());
+    let may_be_ahead = |follower| {
+        let reports = report(follower).zip(report(replica));
+        reports.is_none_or(|(it, own)| it.severed.max(Some(it.position)) > Some(own.position))
+    };
     let followers = heard(partition, environment)
-        .filter(|it| matches!(it.state, ReplicaState::Doubtful | ReplicaState::Behind));
+        .filter(|it| matches!(it.state, ReplicaState::Doubtful | ReplicaState::Behind))
+        .filter(|it| may_be_ahead(it));
     unheard_holders(partition, environment).next().is_some()
         && !has_kept_running(partition, environment)
         && environment.count_unheard() + count_brokers(followers) >= usize::from(partition.min_isr)
+}
+
+/// Whether to stop waiting for an unheard holder. A skip cannot be undone, so it is not made before
+/// there are enough replicas to take writes.
+pub fn is_skip_due(partition: &Partition, environment: &impl Environment) -> bool {
+    let is_running = |it: &&Replica| environment.health(it) >= Health::Degraded;
+    let running = count_brokers(heard(partition, environment).filter(is_running));
+    running >= usize::from(partition.min_isr) && environment.has_grace_expired()
 }
 
 pub fn unheard_holders<'a>(

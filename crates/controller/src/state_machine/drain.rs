@@ -3,7 +3,7 @@
 //! A drain only marks the broker or disk. Repair then moves its replicas a few at a time, as it
 //! would those of a disk that had failed.
 
-use hawser_model::metadata::{DiskState, MoveReason, Record};
+use hawser_model::metadata::{DiskState, MoveReason, Record, Replica};
 use hawser_model::{DiskId, NodeId, PartitionId};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::admin::{Place, Plan};
@@ -15,7 +15,7 @@ use super::outcome::{Outcome, reject, remark};
 use super::pending::PendingImage;
 use super::repair::{evacuate, places_of};
 use crate::notes::Note;
-use crate::rules::Health;
+use crate::rules::{Environment, Health};
 
 pub fn drain(
     pending: &mut PendingImage,
@@ -79,10 +79,12 @@ pub fn remove_broker(
         return reject(ErrorCode::InvalidRequest, why);
     }
     let holds_the_last = |&id: &PartitionId| {
-        let replicas = pending.partition(id).replicas.iter();
-        let mut holders = replicas
-            .filter(|it| it.state.is_holder())
-            .filter(|it| it.node == broker || pending.health(place(it)) != Health::Gone);
+        let (partition, view) = (pending.partition(id), pending.view(id));
+        let is_severed = |it: &Replica| {
+            partition.evidence.severed_reach(it.id) > view.report(it).map(|it| it.position)
+        };
+        let can_stand_in = |it| pending.health(place(it)) != Health::Gone && !is_severed(it);
+        let mut holders = partition.holders().filter(|it| it.node == broker || can_stand_in(it));
         holders.clone().next().is_some() && holders.all(|holder| holder.node == broker)
     };
     if let Some(id) = pending.index().partitions_on(broker).into_iter().find(holds_the_last) {

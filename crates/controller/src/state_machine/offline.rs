@@ -24,16 +24,15 @@ pub fn awaited_for_election(
 ) -> Vec<String> {
     let partition = pending.partition(id);
     let view = pending.view(id);
-    let has_eligible = partition
-        .replicas
-        .iter()
-        .any(|it| it.state == ReplicaState::Eligible && pending.is_running(it));
+    let is_eligible = |it: &&Replica| it.state == ReplicaState::Eligible && pending.is_running(it);
+    let eligible = Vec::from_iter(partition.replicas.iter().filter(is_eligible));
     let holders = partition.holders().filter(|it| !view.is_unheard(it.node));
-    let could_elect = has_eligible || count_brokers(holders) >= usize::from(partition.min_isr);
+    let could_elect =
+        !eligible.is_empty() || count_brokers(holders) >= usize::from(partition.min_isr);
     if could_elect && rules::holds_up_election(partition, &view) {
         return Vec::from_iter(awaited_rivals(pending, id));
     }
-    if has_eligible && rules::may_be_outrun(partition, &view) {
+    if eligible.iter().any(|it| rules::may_be_outrun(partition, it, &view)) {
         let absent = Vec::from_iter(rules::unheard_holders(partition, &view).copied());
         return Vec::from_iter(describe_rivals(pending, &absent));
     }

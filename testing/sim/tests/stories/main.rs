@@ -4,6 +4,7 @@
 mod aiokafka;
 mod blackouts;
 mod branches;
+mod clean_restarts;
 mod clocks;
 mod compaction;
 mod consumers;

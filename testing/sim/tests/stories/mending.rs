@@ -89,6 +89,25 @@ fn an_unclean_election_gives_up_only_the_uncommitted_batch_that_is_corrupt_every
     assert_eq!(sim.consume(scans), [0, 1, 3, 4].map(|it| PARCELS[it]));
 }
 
+#[test]
+fn the_last_intact_replica_is_not_removed_until_another_has_mended_its_tail() {
+    for (on_b, is_mended) in [(2, false), (3, true)] {
+        let (mut sim, scans, _) = crash_with_a_corrupt_tail(&[2], false);
+        corrupt_in_journal(&mut sim, scans, B, &[on_b]);
+        [B, C].into_iter().for_each(|node| sim.start(node));
+        sim.run_for(seconds(10));
+
+        let removal = sim.operate(Operation::RemoveBroker(A));
+
+        assert_eq!(removal.is_ok(), is_mended, "{removal:?}");
+        if !is_mended {
+            sim.start(A);
+        }
+        sim.run_for(seconds(10));
+        assert_eq!(sim.consume(scans), PARCELS);
+    }
+}
+
 /// All of [`PARCELS`] are acknowledged, and only [`A`] has noted that when every broker crashes.
 fn crash_before_the_followers_hear_of_the_commit() -> (Sim, PartitionId) {
     let (mut sim, scans, mut truck) = three_replicas();

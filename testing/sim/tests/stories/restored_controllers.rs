@@ -487,29 +487,6 @@ fn restored_controllers_do_not_use_offsets_again_that_a_broker_unknown_to_them_h
     assert!(!reuses_the_offset_of_a_later_replica(false), "an offset was used again");
 }
 
-#[test]
-fn a_clean_restart_of_the_cluster_skips_no_offset_if_the_brokers_start_one_after_another() {
-    let mut sim = Sim::with_brokers(5);
-    let lax = [("min.insync.replicas", "1")];
-    let partitions = [sim.create_partition([A, B, E]), sim.create_partition_with([A, E], &lax)];
-    for node in [A, B, C, D, E] {
-        sim.stop(node);
-        sim.run_until(|sim| !sim.is_running(node));
-    }
-    sim.kill(A, Blackout);
-    start(&mut sim, &CONTROLLERS);
-    sim.run_for(seconds(30));
-
-    for node in [A, B, C, D, E] {
-        sim.start(node);
-        sim.run_for(seconds(7));
-    }
-
-    for id in partitions {
-        assert_eq!(sim.write(&Parcel::plain(id, &format!("scan for {id}"))), 0);
-    }
-}
-
 // A known bug: journal/bugs/diverged-metadata.md
 #[test]
 #[should_panic(expected = "this broker's disks have seen metadata that the controllers lack")]

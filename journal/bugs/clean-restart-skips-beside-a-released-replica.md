@@ -1,0 +1,16 @@
+# A clean restart of the cluster skipped offsets, if one replica had been released while it stopped
+
+Fixed. A stall, and a needless skip. Caused by [the fix for one absent holder](one-absent-holder-may-have-gone-on.md), and found by its reviewer in the simulator.
+
+**How it showed.** Three brokers stop one after another while a producer writes, so the first is released. After a restart of the controllers, one of the other two is dead or late.
+With the default settings the partition stayed offline for 10 s, and then its offsets leapt by ten billion. They also leapt if one broker was started 10 s before the others.
+
+**Cause.** Any replica that was behind or doubtful counted as one with which the absent holder may have gone on. And a lone replica made its skip although it could take no write yet.
+
+**Fix.** A follower has whatever was committed with it, so one that reports no further position than the new leader's does not count. A skip waits until min ISR replicas are running.
+
+**Cost.** After a restart of the controllers, a lone replica beside one absent holder and a second absent broker serves no reads until another replica is back, or the holder is removed.
+The released replica had also happened to cover some cases of [a broker that the controllers know nothing of](absent-broker-became-a-holder-after-the-backup.md), which is open.
+
+**Tests.** `a_clean_restart_with_one_dead_broker_goes_on_at_once_beside_a_replica_that_was_released` and `a_broker_that_starts_long_before_the_others_skips_no_offset` failed before the fix.
+The model's `restored_controllers_use_no_offset_of_an_absent_holder_again` checks the narrower rule.

@@ -1,0 +1,74 @@
+//! Every node stops and starts again. The controllers cannot know that they were not restored from a
+//! backup, but the cluster must not pay for that.
+
+use crate::restored_controllers::start;
+use crate::salvage::CONTROLLERS;
+use crate::stage::*;
+
+#[test]
+fn a_clean_restart_of_the_cluster_skips_no_offset_if_the_brokers_start_one_after_another() {
+    let mut sim = Sim::with_brokers(5);
+    let lax = [("min.insync.replicas", "1")];
+    let partitions = [sim.create_partition([A, B, E]), sim.create_partition_with([A, E], &lax)];
+    for node in [A, B, C, D, E] {
+        sim.stop(node);
+        sim.run_until(|sim| !sim.is_running(node));
+    }
+    sim.kill(A, Blackout);
+    start(&mut sim, &CONTROLLERS);
+    sim.run_for(seconds(30));
+
+    for node in [A, B, C, D, E] {
+        sim.start(node);
+        sim.run_for(seconds(7));
+    }
+
+    for id in partitions {
+        assert_eq!(sim.write(&Parcel::plain(id, &format!("scan for {id}"))), 0);
+    }
+}
+
+/// The brokers stop one after another while a producer writes, so that [`A`] is released.
+/// Then the controllers restart.
+fn stopped_under_load() -> (Sim, PartitionId) {
+    let (mut sim, scans, mut truck) = three_replicas();
+    let stop = |sim: &mut Sim, node| {
+        sim.stop(node);
+        sim.run_until(|sim| !sim.is_running(node));
+    };
+    sim.write(&truck.pack("first"));
+    stop(&mut sim, A);
+    sim.write(&truck.pack("second"));
+    assert_eq!(sim.state(scans, A), Some(Behind));
+    [B, C].into_iter().for_each(|node| stop(&mut sim, node));
+    sim.kill(A, Blackout);
+    start(&mut sim, &CONTROLLERS);
+    sim.run_for(seconds(3));
+    (sim, scans)
+}
+
+#[test]
+fn a_clean_restart_with_one_dead_broker_goes_on_at_once_beside_a_replica_that_was_released() {
+    for holder in [B, C] {
+        let (mut sim, scans) = stopped_under_load();
+
+        start(&mut sim, &[A, holder]);
+        sim.run_for(seconds(3));
+
+        assert_eq!(sim.write_at(holder, &Parcel::plain(scans, "third")), Ok(2));
+    }
+}
+
+#[test]
+fn a_broker_that_starts_long_before_the_others_skips_no_offset() {
+    for order in [[B, A, C], [C, A, B], [B, C, A], [A, C, B]] {
+        let (mut sim, scans) = stopped_under_load();
+
+        for node in order {
+            sim.start(node);
+            sim.run_for(seconds(30));
+        }
+
+        assert_eq!(sim.write(&Parcel::plain(scans, "third")), 2, "{order:?}");
+    }
+}
