@@ -10,7 +10,10 @@ And it could stall for ever once the rest of the budget was free again.
 **Fix.** Requests of up to 1,100 KiB, which are all that stock producers send by default, have 64 overdrafts of their own. A frame on an overdraft counts as holding its whole size, so it has at most sixteen strides of 2 s,
 and it is in the way whenever none is left. Clients get the overdrafts in turn. To drop a request of the client that holds most was not chosen: an honest fleet on a slow link looks the same.
 
-**Cost.** 69 MiB more for requests that are arriving. A frame on an overdraft needs from its start the rate that it used to need for its second half.
+**Cost.** 69 MiB more for requests that are arriving. A frame on an overdraft needs from its start the rate that brings all of it in 32 s.
 Others still wait for their turn, up to 32 s, behind every 64 clients that trickle ordinary requests, or every four that trickle larger ones.
 
 **Tests.** `four_users_requests_leave_memory_for_a_fifth_user` was an expected failure. Also `frames_on_the_last_overdrafts_must_keep_up_with_their_whole_size_or_make_way`. Both were seen to fail with their rules taken out.
+
+**Review.** A frame that had waited for its overdraft had 0.3 s to bring a sixteenth of its whole size: 7 MB/s for one of 32 MiB. So an honest producer on a slower link could be dropped at every try while others waited.
+A stride now shrinks with its timeout. `a_frame_that_waited_for_its_overdraft_need_only_arrive_in_half_a_minute` shows it.
