@@ -34,8 +34,8 @@ fn fetches_that_wait_for_the_disks_together_gather_only_so_much_and_each_gets_re
 
     let batches = fetch_together(&[1 << 20; 20]);
     assert_eq!((batches.iter().sum::<usize>(), batches.iter().min()), (200, Some(&1)));
-    // A first batch is read whatever its share, and must then find memory to wait in.
-    assert!(fetch_together(&[500_000; 30]).contains(&0));
+    // A first batch is sent whatever its share, also if it finds no memory to wait in.
+    assert_eq!(fetch_together(&[500_000; 30]), [1; 30]);
     assert_eq!(fetch_together(&[1 << 20]), [16]);
 }
 

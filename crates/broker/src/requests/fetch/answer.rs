@@ -20,6 +20,7 @@ use super::look::{Look, Records, look};
 use super::memory::Grant;
 use super::session::{Fetches, Open, Place, Reader, Session, Wanted};
 use crate::disks::Query;
+use crate::event::ConnectionId;
 use crate::requests::context::{Context, Progress};
 use crate::waiter::{Outcome, SessionKey};
 
@@ -37,6 +38,9 @@ pub struct Answer {
     reads: BTreeMap<usize, (Records, Share)>,
     /// For the records that it has, and the shares of those reads.
     grant: Grant,
+    /// The first partition, if its batch found no memory to wait in. It is read again after all others.
+    put_off: Option<(usize, Records, Share)>,
+    connection: ConnectionId,
 }
 
 /// Where one partition's part of the response comes from.
@@ -56,6 +60,11 @@ struct Share {
 }
 
 impl Share {
+    fn read(self, cx: &mut Context, connection: ConnectionId, place: usize, records: &Records) {
+        let query = Query::Fetch { max_bytes: self.bytes as u32, connection };
+        cx.read(place, records.replica_id, records.range.clone(), query);
+    }
+
     fn of(self, mut batches: Vec<Batch>) -> Vec<Batch> {
         if !self.is_first && batches.first().is_some_and(|first| first.size() > self.bytes) {
             batches.clear();
@@ -83,6 +92,7 @@ impl Answer {
             fetches.close(key);
         }
         let (committed_only, mut reads) = (open.reader.committed_only, BTreeMap::new());
+        let connection = open.id.connection;
         let partitions = sources.into_iter().enumerate().map(|(place, (wanted, source))| {
             let result = match source {
                 Source::Known(result) => result,
@@ -99,11 +109,7 @@ impl Answer {
                     result
                 }
                 Source::Disk(records, share) => {
-                    let query = Query::Fetch {
-                        max_bytes: share.bytes as u32,
-                        connection: open.id.connection,
-                    };
-                    cx.read(place, records.replica_id, records.range.clone(), query);
+                    share.read(cx, connection, place, &records);
                     reads.insert(place, (records, share));
                     // This stands unless the read succeeds.
                     Err(ErrorCode::KafkaStorageError.into())
@@ -113,7 +119,8 @@ impl Answer {
         });
         let response =
             Response { session_id, partitions: partitions.collect(), ..Response::default() };
-        Self { response, committed_only, reads, grant }.complete(cx, fetches)
+        Self { response, committed_only, reads, grant, put_off: None, connection }
+            .complete(cx, fetches)
     }
 
     pub fn resume(
@@ -129,16 +136,17 @@ impl Answer {
                 if chunk.batches.is_empty() {
                     chunk.batches.extend(empty_batch_before(cx, &records, chunk.range.end));
                 }
-                let mut batches = share.of(chunk.batches);
+                let batches = share.of(chunk.batches);
                 // A first batch may be larger than its share.
                 let excess =
                     batches.iter().map(Batch::size).sum::<usize>().saturating_sub(share.bytes);
                 let bytes = self.grant.bytes() + excess;
                 if cx.waits() > 0 && !fetches.reading.resize(&mut self.grant, bytes, READING_BYTES)
                 {
-                    batches.clear();
+                    self.put_off = Some((place, records, share));
+                } else {
+                    *result = Ok(fetched(cx, &records, batches, self.committed_only));
                 }
-                *result = Ok(fetched(cx, &records, batches, self.committed_only));
             }
             // The range was deleted, or the replica is gone. The next fetch will get the right
             // error.
@@ -152,7 +160,11 @@ impl Answer {
         self.complete(cx, fetches)
     }
 
-    fn complete(mut self, cx: &Context, fetches: &mut Fetches) -> Progress<Self> {
+    fn complete(mut self, cx: &mut Context, fetches: &mut Fetches) -> Progress<Self> {
+        if let Some((place, records, share)) = self.put_off.take_if(|_| cx.waits() == 0) {
+            share.read(cx, self.connection, place, &records);
+            self.reads.insert(place, (records, share));
+        }
         if cx.waits() == 0 {
             fetches.reading.release(&mut self.grant);
         }
