@@ -154,6 +154,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A copy of a disk displaced the original, and a mistyped path became a disk](copy-of-a-disk-displaced-it.md)
 - [A holder that was cut off kept the lead, if the others crashed with a batch of an epoch that it lacked](cut-off-holder-keeps-the-lead.md)
 - [A leader that lost its links evicted both followers, and refused writes](cut-off-leader-evicts-its-followers.md)
+- [Creating, changing or listing many topics held up writes for one long step](many-topics-in-one-step.md)
 - [A DeleteGroups of 130,000 names helped to get a flooded broker fenced](deleting-many-groups-makes-a-long-step.md)
 - [A new partition was led by a broker that reached no follower, and took no writes](new-partition-led-by-a-cut-off-broker.md)
 - [Writes stopped for want of a broker that reached every controller but the active one](active-controller-misses-a-needed-broker.md)
@@ -282,7 +283,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [In data of feature level 2, a record can pass for the frames behind its own corrupt header](record-of-level-2-passes-for-frames-behind-damage.md)
 - [A broker's death can still hang a librdkafka client that asks for all topics](dead-broker-leaves-a-listing-of-all-topics.md)
 - [Deleting a topic does not free a full disk if uncommitted batches that exceed a journal file are spread over many](emergency-file-runs-out.md)
-- [Creating many partitions, changing many configs, and listing all topics each hold up writes for one long step](large-changes-and-listings-take-one-step.md)
+- [Creating a huge topic, and naming very many in a Metadata request, each hold up writes for one long step](large-changes-and-listings-take-one-step.md)
 - [Two histories of the metadata that both changed topics cannot be joined](diverged-metadata.md)
 - [Emptied controllers found a second cluster if an emptied broker reaches them first](empty-broker-founds-a-second-cluster.md)
 - [A link that drops many packets gets a running broker fenced](lossy-link-fences-a-broker.md)

@@ -11,3 +11,5 @@ Fixed. A stall. A part of the review's R21.
 **Cost.** A millisecond for every 1,000 ACLs. The answer is still encoded at once.
 
 **Tests.** `all_acls_are_listed_in_slices` was an expected failure. Also `a_listing_can_go_on_after_any_acl`.
+
+**Review.** Read with a last slice that is exactly full, and with ACLs that change meanwhile in mind. Nothing was found.

@@ -11,3 +11,5 @@ Fixed. Exhausted memory. Found while the bound in `docs/limits.md` was derived.
 **Cost.** A dropped request waits a second for its repeat. Under a flood of large admin requests, another large one may time out.
 
 **Tests.** `large_requests_wait_only_while_there_is_memory_for_them` and `only_a_few_large_admin_requests_wait_for_one_step_of_the_controller`, each seen to fail with its limit taken out.
+
+**Review.** Read for a request that is dropped for good. Each that is let through causes a step, and each step makes room, so none was found. The places go to whoever comes first, and not round the brokers.

@@ -7,9 +7,12 @@ took 1.6 s, of which about 0.7 s were processor time. Most of it went to a Delet
 
 **Cause.** Only the tombstones of a DeleteGroups were limited, and a group that does not exist has none. But it takes microseconds to find that out.
 
-**Fix.** The groups beyond 16,384 are answered `COORDINATOR_LOAD_IN_PROGRESS`, as those beyond the limit on tombstones are. The one run since then had no fencing.
-A large listing can still share its step with another large request.
+**Fix.** It looks at 1,000 groups in each step. A large listing can still share its step with another large request.
 
-**Cost.** A client that deletes more groups at once must ask again for the rest.
+**Cost.** A millisecond for every 1,000 groups.
 
-**Tests.** `a_client_must_ask_again_for_the_last_of_very_many_groups_to_delete`.
+**Tests.** `any_number_of_groups_is_deleted_by_one_request_in_slices`.
+
+**Review.** The first fix answered the groups beyond 16,384 with `COORDINATOR_LOAD_IN_PROGRESS`, and one run of the flood with it had no fencing. But a client that repeats its whole request never got past them, so the slices replaced it.
+With them, five of the nine floods together, this one among them, had no fencing in one run of 30 s. All nine were not run again.
+The limit on tombstones has no such fault, since a group that has been deleted writes none.

@@ -18,3 +18,5 @@ Turns are counted in requests, so a client with larger ones gets more bytes. The
 The second now fills the memory with many sessions, since a single one that large is refused.
 Also `a_client_that_opens_a_connection_for_each_request_leaves_another_a_quarter`, `new_connections_pass_another_clients_request_only_as_fast_as_the_queue_moves` and
 `a_listing_does_not_wait_for_one_of_each_of_another_clients_connections`. All five were seen to fail with their rules taken out.
+
+**Review.** Read for a client that waits for ever, and none was found: within one client the queue works as before, and a fleet that is refused a session is served without one. It was not run under overload.

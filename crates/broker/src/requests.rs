@@ -140,13 +140,14 @@ impl Requests {
             Fetch(it) => it.resume(cx, &mut self.fetches, place, outcome).map(Fetch),
             ListOffsets(it) => it.resume(cx, place, outcome).map(ListOffsets),
             OffsetForLeaderEpoch(it) => it.resume(cx, place, outcome).map(OffsetForLeaderEpoch),
-            Metadata(it) => respond(self.metadata.resume(cx.view, *it, outcome.answer())),
+            Metadata(it) => self.metadata.resume(cx, *it, outcome).map(Metadata),
             FindCoordinator(it) => it.resume(cx).map(FindCoordinator),
             Member(it) => it.resume(cx, outcome).map(Member),
             OffsetCommit(it) => it.resume(cx, outcome).map(OffsetCommit),
             OffsetFetch(it) => it.resume(cx, place, outcome).map(OffsetFetch),
             Transaction(it) => it.resume(cx, outcome).map(Transaction),
             Listing(it) => it.resume(cx, outcome).map(Listing),
+            DeleteGroups(it) => it.resume(cx, place, outcome).map(DeleteGroups),
             DeleteRecords(it) => it.resume(cx, place, outcome).map(DeleteRecords),
             Admin(it) => it.resume(cx, place, outcome).map(Admin),
             Held(mut response) => {
@@ -250,7 +251,7 @@ fn handle(
         ListGroups(it) => listing::groups(cx, rights, it).map(Waiting::Listing),
         DescribeGroups(it) => respond(group_admin::describe(cx, &rights, version, it)),
         ConsumerGroupDescribe(it) => respond(group_admin::describe_consumers(cx, &rights, it)),
-        DeleteGroups(it) => respond(group_admin::delete(cx, &rights, it)),
+        DeleteGroups(it) => group_admin::delete(cx, rights, it).map(Waiting::DeleteGroups),
 
         InitProducerId(it) => transactions::init_producer_id(cx, source, &rights, version, it)
             .map(Waiting::Transaction),

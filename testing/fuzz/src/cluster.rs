@@ -1,5 +1,5 @@
-//! Real brokers, a controller and storage in one thread, joined by a queue. Nothing here fails or
-//! takes time. The simulator would not do, because its checks know only its own clients.
+//! Real brokers, a controller and storage in one thread, joined by a queue. Nothing here fails, and only
+//! steps that are counted take time. The simulator would not do, because its checks know only its own clients.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::Ipv4Addr;
@@ -26,6 +26,8 @@ const FIRST: NodeId = NodeId::new(1);
 const CLIENT: ConnectionId = ConnectionId(0);
 const DISKS_PER_BROKER: u32 = 2;
 const TICK: Duration = Duration::from_millis(100);
+/// The time of a step that is counted, for each allocation. Twice what the costliest steps were seen to take.
+const TIME_PER_ALLOCATION: Duration = Duration::from_nanos(500);
 /// A cluster that is still busy after so many steps within one tick is in a loop.
 const MAX_STEPS_PER_TICK: usize = 10_000;
 const MAX_TICKS_TO_START: usize = 100;
@@ -41,9 +43,13 @@ pub struct Cluster {
     requests: Vec<Option<Header>>,
     pub responses: Vec<Response>,
     pub replies: Vec<admin::Reply>,
-    /// The most allocations in one step of a broker, and the most bytes that one added at its peak.
-    /// They are counted only if this is set, since that spoils the fuzzer's own count.
+    /// The most allocations in one step of a broker or the controller, and the most bytes that one added
+    /// at its peak. They are counted only if this is set, since that spoils the fuzzer's own count.
     pub largest_step: Option<(u64, u64)>,
+    /// A node takes no step before this time, because its last one was long.
+    busy_until: BTreeMap<NodeId, Instant>,
+    /// Whether the controller has ever had a broker as down, since the cluster started.
+    pub has_fenced: bool,
 }
 
 struct Machine {
@@ -86,6 +92,8 @@ impl Cluster {
             responses: Vec::new(),
             replies: Vec::new(),
             largest_step: None,
+            busy_until: BTreeMap::new(),
+            has_fenced: false,
         };
         for tick in 0.. {
             assert!(tick < MAX_TICKS_TO_START, "the cluster does not start");
@@ -94,6 +102,7 @@ impl Cluster {
                 break;
             }
         }
+        cluster.has_fenced = false;
         let layout = admin::Layout::Counts { partitions: None, replicas: None };
         let topic = admin::NewTopic { name: NAME.to_owned(), layout, settings: BTreeMap::new() };
         cluster.ask(admin::Request::CreateTopics { topics: vec![topic], validate_only: false });
@@ -121,7 +130,7 @@ impl Cluster {
     #[cfg(test)]
     pub fn await_answers(&mut self) {
         for _ in 0..300 {
-            if self.requests.iter().any(Option::is_some) {
+            if self.requests.iter().any(Option::is_some) || !self.busy_until.is_empty() {
                 self.run_for(TICK);
             }
         }
@@ -156,12 +165,15 @@ impl Cluster {
 
     fn pass(&mut self, time: Duration) {
         self.now = Now { instant: self.now.instant + time, wall: self.now.wall + time };
+        self.busy_until.retain(|_, until| *until > self.now.instant);
     }
 
     /// Steps every node once. False if that left nothing to do.
     fn step(&mut self) -> bool {
-        self.step_controller();
-        for id in Vec::from_iter(self.brokers.keys().copied()) {
+        if self.is_free(CONTROLLER) {
+            self.step_controller();
+        }
+        for id in Vec::from_iter(self.brokers.keys().copied().filter(|&id| self.is_free(id))) {
             self.step_broker(id);
         }
         for (from, to, message) in self.in_transit.drain(..) {
@@ -171,13 +183,32 @@ impl Cluster {
                 machine.inbox.push(Event::Message { from, message });
             }
         }
-        !self.for_controller.is_empty() || self.brokers.values().any(|it| !it.inbox.is_empty())
+        (self.is_free(CONTROLLER) && !self.for_controller.is_empty())
+            || self.brokers.iter().any(|(&id, it)| self.is_free(id) && !it.inbox.is_empty())
+    }
+
+    fn is_free(&self, node: NodeId) -> bool {
+        !self.busy_until.contains_key(&node)
+    }
+
+    /// Runs a node's step. If it is counted, the node is then busy for as many ticks as it would take.
+    fn count(&mut self, node: NodeId, step: impl FnOnce(&mut Self)) {
+        let Some((allocations, bytes)) = self.largest_step else { return step(self) };
+        let work = allocation_counter::measure(|| step(self));
+        self.largest_step = Some((work.count_total.max(allocations), work.bytes_max.max(bytes)));
+        let took = TIME_PER_ALLOCATION * work.count_total as u32;
+        if took >= TICK {
+            self.busy_until.insert(node, self.now.instant + took);
+        }
     }
 
     fn step_controller(&mut self) {
         use hawser_controller::{Effect, Event};
         let mut effects = Vec::new();
-        self.controller.step(self.now, self.for_controller.drain(..), &mut effects);
+        self.count(CONTROLLER, |it| {
+            it.controller.step(it.now, it.for_controller.drain(..), &mut effects);
+        });
+        self.has_fenced |= self.controller.cluster().brokers().any(|it| !it.is_up());
         for effect in effects {
             match effect {
                 Effect::Send { to, message } => {
@@ -190,15 +221,12 @@ impl Cluster {
     }
 
     fn step_broker(&mut self, node: NodeId) {
-        let (machine, mut effects) = (self.brokers.get_mut(&node).expect("a broker"), Vec::new());
-        let mut step = || machine.broker.step(self.now, machine.inbox.drain(..), &mut effects);
-        if let Some((allocations, bytes)) = &mut self.largest_step {
-            let work = allocation_counter::measure(|| _ = step());
-            (*allocations, *bytes) =
-                (work.count_total.max(*allocations), work.bytes_max.max(*bytes));
-        } else {
-            step();
-        }
+        let mut effects = Vec::new();
+        self.count(node, |it| {
+            let machine = it.brokers.get_mut(&node).expect("a broker");
+            machine.broker.step(it.now, machine.inbox.drain(..), &mut effects);
+        });
+        let machine = self.brokers.get_mut(&node).expect("a broker");
         for effect in effects {
             match effect {
                 Effect::Send { to, message } => self.in_transit.push_back((node, to, message)),

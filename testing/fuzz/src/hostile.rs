@@ -91,6 +91,7 @@ fn no_request_makes_a_step_long_or_stops_an_honest_producer_and_group() {
         let beat = answer_to(&mut cluster, &heartbeat(joined.member_epoch), 1);
         let is_member = matches!(&beat, Response::ConsumerGroupHeartbeat(it) if it.error_code == 0);
         assert!(is_member, "after {what}: {beat:?}");
+        assert!(!cluster.has_fenced, "{what} got the broker fenced");
     }
     assert!(excesses.is_empty(), "{excesses:#?}");
 }
@@ -132,7 +133,7 @@ fn clients_that_stall_hang_up_or_never_read_stay_within_the_documented_memory() 
     /// Under a third of the most that docs/limits.md allows for requests and answers.
     const MOST_BYTES: usize = 1536 << 20;
     let builder = hawser_harness::Cluster::builder().brokers(1).controllers(1);
-    // The other test bounds the steps. Here a busy machine must not be taken for a dead broker.
+    // The other test counts the steps, and shows that no broker is fenced. Here a busy machine must not be taken for a dead broker.
     let cluster = (builder.set("controller.broker_session_timeout", "60s"))
         .set("broker.stall_timeout", "60s")
         .set("broker.coordinator.consumer_session_timeout", "600s")

@@ -21,18 +21,21 @@ mod describe_configs;
 pub mod describe_log_dirs;
 mod elect_leaders;
 mod list_partition_reassignments;
+mod parts;
 mod scram_credentials;
 
 use std::fmt;
 use std::net::IpAddr;
 
 use hawser_access::{Rights, User};
+use hawser_protocol::kafka::messages::create_topics_response::CreatableTopicResult;
 use hawser_protocol::kafka::{ConfigRows, RequestBody, Response};
 
 use super::connections::Connection;
 use super::context::{Context, Progress};
 use crate::waiter::Outcome;
-use controller::{Admin, Exchange};
+use controller::{Admin, Checked, Exchange};
+use parts::Parts;
 
 /// A request that waits for the controller.
 pub struct Forwarded {
@@ -46,6 +49,10 @@ pub struct Forwarded {
     rows: Option<ConfigRows>,
     /// The same for a DescribeAcls.
     acls: Option<acls::Described>,
+    /// For a CreateTopics.
+    created: Option<Parts<CreatableTopicResult>>,
+    /// For a change of configs.
+    altered: Option<Parts<Checked<()>>>,
 }
 
 /// Leaves out the request's body, which may hold the hash of a password.
@@ -63,8 +70,20 @@ pub fn handle(
     body: RequestBody,
 ) -> Progress<Box<Forwarded>> {
     let (author, client, exchange) = (sender.user.clone(), sender.client, Exchange::default());
-    Box::new(Forwarded { author, client, rights, version, body, exchange, rows: None, acls: None })
-        .run(cx)
+    let (rows, acls, created, altered) = Default::default();
+    Box::new(Forwarded {
+        author,
+        client,
+        rights,
+        version,
+        body,
+        exchange,
+        rows,
+        acls,
+        created,
+        altered,
+    })
+    .run(cx)
 }
 
 impl Forwarded {
@@ -99,14 +118,16 @@ impl Forwarded {
         use RequestBody::*;
         let admin = &mut Admin::new(cx, &self.author.name, &self.rights, &mut self.exchange);
         Some(match &mut self.body {
-            CreateTopics(it) => create_topics::handle(admin, it)?.into(),
+            CreateTopics(it) => create_topics::handle(admin, it, &mut self.created)?.into(),
             DeleteTopics(it) => delete_topics::handle(admin, it)?.into(),
             CreatePartitions(it) => create_partitions::handle(admin, it)?.into(),
             DescribeConfigs(it) => {
                 describe_configs::handle(admin, self.version, it, &mut self.rows)?
             }
-            AlterConfigs(it) => alter_configs::replace(admin, it)?.into(),
-            IncrementalAlterConfigs(it) => alter_configs::edit(admin, it)?.into(),
+            AlterConfigs(it) => alter_configs::replace(admin, it, &mut self.altered)?.into(),
+            IncrementalAlterConfigs(it) => {
+                alter_configs::edit(admin, it, &mut self.altered)?.into()
+            }
             AlterReplicaLogDirs(it) => alter_replica_log_dirs::handle(admin, it)?.into(),
             ElectLeaders(it) => elect_leaders::handle(admin, self.version, it)?.into(),
             AlterPartitionReassignments(it) => {

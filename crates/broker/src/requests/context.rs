@@ -88,7 +88,8 @@ impl<'a> Context<'a> {
         if self.waits > 0 { Progress::Wait(state) } else { respond(build(state)) }
     }
 
-    fn begin_wait(&mut self, place: usize) -> RequestItem {
+    /// The wait lasts until the result is woken, or its timer rings.
+    pub fn begin_wait(&mut self, place: usize) -> RequestItem {
         self.waits += 1;
         RequestItem { key: self.key, place }
     }

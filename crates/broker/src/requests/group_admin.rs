@@ -1,5 +1,7 @@
 //! DescribeGroups, ConsumerGroupDescribe, DeleteGroups and OffsetDelete.
 
+use std::time::Duration;
+
 use hawser_access::Operation::{Delete, Describe, Read};
 use hawser_access::{Resource, Rights};
 use hawser_coordinator::{Context as ShardContext, Entry, Groups};
@@ -15,17 +17,19 @@ use hawser_protocol::kafka::messages::{
 };
 use hawser_protocol::kafka::{ErrorCode, StrBytes, TopicRef};
 
-use super::context::Context;
+use super::context::{Context, Progress};
 use super::wire::{code_of, distinct, message};
 use crate::coordinators::Intent;
+use crate::waiter::Outcome;
 
 /// Before this version, DescribeGroups shows a group that does not exist as dead.
 const NOT_FOUND_VERSION: i16 = 6;
 /// A DeleteGroups request deletes no more groups once it has written this many full batches of
 /// tombstones.
 const TOMBSTONE_BATCHES: usize = 16;
-/// Nor does it look at more groups than this, since even one that does not exist takes microseconds.
-const MOST_DELETED: usize = 16_384;
+/// Even a group that does not exist takes microseconds.
+const DELETIONS_PER_STEP: usize = 1000;
+const PAUSE_BETWEEN_SLICES: Duration = Duration::from_millis(1);
 
 pub fn describe(
     cx: &mut Context,
@@ -33,11 +37,10 @@ pub fn describe(
     version: i16,
     request: DescribeGroupsRequest,
 ) -> DescribeGroupsResponse {
-    let results =
-        for_each_group(cx, rights, request.groups, Intent::Read, |groups, context, group| {
-            groups.admit_description(context.workload, group)?;
-            groups.describe_classic(group).ok_or(ErrorCode::GroupIdNotFound)
-        });
+    let results = for_each_group(cx, rights, request.groups, |groups, context, group| {
+        groups.admit_description(context.workload, group)?;
+        groups.describe_classic(group).ok_or(ErrorCode::GroupIdNotFound)
+    });
     let groups = results.into_iter().map(|(group, described)| {
         let missing = classic::DescribedGroup::default();
         let operations =
@@ -83,7 +86,7 @@ pub fn describe_consumers(
             rights.operations(request.include_authorized_operations, Resource::Group(group));
         Ok(described.with_authorized_operations(operations))
     };
-    let results = for_each_group(cx, rights, request.group_ids, Intent::Read, describe);
+    let results = for_each_group(cx, rights, request.group_ids, describe);
     let groups = results.into_iter().map(|(group, described)| {
         let described = described.unwrap_or_else(|code| {
             let refusal = consumer::DescribedGroup::default().with_error_code(code.code());
@@ -103,44 +106,72 @@ fn explain(code: ErrorCode, group: &str) -> Option<StrBytes> {
     (code == ErrorCode::GroupIdNotFound).then(|| message(format!("Group {group} not found.")))
 }
 
-pub fn delete(
-    cx: &mut Context,
-    rights: &Rights,
-    request: DeleteGroupsRequest,
-) -> DeleteGroupsResponse {
-    let mut written_bytes = 0;
-    let delete = |groups: &mut Groups, context: &mut ShardContext, group: &str| {
-        if written_bytes >= TOMBSTONE_BATCHES * context.settings.tombstone_batch_bytes {
-            // Clients retry the groups that get this error.
-            return Err(ErrorCode::CoordinatorLoadInProgress);
-        }
-        let deleted = groups.delete(context, group);
-        written_bytes += context.out.entries.iter().map(Entry::bytes).sum::<usize>();
-        deleted
-    };
-    let mut groups = distinct(request.groups_names, GroupId::clone);
-    let rest = groups.split_off(groups.len().min(MOST_DELETED)).into_iter();
-    let rest = rest.map(|group| (group, Err(ErrorCode::CoordinatorLoadInProgress)));
-    let results = for_each_group(cx, rights, groups, Intent::Write, delete);
-    let results = results.into_iter().chain(rest).map(|(group, result)| {
-        DeletableGroupResult::default().with_group_id(group).with_error_code(code_of(&result))
-    });
-    DeleteGroupsResponse::default().with_results(results.collect())
+/// A DeleteGroups that is under way.
+#[derive(Debug)]
+pub struct Deletion {
+    rights: Rights,
+    results: Vec<DeletableGroupResult>,
+    /// How many of the groups have been looked at.
+    done: usize,
+    written_bytes: usize,
 }
 
-/// Runs `act` on each group's coordinator. A read needs the Describe right on the group, and a
-/// write needs the Delete right.
+pub fn delete(
+    cx: &mut Context,
+    rights: Rights,
+    request: DeleteGroupsRequest,
+) -> Progress<Deletion> {
+    let groups = distinct(request.groups_names, GroupId::clone).into_iter();
+    let results = groups.map(|it| DeletableGroupResult::default().with_group_id(it)).collect();
+    Deletion { rights, results, done: 0, written_bytes: 0 }.resume(cx, 0, Outcome::Due)
+}
+
+impl Deletion {
+    pub fn resume(mut self, cx: &mut Context, place: usize, outcome: Outcome) -> Progress<Self> {
+        match outcome {
+            Outcome::Due => self.delete_slice(cx),
+            Outcome::Released(Ok(())) => {}
+            Outcome::Released(Err(code)) => self.results[place].error_code = code.code(),
+            other => unreachable!("a deletion does not wait for {other:?}"),
+        }
+        cx.complete(self, |it| DeleteGroupsResponse::default().with_results(it.results))
+    }
+
+    fn delete_slice(&mut self, cx: &mut Context) {
+        let slice = self.done..self.results.len().min(self.done + DELETIONS_PER_STEP);
+        self.done = slice.end;
+        for place in slice {
+            let group = &self.results[place].group_id;
+            let delete = |groups: &mut Groups, context: &mut ShardContext| {
+                if self.written_bytes >= TOMBSTONE_BATCHES * context.settings.tombstone_batch_bytes
+                {
+                    // Clients retry the groups that get this error.
+                    return Err(ErrorCode::CoordinatorLoadInProgress);
+                }
+                let deleted = groups.delete(context, group);
+                self.written_bytes += context.out.entries.iter().map(Entry::bytes).sum::<usize>();
+                deleted
+            };
+            let result = (self.rights.check(Delete, Resource::Group(group)))
+                .and_then(|()| cx.call_coordinator(place, group, Intent::Write, delete));
+            self.results[place].error_code = code_of(&result);
+        }
+        if self.done < self.results.len() {
+            cx.sleep(0, PAUSE_BETWEEN_SLICES);
+        }
+    }
+}
+
+/// Lets `act` read from each group's coordinator, if the client may describe the group.
 fn for_each_group<T>(
     cx: &mut Context,
     rights: &Rights,
     groups: Vec<GroupId>,
-    intent: Intent,
     mut act: impl FnMut(&mut Groups, &mut ShardContext, &str) -> Result<T, ErrorCode>,
 ) -> Vec<(GroupId, Result<T, ErrorCode>)> {
-    let operation = if matches!(intent, Intent::Read) { Describe } else { Delete };
     let results = distinct(groups, GroupId::clone).into_iter().enumerate().map(|(place, group)| {
-        let result = rights.check(operation, Resource::Group(&group)).and_then(|()| {
-            cx.call_coordinator(place, &group, intent, |it, context| act(it, context, &group))
+        let result = rights.check(Describe, Resource::Group(&group)).and_then(|()| {
+            cx.call_coordinator(place, &group, Intent::Read, |it, context| act(it, context, &group))
         });
         (group, result)
     });

@@ -1,5 +1,6 @@
 //! Metadata: the brokers, and who leads each partition. May create the topics that it names.
 
+mod all_topics;
 mod cache;
 mod departed;
 mod describe;
@@ -15,6 +16,7 @@ use hawser_protocol::kafka::messages::{MetadataRequest, MetadataResponse};
 use hawser_protocol::kafka::{ErrorCode, Response, TopicRef};
 use hawser_protocol::peer::admin::{Layout, NewTopic, Reply, Request};
 
+use self::all_topics::{AllTopics, SharedAnswer};
 use self::cache::MetadataCache;
 use self::departed::Departed;
 pub use self::departed::is_librdkafka;
@@ -23,6 +25,7 @@ use super::context::{Context, Progress, respond};
 use super::wire::text;
 use crate::clock::Every;
 use crate::view::View;
+use crate::waiter::Outcome;
 
 const WAIT_FOR_CREATION: Duration = Duration::from_secs(2);
 /// All the responses that wait for a topic's creation may have to be built in one step. Once they
@@ -37,10 +40,17 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 #[derive(Default)]
 pub struct Responder {
     cache: MetadataCache,
+    all_topics: AllTopics,
     departed: Departed,
     /// The number of partitions in the responses that wait for a topic to be created.
     awaited_partitions: usize,
     creation_warnings: Every,
+}
+
+#[derive(Debug)]
+pub enum Awaiting {
+    Creation(AwaitingTopics),
+    AllTopics(SharedAnswer),
 }
 
 /// A Metadata request that waits for the controller to create the topics `names`.
@@ -57,6 +67,7 @@ impl Responder {
     pub fn forget_responses(&mut self, view: &View) {
         self.departed.review(view);
         self.cache = MetadataCache::default();
+        self.all_topics.note_change();
     }
 
     pub fn handle(
@@ -66,12 +77,13 @@ impl Responder {
         is_librdkafka: bool,
         version: i16,
         request: MetadataRequest,
-    ) -> Progress<AwaitingTopics> {
+    ) -> Progress<Awaiting> {
         let view = cx.view;
         let may_create =
             request.allow_auto_topic_creation && view.config.settings.auto_create_topics;
-        let (question, denied) =
-            remove_denied(view, &rights, question(version, request.topics), may_create);
+        let question = question(version, request.topics);
+        let is_for_all = question.is_none();
+        let (question, denied) = remove_denied(view, &rights, question, may_create);
         let names = if may_create { missing_topics(view, &question) } else { Vec::new() };
         let departed = self.departed.listed(is_librdkafka, &question, view.now());
         let extras = Extras {
@@ -81,9 +93,16 @@ impl Responder {
             cluster_operations: request.include_cluster_authorized_operations,
         };
         if !names.is_empty() {
-            self.create(cx, question, names, extras, is_librdkafka)
+            self.create(cx, question, names, extras, is_librdkafka).map(Awaiting::Creation)
         } else if extras.are_none() {
-            respond(Response::Encoded(self.cache.answer(view, version, question, departed)))
+            let key = (version, question, departed);
+            if let Some(known) = self.cache.get(&key) {
+                respond(Response::Encoded(known))
+            } else if is_for_all && let Some(shared) = self.all_topics.wait_for(cx, &key) {
+                Progress::Wait(Awaiting::AllTopics(shared))
+            } else {
+                respond(Response::Encoded(self.cache.build(view, key)))
+            }
         } else {
             respond(extras.add_to(describe(view, &question, &departed, &BTreeMap::new())))
         }
@@ -109,11 +128,25 @@ impl Responder {
         let partitions = existing.map(|topic| topic.partitions.len()).sum();
         self.awaited_partitions += partitions;
         cx.complete(AwaitingTopics { question, names, extras, is_librdkafka, partitions }, |it| {
-            self.resume(cx.view, it, None)
+            self.after_creation(cx.view, it, None)
         })
     }
 
     pub fn resume(
+        &mut self,
+        cx: &mut Context,
+        request: Awaiting,
+        outcome: Outcome,
+    ) -> Progress<Awaiting> {
+        match request {
+            Awaiting::Creation(it) => respond(self.after_creation(cx.view, it, outcome.answer())),
+            Awaiting::AllTopics(it) => {
+                self.all_topics.resume(cx, &mut self.cache, it).map(Awaiting::AllTopics)
+            }
+        }
+    }
+
+    fn after_creation(
         &mut self,
         view: &View,
         request: AwaitingTopics,

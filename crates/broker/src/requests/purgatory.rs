@@ -44,12 +44,13 @@ pub enum Waiting {
     Fetch(Box<fetch::Answer>),
     ListOffsets(Box<list_offsets::ListOffsets>),
     OffsetForLeaderEpoch(Box<offset_for_leader_epoch::EndOffsets>),
-    Metadata(Box<metadata::AwaitingTopics>),
+    Metadata(Box<metadata::Awaiting>),
     FindCoordinator(Box<find_coordinator::FindCoordinator>),
     Member(Box<membership::Member>),
     OffsetCommit(Box<offset_commit::OffsetCommit>),
     OffsetFetch(Box<offset_fetch::OffsetFetch>),
     Listing(Box<listing::Listing>),
+    DeleteGroups(Box<group_admin::Deletion>),
     Transaction(Box<transactions::Transaction>),
     DeleteRecords(Box<admin::delete_records::DeleteRecords>),
     Admin(Box<admin::Forwarded>),
@@ -108,7 +109,7 @@ impl Purgatory {
                 ListOffsets(_) | OffsetForLeaderEpoch(_) => &mut counts.offsets,
                 Metadata(_) | FindCoordinator(_) => &mut counts.metadata,
                 Member(_) | OffsetCommit(_) | OffsetFetch(_) | Transaction(_) | Listing(_)
-                | Held(_) => &mut counts.coordinator,
+                | DeleteGroups(_) | Held(_) => &mut counts.coordinator,
                 DeleteRecords(_) | Admin(_) => &mut counts.admin,
             } += 1;
         }
@@ -135,7 +136,6 @@ pub fn withdraw_if_unsafe(response: &mut Response, place: usize, outcome: Outcom
         Response::ConsumerGroupDescribe(it) => {
             group_admin::withdraw_consumers(&mut it.groups[place], code)
         }
-        Response::DeleteGroups(it) => it.results[place].error_code = code.code(),
         Response::OffsetDelete(it) => *it = group_admin::refuse_offset_delete(code),
         Response::DescribeTransactions(it) => {
             transaction_admin::withdraw(&mut it.transaction_states[place], code)

@@ -7,6 +7,8 @@ use hawser_protocol::kafka::messages::incremental_alter_configs_request::{
     AlterConfigsResource, AlterableConfig,
 };
 
+use kafka_protocol::protocol::Decodable;
+
 use super::*;
 
 const TOPIC: i8 = 2;
@@ -17,14 +19,22 @@ fn numbered<T: From<StrBytes>>(number: usize) -> T {
     StrBytes::from(format!("topic-{number}")).into()
 }
 
+fn decoded<C: Call>(request: &C, version: i16) -> Request {
+    Request::decode(frame(request, version).into()).unwrap()
+}
+
 fn call<C: Call>(cluster: &mut Cluster, request: &C, version: i16) {
-    cluster.request(Request::decode(frame(request, version).into()).unwrap());
+    cluster.request(decoded(request, version));
     cluster.await_answers();
 }
 
 fn create_topics(cluster: &mut Cluster, count: usize) {
+    create_numbered(cluster, 0..count);
+}
+
+fn create_numbered(cluster: &mut Cluster, numbers: std::ops::Range<usize>) {
     let topic = CreatableTopic::default().with_num_partitions(1).with_replication_factor(1);
-    let topics = (0..count).map(|number| topic.clone().with_name(numbered(number)));
+    let topics = numbers.map(|number| topic.clone().with_name(numbered(number)));
     call(cluster, &CreateTopicsRequest::default().with_topics(topics.collect()), 7);
 }
 
@@ -41,9 +51,7 @@ fn is_sliced(prepare: fn(&mut Cluster, usize), work: fn(&mut Cluster, usize)) {
     assert!(many < 2 * few, "one step did it all: {few} allocations, and then {many}");
 }
 
-// A known bug: journal/bugs/large-changes-and-listings-take-one-step.md
 #[test]
-#[should_panic(expected = "one step did it all")]
 fn many_new_partitions_are_taken_up_in_slices() {
     is_sliced(|_, _| {}, create_topics);
 }
@@ -51,6 +59,44 @@ fn many_new_partitions_are_taken_up_in_slices() {
 // A known bug: journal/bugs/large-changes-and-listings-take-one-step.md
 #[test]
 #[should_panic(expected = "one step did it all")]
+fn the_many_partitions_of_one_new_topic_are_taken_up_in_slices() {
+    is_sliced(
+        |_, _| {},
+        |cluster, count| {
+            let topic = CreatableTopic::default().with_name(numbered(0)).with_replication_factor(1);
+            let topics = vec![topic.with_num_partitions(count as i32)];
+            call(cluster, &CreateTopicsRequest::default().with_topics(topics), 7);
+        },
+    );
+}
+
+// A known bug: journal/bugs/large-changes-and-listings-take-one-step.md
+#[test]
+#[should_panic(expected = "one step did it all")]
+fn the_metadata_of_many_named_topics_is_listed_in_slices() {
+    is_sliced(create_topics, |cluster, count| {
+        let named =
+            (0..count).map(|it| MetadataRequestTopic::default().with_name(Some(numbered(it))));
+        call(cluster, &MetadataRequest::default().with_topics(Some(named.collect())), 12);
+    });
+}
+
+#[test]
+fn each_topic_of_a_request_in_parts_gets_the_answer_that_it_would_get_at_once() {
+    let mut cluster = Cluster::with_room(1, 20_000);
+    let topic = CreatableTopic::default().with_num_partitions(1).with_replication_factor(1);
+    let numbers = (0..9999).chain([0, 10_000]);
+    let topics = numbers.map(|number| topic.clone().with_name(numbered(number)));
+    call(&mut cluster, &CreateTopicsRequest::default().with_topics(topics.collect()), 7);
+
+    let Some(Response::CreateTopics(it)) = cluster.responses.pop() else { panic!() };
+    let refused = it.topics.iter().enumerate().filter(|(_, row)| row.error_code != 0);
+    let [twice, beyond] = [ErrorCode::InvalidRequest.code(), ErrorCode::PolicyViolation.code()];
+    let refused = Vec::from_iter(refused.map(|(place, row)| (place, row.error_code)));
+    assert_eq!(refused, [(0, twice), (9999, twice), (10_000, beyond)]);
+}
+
+#[test]
 fn many_configs_are_changed_in_slices() {
     is_sliced(create_topics, |cluster, count| {
         let config = AlterableConfig::default().with_name(name("retention.ms"));
@@ -60,30 +106,84 @@ fn many_configs_are_changed_in_slices() {
         let resources = (0..count).map(|it| resource.clone().with_resource_name(numbered(it)));
         let request = IncrementalAlterConfigsRequest::default();
         call(cluster, &request.with_resources(resources.collect()), 1);
+        let Some(Response::IncrementalAlterConfigs(it)) = cluster.responses.pop() else { panic!() };
+        assert_eq!(it.responses.iter().filter(|it| it.error_code == 0).count(), count);
     });
 }
 
-// A known bug: journal/bugs/large-changes-and-listings-take-one-step.md
 #[test]
-#[should_panic(expected = "one step did it all")]
 fn the_metadata_of_all_topics_is_listed_in_slices() {
-    is_sliced(create_topics, |cluster, _| {
-        call(cluster, &MetadataRequest::default().with_topics(None), 12);
-    });
+    is_sliced(create_topics, |cluster, _| call(cluster, &all_topics(), 12));
+}
+
+fn all_topics() -> MetadataRequest {
+    MetadataRequest::default().with_topics(None)
+}
+
+fn listed(response: Response, version: i16) -> MetadataResponse {
+    MetadataResponse::decode(&mut response.encode_body(version).unwrap(), version).unwrap()
 }
 
 #[test]
-fn a_client_must_ask_again_for_the_last_of_very_many_groups_to_delete() {
+fn all_topics_in_slices_are_what_they_would_be_at_once_in_every_version() {
+    let mut cluster = Cluster::with_room(1, 10_000);
+    create_topics(&mut cluster, 2500);
+    cluster.responses.clear();
+    let named = (0..2500).map(numbered).chain([name(NAME)]);
+    let named = named.map(|it| MetadataRequestTopic::default().with_name(Some(it))).collect();
+    let named = MetadataRequest::default().with_topics(Some(named));
+
+    let versions = (0..=13).chain(0..=13);
+    let all = |version| all_topics().with_topics((version == 0).then(Vec::new));
+    cluster.request_together(versions.map(|it| decoded(&all(it), it)));
+    cluster.await_answers();
+
+    let mut in_slices = std::mem::take(&mut cluster.responses).into_iter();
+    for version in 0..=13 {
+        let at_once = listed(answer_to(&mut cluster, &named, version), version);
+        for response in in_slices.by_ref().take(2) {
+            let mut response = listed(response, version);
+            response.topics.sort_by(|a, b| a.name.cmp(&b.name));
+            assert!(response == at_once, "version {version} differs");
+        }
+    }
+    assert_eq!(cluster.responses.len() + in_slices.len(), 0);
+}
+
+#[test]
+fn a_listing_of_all_topics_that_spans_a_change_is_given_to_no_later_request() {
+    for is_asked_meanwhile in [true, false] {
+        let mut cluster = Cluster::with_room(1, 20_000);
+        (0..2).for_each(|half| create_numbered(&mut cluster, half * 9000..(half + 1) * 9000));
+        cluster.request(decoded(&all_topics(), 12));
+        let deletion = DeleteTopicsRequest::default();
+        answer_to(&mut cluster, &deletion.with_topic_names([0, 17_999].map(numbered).into()), 5);
+        cluster.responses.clear();
+        if !is_asked_meanwhile {
+            cluster.await_answers();
+        }
+        call(&mut cluster, &all_topics(), 12);
+
+        let counts = cluster.responses.drain(..).map(|it| listed(it, 12).topics.len());
+        assert_eq!(Vec::from_iter(counts), [18_000, 17_999]);
+    }
+}
+
+#[test]
+fn any_number_of_groups_is_deleted_by_one_request_in_slices() {
     let mut cluster = Cluster::start(1);
     call(&mut cluster, &FindCoordinatorRequest::default().with_key(name(NAME)), 1);
-    let groups = (0..20_000).map(numbered).collect();
-    call(&mut cluster, &DeleteGroupsRequest::default().with_groups_names(groups), 2);
+    call(&mut cluster, &heartbeat(0), 1);
+    let groups = (0..20_000).map(numbered).chain([name(HONEST)]).collect();
+    cluster.responses.clear();
+    cluster.request(decoded(&DeleteGroupsRequest::default().with_groups_names(groups), 2));
+    assert!(cluster.responses.is_empty(), "one step did it all");
+    cluster.await_answers();
 
     let Some(Response::DeleteGroups(it)) = cluster.responses.pop() else { panic!() };
     let count =
         |code: ErrorCode| it.results.iter().filter(|it| it.error_code == code.code()).count();
-    let codes = [ErrorCode::GroupIdNotFound, ErrorCode::CoordinatorLoadInProgress];
-    assert_eq!(codes.map(count), [16_384, 3616]);
+    assert_eq!([ErrorCode::GroupIdNotFound, ErrorCode::NonEmptyGroup].map(count), [20_000, 1]);
 }
 
 #[test]

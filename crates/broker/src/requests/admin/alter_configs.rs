@@ -5,7 +5,8 @@ use hawser_access::Rights;
 use hawser_model::metadata::Throttle;
 use hawser_protocol::kafka::messages::{
     AlterConfigsRequest, AlterConfigsResponse, IncrementalAlterConfigsRequest,
-    IncrementalAlterConfigsResponse, alter_configs_response, incremental_alter_configs_response,
+    IncrementalAlterConfigsResponse, alter_configs_request, alter_configs_response,
+    incremental_alter_configs_request, incremental_alter_configs_response,
 };
 use hawser_protocol::kafka::{ErrorCode, StrBytes, TopicRef};
 use hawser_protocol::peer::admin::{ConfigChange, Edit, Rejection, Reply, Request};
@@ -13,15 +14,13 @@ use hawser_protocol::peer::admin::{ConfigChange, Edit, Rejection, Reply, Request
 use super::broker_settings::{self, THROTTLES};
 use super::controller::{self, Admin, Checked, NO_TIMEOUT};
 use super::describe_configs::{BROKER, TOPIC, owner, unknown_resource};
-use crate::requests::wire::repeated;
+use super::parts::{Parts, in_parts};
 use crate::view::View;
 
 const SET: i8 = 0;
 const DELETE: i8 = 1;
 const APPEND: i8 = 2;
 const SUBTRACT: i8 = 3;
-
-const MOST_RESOURCES: usize = 10_000;
 
 /// The changes that either request asks for on one resource.
 struct ResourceEdit {
@@ -51,14 +50,25 @@ macro_rules! rows {
     }};
 }
 
-pub fn replace(admin: &mut Admin, request: &AlterConfigsRequest) -> Option<AlterConfigsResponse> {
-    let resource_edits = request.resources.iter().map(|resource| ResourceEdit {
+pub fn replace(
+    admin: &mut Admin,
+    request: &AlterConfigsRequest,
+    parts: &mut Option<Parts<Checked<()>>>,
+) -> Option<AlterConfigsResponse> {
+    let edit_of = |resource: &alter_configs_request::AlterConfigsResource| ResourceEdit {
         kind: resource.resource_type,
         name: resource.resource_name.clone(),
         replace_all: true,
         edits: resource.configs.iter().map(|it| parse(&it.name, SET, &it.value)).collect(),
-    });
-    let results = alter_all(admin, resource_edits, request.validate_only)?;
+    };
+    let results = in_parts(
+        admin,
+        parts,
+        &request.resources,
+        |it| (it.resource_type, &it.resource_name),
+        |admin, part| alter_all(admin, part, edit_of, request.validate_only),
+        |_, result| result,
+    )?;
     Some(AlterConfigsResponse::default().with_responses(rows!(
         alter_configs_response,
         request,
@@ -69,15 +79,27 @@ pub fn replace(admin: &mut Admin, request: &AlterConfigsRequest) -> Option<Alter
 pub fn edit(
     admin: &mut Admin,
     request: &IncrementalAlterConfigsRequest,
+    parts: &mut Option<Parts<Checked<()>>>,
 ) -> Option<IncrementalAlterConfigsResponse> {
-    let resource_edits = request.resources.iter().map(|resource| ResourceEdit {
-        kind: resource.resource_type,
-        name: resource.resource_name.clone(),
-        replace_all: false,
-        edits: (resource.configs.iter().map(|it| parse(&it.name, it.config_operation, &it.value)))
+    let edit_of =
+        |resource: &incremental_alter_configs_request::AlterConfigsResource| ResourceEdit {
+            kind: resource.resource_type,
+            name: resource.resource_name.clone(),
+            replace_all: false,
+            edits: (resource
+                .configs
+                .iter()
+                .map(|it| parse(&it.name, it.config_operation, &it.value)))
             .collect(),
-    });
-    let results = alter_all(admin, resource_edits, request.validate_only)?;
+        };
+    let results = in_parts(
+        admin,
+        parts,
+        &request.resources,
+        |it| (it.resource_type, &it.resource_name),
+        |admin, part| alter_all(admin, part, edit_of, request.validate_only),
+        |_, result| result,
+    )?;
     let rows = rows!(incremental_alter_configs_response, request, results);
     Some(IncrementalAlterConfigsResponse::default().with_responses(rows))
 }
@@ -96,28 +118,18 @@ fn parse(name: &str, operation: i8, value: &Option<StrBytes>) -> Checked<(String
     Ok((name.to_owned(), edit))
 }
 
-fn alter_all(
+fn alter_all<Resource>(
     admin: &mut Admin,
-    resource_edits: impl Iterator<Item = ResourceEdit>,
+    resources: Vec<Checked<&Resource>>,
+    edit_of: impl Fn(&Resource) -> ResourceEdit,
     validate_only: bool,
 ) -> Option<Vec<Checked<()>>> {
     let freshness = admin.refresh_metadata()?;
     admin.route(|admin| {
-        let resource_edits: Vec<_> = resource_edits.collect();
-        let repeated = repeated(resource_edits.iter().map(|it| (it.kind, it.name.clone())));
-        // The controller rate-limits changes to topics per request, so they are all sent in one.
+        // The controller rate-limits changes to topics per request, so a part's are sent in one.
         let (topics_slot, mut topics) = (admin.new_slot(None), Vec::new());
-        let routes = resource_edits.into_iter().enumerate().map(|(place, resource_edit)| {
-            if repeated.contains(&(resource_edit.kind, resource_edit.name.clone())) {
-                return Err(Rejection::new(
-                    ErrorCode::InvalidRequest,
-                    "name each resource only once",
-                ));
-            } else if place >= MOST_RESOURCES {
-                let advice =
-                    format!("one request may name {MOST_RESOURCES} resources; use several");
-                return Err(Rejection::new(ErrorCode::PolicyViolation, advice));
-            }
+        let routes = resources.into_iter().map(|resource| {
+            let resource_edit = edit_of(resource?);
             Ok(match freshness.qualify(change_for(admin.view, admin.rights, resource_edit))? {
                 Change::Topic(change) => {
                     topics.push(change);

@@ -55,6 +55,8 @@ pub struct Exchange {
     /// For each of the request's items, its refusal or the slot of the reply that decides it.
     routes: Option<Vec<Checked<usize>>>,
     access_changes: Option<Vec<Checked<Vec<AccessChange>>>>,
+    /// Kept for the later parts of the request.
+    freshness: Option<Freshness>,
 }
 
 impl Exchange {
@@ -99,7 +101,11 @@ impl<'a, 'b> Admin<'a, 'b> {
     /// Tries to catch up with the controller, so that a topic that was just created through another
     /// broker is known to this one.
     pub fn refresh_metadata(&mut self) -> Option<Freshness> {
-        Some(Freshness { is_confirmed: self.barrier(WAIT_FOR_METADATA)? })
+        if self.exchange.freshness.is_none() {
+            let is_confirmed = self.barrier(WAIT_FOR_METADATA)?;
+            self.exchange.freshness = Some(Freshness { is_confirmed });
+        }
+        self.exchange.freshness
     }
 
     /// For requests that must never be answered from stale metadata. Gives an error if the request

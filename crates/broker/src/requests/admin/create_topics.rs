@@ -13,6 +13,7 @@ use hawser_protocol::peer::admin::{CreatedTopic, Layout, NewTopic, Rejection, Re
 
 use super::controller::{self, Admin, Checked, Outcome};
 use super::describe_configs;
+use super::parts::{Parts, in_parts};
 use crate::coordinators::check_size_if_internal;
 use crate::view::View;
 
@@ -22,14 +23,20 @@ impl Outcome for CreatedTopic {
     }
 }
 
-pub fn handle(admin: &mut Admin, request: &CreateTopicsRequest) -> Option<CreateTopicsResponse> {
-    let CreateTopicsRequest { topics: ref asked, timeout_ms, validate_only, .. } = *request;
+pub fn handle(
+    admin: &mut Admin,
+    request: &CreateTopicsRequest,
+    parts: &mut Option<Parts<CreatableTopicResult>>,
+) -> Option<CreateTopicsResponse> {
+    let CreateTopicsRequest { ref topics, timeout_ms, validate_only, .. } = *request;
     let (view, rights) = (admin.view, admin.rights);
-    let topics = asked.iter().map(|asked| new_topic(view, rights, asked));
-    let request = |topics| Request::CreateTopics { topics, validate_only };
-    let results = admin.forward(topics, timeout_ms, request)?;
-    let rows = asked.iter().zip(results).map(|(asked, it)| row(view, rights, asked, it));
-    Some(CreateTopicsResponse::default().with_topics(rows.collect()))
+    let create = |admin: &mut Admin, part: Vec<Checked<_>>| {
+        let topics = part.into_iter().map(|asked| new_topic(view, rights, asked?));
+        admin.forward(topics, timeout_ms, |topics| Request::CreateTopics { topics, validate_only })
+    };
+    let row = |asked: &_, result| row(view, rights, asked, result);
+    let rows = in_parts(admin, parts, topics, |topic| &topic.name, create, row)?;
+    Some(CreateTopicsResponse::default().with_topics(rows))
 }
 
 fn new_topic(view: &View, rights: &Rights, asked: &CreatableTopic) -> Checked<NewTopic> {

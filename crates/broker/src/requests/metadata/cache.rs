@@ -17,33 +17,34 @@ use crate::view::View;
 
 const MOST_BYTES: usize = 16 << 20;
 const MOST_ANSWERS: usize = 256;
+pub const ENCODES: &str = "it sets no field that a version lacks";
+
+/// A request's version and topics, and the brokers that are listed although they are down.
+pub type Key = (i16, Question, Vec<NodeId>);
 
 #[derive(Default)]
 pub struct MetadataCache {
-    /// Keyed by the request's version and topics, and the brokers that are listed although they are down.
-    answers: BTreeMap<(i16, Question, Vec<NodeId>), Bytes>,
+    answers: BTreeMap<Key, Bytes>,
     bytes: usize,
 }
 
 impl MetadataCache {
-    pub fn answer(
-        &mut self,
-        view: &View,
-        version: i16,
-        question: Question,
-        departed: Vec<NodeId>,
-    ) -> Bytes {
-        let key = (version, question, departed);
-        if let Some(known) = self.answers.get(&key) {
-            return known.clone();
-        }
+    pub fn get(&self, key: &Key) -> Option<Bytes> {
+        self.answers.get(key).cloned()
+    }
+
+    pub fn build(&mut self, view: &View, key: Key) -> Bytes {
         let response = Response::from(describe(view, &key.1, &key.2, &BTreeMap::new()));
-        let answer = response.encode_body(version).expect("it sets no field that a version lacks");
+        let answer = response.encode_body(key.0).expect(ENCODES);
+        self.insert(key, answer.clone());
+        answer
+    }
+
+    pub fn insert(&mut self, key: Key, answer: Bytes) {
         if self.bytes > MOST_BYTES || self.answers.len() >= MOST_ANSWERS {
             *self = Self::default();
         }
         self.bytes += answer.len();
-        self.answers.insert(key, answer.clone());
-        answer
+        self.answers.insert(key, answer);
     }
 }

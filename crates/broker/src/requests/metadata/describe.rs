@@ -36,20 +36,28 @@ pub fn describe(
         Some(named) => named.iter().map(describe_named).collect(),
         None => cluster.topics().map(|topic| describe_topic(cluster, topic)).collect(),
     };
-    let brokers =
-        cluster.brokers().filter(|it| it.is_up() || departed.contains(&it.id)).map(|it| {
-            MetadataResponseBroker::default()
-                .with_node_id(broker_id(it.id))
-                .with_host(text(&it.kafka.host))
-                .with_port(it.kafka.port.into())
-                .with_rack(it.rack.as_ref().map(text))
-        });
+    without_topics(view, describe_brokers(view, departed).collect()).with_topics(topics)
+}
+
+pub fn describe_brokers(
+    view: &View,
+    departed: &[NodeId],
+) -> impl Iterator<Item = MetadataResponseBroker> {
+    view.cluster.brokers().filter(|it| it.is_up() || departed.contains(&it.id)).map(|it| {
+        MetadataResponseBroker::default()
+            .with_node_id(broker_id(it.id))
+            .with_host(text(&it.kafka.host))
+            .with_port(it.kafka.port.into())
+            .with_rack(it.rack.as_ref().map(text))
+    })
+}
+
+pub fn without_topics(view: &View, brokers: Vec<MetadataResponseBroker>) -> MetadataResponse {
     MetadataResponse::default()
         .with_cluster_id(Some(text(&view.config.cluster)))
         // Any broker forwards admin requests to the controller, and the client can reach this one.
         .with_controller_id(broker_id(view.config.id))
-        .with_brokers(brokers.collect())
-        .with_topics(topics)
+        .with_brokers(brokers)
 }
 
 pub fn refusal(topic: &TopicRef, code: ErrorCode) -> MetadataResponseTopic {
@@ -60,7 +68,7 @@ pub fn refusal(topic: &TopicRef, code: ErrorCode) -> MetadataResponseTopic {
     }
 }
 
-fn describe_topic(cluster: &Cluster, topic: &Topic) -> MetadataResponseTopic {
+pub fn describe_topic(cluster: &Cluster, topic: &Topic) -> MetadataResponseTopic {
     let partitions = topic.partitions().map(|(id, partition)| {
         describe_partition(cluster, partition).with_partition_index(id.index as i32)
     });
