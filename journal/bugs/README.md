@@ -205,6 +205,8 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [An empty disk that was full when it was first opened stayed offline](full-new-disk-stays-offline.md)
 - [Restored controllers began a second history by finishing a change of voters](restored-controllers-finish-a-change-of-voters.md)
 - [After a salvage under clocks that were behind, offsets, producers and transactional ids expired late](salvage-under-slow-clocks-delays-expiry.md)
+- [A salvage waited for a controller that it did not name, or that no broker spoke to](salvage-waits-for-an-unnamed-controller.md)
+- [A second salvage disowned the brokers that had seen the first](second-salvage-disowns-the-first.md)
 - [Restored controllers waited for ever for one that had been removed since their backup](salvage-waits-for-a-removed-controller.md)
 - [A repair got far less than its 16 MB/s on a busy machine, if journal files were small](small-journal-files-slow-a-repair.md)
 - [The status said "Healthy" beside a failed disk that had never been opened](status-omits-a-disk-that-never-opened.md)

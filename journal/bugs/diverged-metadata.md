@@ -17,9 +17,10 @@ To graft one branch's topics onto the other, ids would have to be drawn at rando
 The restored controllers' change may also be [one that was never committed in their backup](uncommitted-change-in-a-backup.md), if they run for 5 s before any broker does, or first hear one that is as old as they are.
 Every disk then contradicts them, so emptying the controllers loses nothing.
 
-The simulator's reckless runs have shown one more way, which no story shows yet. If the controllers lose their disks again just after a salvage, brokers remember different salvages, and those pass for two histories.
+A salvage passes for such a change too, if the controllers are lost again while only brokers that are down have seen it. Those are [taken back](second-salvage-disowns-the-first.md) only if no topic or replica has changed
+by the time they return. A witness does not say that its last structural change was a salvage, and to add that changes what every disk stores. That has not been tried.
 
 **Cost.** None.
 
-**Tests.** `a_topic_is_served_again_although_restored_controllers_have_created_another_meanwhile` is expected to fail, and so is `nor_while_no_broker_runs`.
+**Tests.** `a_topic_is_served_again_although_restored_controllers_have_created_another_meanwhile` is expected to fail, and so are `nor_while_no_broker_runs` and, for the salvage, `even_if_a_topic_has_been_created_since`.
 `a_branch_that_gave_our_id_to_another_topic_is_never_accounted_for_and_halts_nothing` shows that the refusal holds.

@@ -14,3 +14,5 @@ Starting enough of them, or `hawser remove-broker`, ends that wait.
 **Cost.** A new note in the controllers' log, at level 3.
 
 **Tests.** `a_restarted_controller_knows_that_most_brokers_have_ended` was expected to fail before the fix. `but_not_if_they_have_been_heard_since` shows that the note is withdrawn.
+
+**Review.** Read, and nothing was found.

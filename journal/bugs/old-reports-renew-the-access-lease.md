@@ -14,3 +14,5 @@ Heartbeats also say how old the lease is, so the controller knows of a broker th
 
 **Tests.** `it_stays_in_doubt_although_it_finds_another_brokers_old_report_waiting` was expected to fail before the fix.
 `a_broker_that_hears_no_other_node_stops_serving_users_who_may_have_been_shut_out` shows on real processes that two brokers still renew each other's lease. `nor_just_after_a_broker_whose_metadata_lagged_has_told_it_so` fails without the heartbeat's field.
+
+**Review.** Read, and nothing was found. The rewritten tests demand all that the old ones did. The review's reproductions of revoked users hold.

@@ -11,3 +11,5 @@ Fixed. A stop, which needed an operator. Found by the simulator's runs that spar
 **Cost.** A change of voters does not go on while no broker has a working disk.
 
 **Tests.** `nor_do_they_finish_a_change_of_voters_before_the_brokers_disks_have_opened` fails without the fix.
+
+**Review.** Read, and run in over 3,000 runs that spare no controller. Nothing was found.

@@ -15,3 +15,6 @@ To count every such stamp from the beginning of the new count would need no memo
 
 **Tests.** `an_offset_expires_although_the_clocks_were_behind_when_the_metadata_was_salvaged` was expected to fail before the fix. `tombstones_go_in_time_although_the_cluster_time_has_gone_back` and
 `producers_and_transactional_ids_do_so_too` fail without it. Random runs that have both wrong clocks and controllers that were set back now check every kind of expiry.
+
+**Review.** Read for early expiry, and none was found. A date is a reading of the broker's own upper bound, like any stamp that it makes: a suspension postpones it, a confirmed outage adds nothing to it,
+and no broker has metadata before it has been told the time. Controllers of a build of level 2, whose time can leap, were not tried.

@@ -12,3 +12,6 @@ If it still ran, it had the furthest log but heard no broker, and so asked an op
 **Cost.** Each such controller fetches the metadata once, where only one did.
 
 **Tests.** `restored_controllers_do_not_wait_for_one_that_was_removed_since_their_backup` fails without the fix.
+
+**Review.** No way was found for two controllers that go by the same list to salvage at once: each hears all that it lists, and they pick the same one. With different lists it takes a removed controller that hears
+most brokers, all as old as it is, which is the way to [two histories](diverged-metadata.md). That was reasoned, not run. But a list could [pass for the latest](salvage-waits-for-an-unnamed-controller.md), so that nobody salvaged. That is fixed.

@@ -10,5 +10,8 @@ The boot-time clock would show only what the kernel knows of. The wall clock sho
 No node can notice that all of its clocks have stood still. Such a broker serves by its old rights until it hears another node, its clock is set, or the rest of its 10 s has passed.
 
 **Cost.** With logins, a broker whose wall clock leaps 10 s ahead closes the connections whose requests it reads before its next heartbeat is answered.
+While the controllers are down, it does so for up to 2 s, until other brokers have repeated its new reading. A leap back costs nothing.
 
 **Tests.** `so_is_one_whose_machine_was_suspended` and `nor_is_any_told_after_a_suspension_which_only_the_wall_clock_shows` fail without the fix.
+
+**Review.** The cost while the controllers are down was missing. `brokers_without_controllers_are_in_doubt_only_briefly_after_a_leap_of_the_wall_clock` now bounds it. It was not run on real processes.

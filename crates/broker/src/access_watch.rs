@@ -124,6 +124,7 @@ mod tests {
     use hawser_model::metadata::{Broker, Record};
 
     use super::*;
+    use crate::Effect;
     use crate::clock::TICK;
     use crate::env::Shared;
     use crate::fixtures::{OWN, SECOND, shared};
@@ -220,6 +221,44 @@ mod tests {
     #[test]
     fn so_is_one_whose_machine_was_suspended() {
         finds_an_old_answer_after(suspend);
+    }
+
+    #[test]
+    fn brokers_without_controllers_are_in_doubt_only_briefly_after_a_leap_of_the_wall_clock() {
+        for (leap_ms, longest_doubt) in [(-3_600_000, Duration::ZERO), (3_600_000, 2 * SECOND)] {
+            let mut rigs = [Rig::new(), Rig::new()];
+            assert_eq!(doubt_while_exchanging_reports(&mut rigs), Duration::ZERO);
+
+            let Rig(Shared { view, .. }, _) = &mut rigs[0];
+            let now = reading(view).moment();
+            view.clock.advance(Now { wall: now.wall.plus_millis(leap_ms), ..now });
+
+            assert!(doubt_while_exchanging_reports(&mut rigs) <= longest_doubt);
+        }
+    }
+
+    /// For how long either is in doubt, in three leases. Each takes the other for broker 2.
+    fn doubt_while_exchanging_reports(rigs: &mut [Rig; 2]) -> Duration {
+        let (other, mut doubt) = (NodeId::new(2), Duration::ZERO);
+        for step in 0..6 * ACCESS_LEASE.as_millis() / TICK.as_millis() {
+            let [first, second] = rigs;
+            let (Rig(from, watch), Rig(to, theirs)) =
+                if step % 2 == 0 { (first, second) } else { (second, first) };
+            pause(&mut from.view, TICK);
+            suspend(&mut from.view, TICK);
+            watch.review(&from.view, &mut from.out);
+            doubt += TICK * u32::from(watch.is_in_doubt());
+            let mut effects = Vec::new();
+            from.out.flush(&mut effects);
+            for effect in effects {
+                if let Effect::Send { to: node, message: Message::AccessReport(report) } = effect
+                    && node == other
+                {
+                    theirs.take_report(&to.view, &mut to.out, other, *report);
+                }
+            }
+        }
+        doubt
     }
 
     #[test]

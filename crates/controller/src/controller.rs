@@ -1,6 +1,6 @@
 //! One controller: events and the time go in, effects come out.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use hawser_model::metadata::ClusterSecret;
@@ -83,6 +83,11 @@ impl Controller {
     /// another one can safely be stopped.
     pub fn has_caught_up(&self) -> bool {
         self.quorum.has_caught_up()
+    }
+
+    /// The controllers that its log names as missing, while none is active.
+    pub fn awaited(&self) -> BTreeSet<NodeId> {
+        self.quorum.awaited(self.clock.last_read())
     }
 
     /// Why this build cannot take part in the cluster, if it cannot. The process should then exit.

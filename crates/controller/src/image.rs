@@ -109,7 +109,7 @@ impl MetadataImage {
             event_log: self.event_log.clone(),
             applied: self.applied,
             terms: self.terms.clone(),
-            salvage: self.salvage,
+            salvage: self.salvage.clone(),
         };
         let data = hawser_format::encode(&snapshot, self.cluster.feature_level());
         Item { position: self.applied, data, members: None }
@@ -161,7 +161,7 @@ impl MetadataImage {
 
     /// Where the log began again after the last salvage.
     pub fn resumed(&self) -> Option<Position> {
-        self.salvage.map(|salvage| salvage.resumed)
+        self.salvage.as_ref().map(|salvage| salvage.resumed)
     }
 }
 

@@ -155,10 +155,18 @@ impl Quorum {
     }
 
     pub fn missing(&self, now: Instant) -> Vec<NodeId> {
-        let last_heard = |id| self.links.get(&id)?.last_heard;
-        self.peers()
-            .filter(|&id| last_heard(id).is_none_or(|at| now - at > MISSING_AFTER))
-            .collect()
+        self.peers().filter(|&id| self.is_missing(now, id)).collect()
+    }
+
+    /// The missing members, and those that a salvage waits for since later metadata lists them.
+    pub fn awaited(&self, now: Instant) -> BTreeSet<NodeId> {
+        let listed = self.inquest.iter().flat_map(|it| it.listed.iter().copied());
+        let others = listed.filter(|&id| id != self.raft.id()).chain(self.peers());
+        others.filter(|&id| self.is_missing(now, id)).collect()
+    }
+
+    fn is_missing(&self, now: Instant, id: NodeId) -> bool {
+        self.links.get(&id).and_then(|it| it.last_heard).is_none_or(|at| now - at > MISSING_AFTER)
     }
 
     /// This controller and those that are not missing.
@@ -283,7 +291,7 @@ impl Quorum {
         }
         self.next_warning = now + WARNING_INTERVAL;
         let last = self.last();
-        let missing: Vec<_> = self.missing(now).into_iter().map(NodeId::get).collect();
+        let missing: Vec<_> = self.awaited(now).into_iter().map(NodeId::get).collect();
         match self.guard.proof(self.image.cluster.metadata_log_id()) {
             _ if !self.members().contains(self.raft.id()) => tracing::warn!(
                 "this controller is not in the quorum; add it with `hawser controller add`, or stop it"

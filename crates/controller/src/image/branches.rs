@@ -104,13 +104,14 @@ impl Branches {
         brokers.chain(chosen.partitions().map(doubt)).for_each(|record| cluster.apply(&record));
         cluster.skip_ids(others.iter().map(Arc::as_ref), leap);
         cluster.reach(resumed);
+        let earlier = if cluster.keeps_history() { own.salvages() } else { Vec::new() };
         MetadataImage {
             cluster: Arc::new(cluster),
             notes,
             event_log: own.event_log.clone(),
             applied: resumed,
             terms: vec![resumed],
-            salvage: Some(Salvage { resumed, last_structural }),
+            salvage: Some(Salvage { resumed, last_structural, earlier }),
             ..MetadataImage::default()
         }
     }

@@ -12,20 +12,20 @@ use super::MetadataImage;
 use crate::item::Item;
 
 /// Where the log was broken off, and what brokers may have seen of the part that was lost.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub struct Salvage {
     pub resumed: Position,
     /// The last structural change (see [`Witness`]) that was either kept or knowingly given up.
     pub last_structural: Position,
+    /// Where the salvages before it resumed, on whichever branch. Witnesses take those for structural
+    /// changes, but they decided nothing.
+    pub earlier: Vec<Position>,
 }
 
 impl MetadataImage {
     /// Whether what a broker has seen is a part of this history, or a salvage has allowed for it.
     pub fn accounts_for(&self, witness: Witness) -> bool {
-        let was_salvaged = self.salvage.is_some_and(|it| {
-            witness.position.index < it.resumed.index
-                && witness.last_structural <= it.last_structural
-        });
+        let was_salvaged = self.resumed().is_some_and(|it| witness.position.index < it.index);
         self.cluster.metadata_log_id() == Some(witness.metadata_log_id)
             && (self.contains(witness.position)
                 || was_salvaged && self.has_settled(witness.last_structural))
@@ -40,9 +40,10 @@ impl MetadataImage {
     /// Whether this structural change is a part of this history, or was knowingly given up.
     pub(super) fn has_settled(&self, change: Position) -> bool {
         self.contains(change)
-            || self.salvage.is_some_and(|Salvage { last_structural, .. }| {
-                let has_given_up = !self.cluster.descends_from(last_structural);
-                change <= last_structural && (has_given_up || self.cluster.descends_from(change))
+            || self.salvage.as_ref().is_some_and(|it| {
+                let has_given_up = !self.cluster.descends_from(it.last_structural);
+                let is_covered = has_given_up || self.cluster.descends_from(change);
+                (change <= it.last_structural && is_covered) || it.earlier.contains(&change)
             })
     }
 
@@ -56,7 +57,12 @@ impl MetadataImage {
     /// The last structural change other than a salvage, which decides nothing itself.
     pub(super) fn last_decided(&self) -> Position {
         let last = last_structural(&self.cluster);
-        self.salvage.filter(|it| it.resumed == last).map_or(last, |it| it.last_structural)
+        self.salvage.as_ref().filter(|it| it.resumed == last).map_or(last, |it| it.last_structural)
+    }
+
+    /// Where each salvage that is known of resumed.
+    pub(super) fn salvages(&self) -> Vec<Position> {
+        self.salvage.iter().flat_map(|it| it.earlier.iter().copied().chain([it.resumed])).collect()
     }
 }
 
@@ -65,5 +71,5 @@ pub fn last_structural(cluster: &Cluster) -> Position {
 }
 
 hawser_format::schema! {
-    struct Salvage { 0 resumed: Position, 1 last_structural: Position }
+    struct Salvage { 0 resumed: Position, 1 last_structural: Position, 2 earlier: Vec<Position> [since 3] }
 }

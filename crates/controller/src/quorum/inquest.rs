@@ -67,21 +67,27 @@ impl Inquest {
         self.round.as_ref().is_some_and(|round| now - round.began <= LONGEST_ROUND)
     }
 
-    /// A version of the metadata that has every structural change that is known to have been committed.
-    pub fn recalled_through(&self, seen: Witness) -> Option<&Cluster> {
-        let includes = |it: &&Arc<Cluster>| {
-            it.metadata_log_id() == Some(seen.metadata_log_id)
-                && it.descends_from(seen.last_structural)
-        };
-        self.recalled.iter().find(includes).map(Arc::as_ref)
+    /// A version of the metadata that has every structural change that is known to have been
+    /// committed. `seen` may be of a branch in a later term, which lacks some that brokers offer.
+    pub fn latest(&self, now: Instant, seen: Witness) -> Option<&Cluster> {
+        let recalled = self.recalled.iter().filter_map(|it| it.witness());
+        let recalled = recalled.filter(|it| it.metadata_log_id == seen.metadata_log_id);
+        let offered = self.offers(now, seen.metadata_log_id).map(|(_, it)| it);
+        let known: Vec<_> = recalled.chain(offered).chain([seen]).collect();
+        let has_all = |version: &&Cluster| known.iter().all(|&it| includes(version, it));
+        self.recalled.iter().map(Arc::as_ref).find(has_all)
     }
 
-    /// A broker that offers such a version, unless one has been sent already.
-    pub fn holder_of(&self, now: Instant, seen: Witness) -> Option<NodeId> {
-        let testimonies = self.testimonies(now, seen.metadata_log_id);
-        let is_enough = |it: &Witness| it.last_structural == seen.last_structural;
-        let holder = testimonies.iter().find(|(_, said)| said.offered.iter().any(is_enough));
-        holder.map(|(&broker, _)| broker).filter(|_| self.recalled_through(seen).is_none())
+    /// A broker that offers structural changes which none has sent yet.
+    pub fn holder_of_more(&self, now: Instant, log: MetadataLogId) -> Option<NodeId> {
+        let is_new = |offered| !self.recalled.iter().any(|it| includes(it, offered));
+        let new = self.offers(now, log).filter(|&(_, offered)| is_new(offered));
+        new.max_by_key(|(_, offered)| offered.position).map(|(broker, _)| broker)
+    }
+
+    fn offers(&self, now: Instant, log: MetadataLogId) -> impl Iterator<Item = (NodeId, Witness)> {
+        let testimonies = self.testimonies(now, log).into_iter();
+        testimonies.flat_map(|(broker, said)| said.offered.into_iter().map(move |it| (broker, it)))
     }
 
     pub fn find(&mut self, from: NodeId, nonce: Nonce, report: Report) {
@@ -129,4 +135,9 @@ impl Inquest {
         let usable = self.testimonies.iter().filter(|(_, it)| is_usable(it));
         usable.map(|(&broker, (_, said))| (broker, said.clone())).collect()
     }
+}
+
+fn includes(version: &Cluster, seen: Witness) -> bool {
+    version.metadata_log_id() == Some(seen.metadata_log_id)
+        && version.descends_from(seen.last_structural)
 }

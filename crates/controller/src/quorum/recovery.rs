@@ -71,7 +71,7 @@ impl Quorum {
         let inquest = self.inquest.get_or_insert_default();
         // The list of members may be among what is lost, and those that were removed need not answer.
         let (is_behind, ours) = (own.last < seen.position, self.image.cluster.witness());
-        let latest = inquest.recalled_through(seen).filter(|it| {
+        let latest = inquest.latest(now, seen).filter(|it| {
             is_behind && ours.is_none_or(|ours| it.descends_from(ours.last_structural))
         });
         let controllers = latest.map_or(Vec::new(), |it| it.controllers().to_vec());
@@ -82,7 +82,10 @@ impl Quorum {
         let loss = inquest.close_round(now, (&members, is_list_later), (id, own));
         if !inquest.is_inquiring(now) {
             locate(&controllers, out);
-            let holder = inquest.holder_of(now, seen).filter(|_| is_behind);
+            // The salvage may fall to one that only a disk lists, and that must hear the brokers too.
+            let refer = |&to| Effect::tell(to, FromController::Referral(controllers.clone()));
+            out.extend(inquest.testimonies.keys().filter(|_| is_list_later).map(refer));
+            let holder = inquest.holder_of_more(now, seen.metadata_log_id).filter(|_| is_behind);
             out.extend(holder.map(|it| Effect::tell(it, FromController::RequestMetadata)));
         }
         let nonce = inquest.inquire(now, seen.position, &mut self.rng);

@@ -1,5 +1,7 @@
 //! The I/O layer around a controller: feeds it events, and persists what it asks to, in order.
 
+use std::collections::BTreeSet;
+
 use hawser_controller::{Controller, Effect, Event, Store, Write};
 use hawser_model::metadata::Position;
 use hawser_model::{Instant, NodeId, Now};
@@ -32,6 +34,12 @@ impl Sim {
         let mut roles =
             self.nodes.values().filter_map(|it| it.process.as_ref()?.controller.as_ref());
         roles.any(|role| role.machine.is_active())
+    }
+
+    /// Those that a running controller's log names as missing.
+    pub fn awaited_controllers(&self) -> BTreeSet<NodeId> {
+        let roles = self.nodes.values().filter_map(|it| it.process.as_ref()?.controller.as_ref());
+        roles.flat_map(|role| role.machine.awaited()).collect()
     }
 
     pub fn runs_a_controller(&self, node: NodeId) -> bool {

@@ -3,6 +3,7 @@
 use hawser_controller::loss_number;
 use hawser_model::MetadataLogId;
 use hawser_model::metadata::{BrokerState, Position, Witness};
+use hawser_protocol::peer::control::FromController::RequestMetadata;
 
 use crate::restored_controllers::*;
 use crate::stage::*;
@@ -123,6 +124,80 @@ fn every_controller_may_lose_its_disk_while_the_brokers_run_and_again_afterwards
     sim.run_until_settled();
     assert_eq!(sim.consume(scans), ["first", "second"]);
     sim.audit();
+}
+
+#[test]
+fn a_log_that_ends_soon_after_a_salvage_can_be_salvaged_again() {
+    let (mut sim, scans, mut truck) = three_replicas();
+    for (value, lost) in [("first", &CONTROLLERS[..]), ("second", &CONTROLLERS[1..])] {
+        lose(&mut sim, lost);
+        start_all(&mut sim);
+        assert!(carries_on(&mut sim));
+        sim.run_for(seconds(30));
+        sim.run_until_settled();
+        sim.write(&truck.pack(value));
+    }
+
+    assert!(sim.cluster().position.index < 3 << 20, "there was a third salvage");
+    assert_eq!(sim.consume(scans), ["first", "second"]);
+    sim.audit();
+}
+
+/// Only C, which is now down, has seen the first of two salvages.
+fn salvage_twice() -> (Sim, PartitionId) {
+    let (mut sim, scans, _) = three_replicas();
+    sim.kill(C, PowerLoss);
+    sim.write(&Parcel::plain(scans, "before"));
+    sim.run_for(seconds(5));
+
+    lose(&mut sim, &CONTROLLERS);
+    let unheard = sim.lose(|packet| match &packet.message {
+        Some(Message::ToBroker(it)) => packet.to != C && !matches!(it, RequestMetadata),
+        _ => false,
+    });
+    start_all(&mut sim);
+    sim.run_until(|sim| sim.is_ready(C));
+    sim.run_for(seconds(1));
+
+    sim.kill(C, PowerLoss);
+    lose(&mut sim, &CONTROLLERS);
+    sim.clear(unheard);
+    start(&mut sim, &CONTROLLERS);
+    sim.run_for(seconds(20));
+    // The checks go by the first salvage, and so do not know who leads.
+    let writes = [A, B].map(|node| sim.send(node, &Parcel::plain(scans, "without C")));
+    assert_eq!(writes.iter().filter(|it| sim.receipt(it).is_ok()).count(), 1);
+    (sim, scans)
+}
+
+#[test]
+fn a_broker_that_alone_has_seen_a_salvage_is_taken_back_after_the_next_one() {
+    let (mut sim, scans) = salvage_twice();
+
+    sim.start(C);
+    sim.run_for(seconds(60));
+
+    sim.run_until_settled();
+    assert_eq!(sim.consume(scans), ["before", "without C"]);
+    sim.audit();
+}
+
+// A known bug: journal/bugs/diverged-metadata.md
+#[test]
+#[should_panic(expected = "its disks are refused")]
+fn even_if_a_topic_has_been_created_since() {
+    let (mut sim, scans) = salvage_twice();
+    sim.create_partition([A, B]);
+
+    // It would exit if its disks opened before it has registered.
+    let bays: Vec<_> = sim.bays(C).collect();
+    bays.iter().for_each(|&bay| sim.break_disk(bay, Fault::Eio));
+    sim.start(C);
+    sim.run_for(seconds(5));
+    mount(&mut sim, bays);
+    sim.run_for(seconds(60));
+
+    assert_eq!(sim.state(scans, C), Some(InSync), "its disks are refused");
 }
 
 #[test]
@@ -421,6 +496,64 @@ fn nor_do_they_finish_a_change_of_voters_before_the_brokers_disks_have_opened() 
     let bays = start_without_disks(&mut sim);
     start_all(&mut sim);
     sim.run_for(seconds(10));
+    mount(&mut sim, bays);
+
+    assert_served_again(&mut sim, billing);
+}
+
+#[test]
+fn a_salvage_names_a_missing_controller_that_only_the_brokers_know_of() {
+    let (mut sim, spare) = with_a_spare_controller();
+    sim.kill(spare, Crash);
+    sim.operate(Operation::AddController(spare, hawser_sim::peer_address(spare))).unwrap();
+    let billing = create_billing(&mut sim);
+
+    lose(&mut sim, &CONTROLLERS);
+    start(&mut sim, &CONTROLLERS);
+    assert!(!carries_on(&mut sim));
+    assert_eq!(sim.awaited_controllers(), [spare].into());
+
+    sim.start(spare);
+    assert_served_again(&mut sim, billing);
+}
+
+/// The controllers are lost. The brokers' memories are of a later term than their disks, which have
+/// yet to open, and which alone have a topic and a voter.
+fn with_the_latest_on_closed_disks() -> (Sim, PartitionId, Vec<Bay>) {
+    let (mut sim, spare) = with_a_spare_controller();
+    let backups = back_up_controllers(&mut sim);
+    sim.operate(Operation::AddController(spare, hawser_sim::peer_address(spare))).unwrap();
+    let billing = create_billing(&mut sim);
+    sim.run_for(seconds(3));
+    black_out_brokers(&mut sim);
+    lose(&mut sim, &[spare]);
+    restore_controllers(&mut sim, &backups);
+    let bays = start_without_disks(&mut sim);
+    lose(&mut sim, &CONTROLLERS);
+    (sim, billing, bays)
+}
+
+#[test]
+fn a_salvage_hears_a_voter_that_only_the_brokers_disks_know_of() {
+    let (mut sim, billing, bays) = with_the_latest_on_closed_disks();
+    // A is asked first, and has only its memory to offer. The others have only their disks.
+    let (late, early) = bays.into_iter().partition(|bay| bay.node() == A);
+
+    mount(&mut sim, early);
+    [B, C].into_iter().for_each(|node| sim.kill(node, Crash));
+    start_all(&mut sim);
+    assert!(carries_on(&mut sim));
+
+    mount(&mut sim, late);
+    assert_eq!(sim.consume(billing), ["scan"]);
+}
+
+#[test]
+fn and_gives_way_to_those_disks_if_they_open_after_it() {
+    let (mut sim, billing, bays) = with_the_latest_on_closed_disks();
+
+    start_all(&mut sim);
+    sim.run_for(seconds(20));
     mount(&mut sim, bays);
 
     assert_served_again(&mut sim, billing);

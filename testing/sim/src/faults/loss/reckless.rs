@@ -27,6 +27,8 @@ pub struct LostControllers {
     is_disaster: bool,
     has_met_a_disaster: bool,
     leaderless_since: Option<Time>,
+    /// Those that a controller's log has named as missing in this disaster.
+    named: BTreeSet<NodeId>,
 }
 
 impl Losses {
@@ -61,6 +63,7 @@ impl Losses {
         let is_dead = |&node: &NodeId| self.dead == Some(Bay::Store(node));
         if lost.is_disaster && lost.unrecovered.iter().all(is_dead) {
             lost.is_disaster = false;
+            lost.named.clear();
             sim.checks.allow_lost_decisions(false);
         }
     }
@@ -91,7 +94,9 @@ impl Losses {
             sim.coverage().count("operator: replaced a controller");
             sim.replace_dead_disk(bay);
         }
-        let listed = listed_controllers(sim);
+        lost.named.extend(sim.awaited_controllers());
+        let mut listed = listed_controllers(sim);
+        listed.extend(&(&lost.named - &listed.iter().copied().collect()));
         let is_nothing_left = sim.remembered_metadata().iter().all(|it| *it == Position::default());
         if is_nothing_left
             || sim.setup.spare_controllers > 0 && sim.setup.relisted.as_ref() != Some(&listed)
