@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 
 use hawser_model::ReplicaId;
 
-use crate::catalog::{Catalog, Log};
+use crate::catalog::Catalog;
 use crate::name::JournalId;
 use crate::record::{Entry, LogEntry, Record};
 
@@ -26,9 +26,9 @@ pub fn stranded(catalog: &Catalog, sorted_before: JournalId) -> Vec<ReplicaId> {
     }
     let is_worthwhile = |(file, replicas): &(JournalId, Vec<ReplicaId>)| {
         let logs = replicas.iter().map(|replica_id| &catalog.logs()[replica_id]);
-        let bytes: u64 = logs.clone().flat_map(|it| &it.uncommitted).map(|it| it.frame_bytes).sum();
+        let bytes: u64 = logs.flat_map(|it| &it.uncommitted).map(|it| it.frame_bytes).sum();
         let file_bytes = catalog.contents.sealed.get(file).copied().unwrap_or_default();
-        bytes < file_bytes / 8 * 7 && logs.into_iter().all(is_intact)
+        bytes < file_bytes / 8 * 7 && replicas.iter().all(|&it| is_intact(catalog, it))
     };
     by_file.into_iter().find(is_worthwhile).map(|(_, replicas)| replicas).unwrap_or_default()
 }
@@ -38,7 +38,9 @@ pub fn records(catalog: &Catalog, replicas: &[ReplicaId]) -> Vec<Record> {
     let mut records = Vec::new();
     for &replica_id in replicas {
         let log = catalog.logs().get(&replica_id);
-        let Some(log) = log.filter(|it| !it.uncommitted.is_empty() && is_intact(it)) else {
+        let Some(log) =
+            log.filter(|it| !it.uncommitted.is_empty() && is_intact(catalog, replica_id))
+        else {
             continue;
         };
         records.push(Record::of_replica(replica_id, LogEntry::Truncate(log.committed)));
@@ -51,6 +53,9 @@ pub fn records(catalog: &Catalog, replicas: &[ReplicaId]) -> Vec<Record> {
     records
 }
 
-fn is_intact(log: &Log) -> bool {
-    log.severed().next().is_none()
+/// The record of a lost tail may still be waiting. Until it is durable, only the corrupt batch tells
+/// the next recovery of the loss.
+fn is_intact(catalog: &Catalog, replica_id: ReplicaId) -> bool {
+    catalog.logs()[&replica_id].severed().next().is_none()
+        && !catalog.contents.lost_tails.contains(&replica_id)
 }

@@ -13,8 +13,10 @@ pub struct Unmended {
     pub from: JournalPosition,
     /// The disk's count of writes before it.
     position: u64,
-    /// The replicas that adopted an epoch in it. That may vouch for a batch which is lost.
-    adopters: BTreeSet<ReplicaId>,
+    /// The replicas that may be worse off than before it. An epoch that they adopted in it may vouch
+    /// for a batch which is lost. A truncation in it may be that of a [rewrite](crate::commits::rewrite),
+    /// whose batches were reported durable long before.
+    impaired: BTreeSet<ReplicaId>,
 }
 
 impl Unmended {
@@ -22,13 +24,15 @@ impl Unmended {
         Self {
             from: catalog.head(),
             position: catalog.contents.position,
-            adopters: BTreeSet::new(),
+            impaired: BTreeSet::new(),
         }
     }
 
     pub fn note(&mut self, records: &[Record]) {
-        self.adopters.extend(records.iter().filter_map(|record| match record.entry {
-            Entry::Replica(replica_id, LogEntry::Adopt(_)) => Some(replica_id),
+        self.impaired.extend(records.iter().filter_map(|record| match record.entry {
+            Entry::Replica(replica_id, LogEntry::Adopt(_) | LogEntry::Truncate(_)) => {
+                Some(replica_id)
+            }
             _ => None,
         }));
     }
@@ -39,7 +43,7 @@ impl Unmended {
         let is_prefix = |replica_id: &ReplicaId| {
             let losses = catalog.contents.lost_tails.iter().filter(|it| *it == replica_id);
             let is_severed = catalog.severed.contains_key(replica_id);
-            losses.count() + usize::from(is_severed) == 1 && !self.adopters.contains(replica_id)
+            losses.count() + usize::from(is_severed) == 1 && !self.impaired.contains(replica_id)
         };
         let replicas = within.map(|&(replica_id, _)| replica_id);
         let replicas = Vec::from_iter(replicas.filter(is_prefix));

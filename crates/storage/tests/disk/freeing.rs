@@ -6,7 +6,7 @@ use std::time::Duration;
 use hawser_model::{LeaderEpoch, Offset, ReplicaId, Retention};
 use hawser_storage::{Change, Command, Completion, Options, SavedState, WorkQueue};
 
-use crate::rig::{REPLICA, Rig, batches, partition, quiet};
+use crate::rig::{REPLICA, Rig, batch, batches, partition, quiet, value};
 
 const NEIGHBOUR: ReplicaId = ReplicaId::new(18);
 const MIB: u64 = 1 << 20;
@@ -247,22 +247,87 @@ fn a_delete_frees_a_full_disk_although_its_journal_files_hold_uncommitted_batche
     assert_eq!((found.missing, found.state.unwrap().replay.len()), (Vec::new(), 2));
 }
 
+/// The oldest journal file has been sorted, and the rewrite is the journal's next group commit.
+fn about_to_rewrite() -> Rig {
+    let mut rig = full_of_tiny_logs(Offset::ZERO);
+    while rig.work(WorkQueue::Journal) {}
+    rig.now.instant = rig.now.instant + rig.options.tick;
+    while rig.work(WorkQueue::Maintenance) {}
+    rig
+}
+
+#[test]
+fn damage_to_batches_that_were_written_again_is_not_taken_for_the_loss_of_the_last_writes() {
+    let mut rig = about_to_rewrite();
+    let (head, value) = (rig.files(".journal").pop().unwrap(), value(0));
+    let last_copy =
+        |rig: &Rig| rig.contents(&head).windows(value.len()).rposition(|it| it == value.as_bytes());
+    let before = last_copy(&rig);
+    while last_copy(&rig) == before {
+        assert!(rig.work(WorkQueue::Journal));
+    }
+    rig.overwrite(&head, last_copy(&rig).unwrap() as u64, b"damage");
+
+    let found = rig.restart_after_kill();
+
+    assert_eq!(found.replicas.iter().filter(|it| it.lost_tail).count(), 1);
+    assert!(found.cut.is_none(), "the replica is said to have all its writes: {:?}", found.cut);
+}
+
 #[test]
 fn a_power_loss_while_uncommitted_batches_are_written_again_loses_none() {
     let mut has_moved = Vec::new();
     for operations in 0..200 {
-        let mut rig = full_of_tiny_logs(Offset::ZERO);
-        while rig.work(WorkQueue::Journal) {}
-        // The oldest file is sorted, and the rewrite is the journal's next job.
+        let mut rig = about_to_rewrite();
         let oldest = rig.files(".journal").remove(0);
-        rig.now.instant = rig.now.instant + rig.options.tick;
-        while rig.work(WorkQueue::Maintenance) {}
         rig.memory.die_after(operations);
         rig.pass(A_WHILE);
         has_moved.push(rig.memory.files().iter().all(|(name, _)| *name != oldest));
         assert_tiny_logs_are_kept(&mut rig, 21);
     }
     assert!(has_moved.contains(&false) && has_moved.contains(&true), "{has_moved:?}");
+}
+
+#[test]
+fn a_lost_tail_is_not_forgotten_by_writing_the_rest_again() {
+    // So many that their losses take more of the journal than the rewrite of the first log does.
+    const LOGS: u64 = 200;
+    const DOOMED: &[u8] = b"doomed";
+    let mut rig = delete_from_a_full_disk(|rig, n| {
+        for id in (0..LOGS).filter(|_| n == 0) {
+            let (replica_id, intact) = (ReplicaId::new(100 + id), u64::from(id == 0));
+            let batches = [batches(0..intact), vec![batch(Offset::new(intact), &[0], DOOMED)]];
+            rig.queue(vec![
+                Change::Create { replica_id, partition: partition(replica_id) },
+                Change::Append { replica_id, batches: batches.concat(), committed: Offset::ZERO },
+            ]);
+        }
+    });
+    // A large write holds up the delete. Without it, small ones use up the journal's reservation.
+    rig.restart();
+    rig.queue(vec![Change::Delete { replica_id: NEIGHBOUR }]);
+    while rig.work(WorkQueue::Journal) {
+        if rig.is_all_durable() {
+            rig.queue(Vec::new());
+        }
+    }
+    rig.now.instant = rig.now.instant + rig.options.tick;
+    while rig.work(WorkQueue::Maintenance) {}
+    let oldest = rig.files(".journal").remove(0);
+    let bytes = rig.contents(&oldest);
+    for at in (0..bytes.len()).filter(|&at| bytes[at..].starts_with(DOOMED)) {
+        rig.overwrite(&oldest, at as u64, b"damage");
+    }
+
+    // Recovery has no space to record the losses, and the power fails after the journal's next job.
+    rig.take_all_free_space();
+    rig.restart();
+    rig.now.instant = rig.now.instant + rig.options.tick;
+    while rig.work(WorkQueue::Maintenance) {}
+    rig.work(WorkQueue::Journal);
+
+    let found = rig.restart();
+    assert_eq!(found.replicas.iter().filter(|it| it.lost_tail).count() as u64, LOGS);
 }
 
 // A known bug: journal/bugs/emergency-file-runs-out.md
