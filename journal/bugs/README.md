@@ -47,6 +47,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [The retry of a batch that an unclean election had given up was refused](retry-of-given-up-batch-refused.md)
 - [A returning replica was cut if it had not noted that its further records were committed](returning-replica-cut-unseen.md)
 - [A user who had been shut out deleted records through a broker that was cut off](revoked-user-deletes-records.md)
+- [A replica's lost batches could go unreported, if a full disk wrote its uncommitted batches again](rewrite-hides-a-lost-tail.md)
 - [The runbook for two histories of the metadata lost records](runbook-loses-one-of-two-histories.md)
 - [What a broker wrote on waking from a suspension expired early, if it died before a controller answered it](suspended-broker-dies-unheard.md)
 - [What a broker wrote on waking from a suspension expired early](suspended-broker-stamps-early.md)
@@ -161,6 +162,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [The controllers passed the lead round for a broker that heard none of them, and then gave up on it for good](pleas-for-a-broker-that-hears-no-standby.md)
 - [A broker that stopped hearing the active controller just as it registered stayed out](deaf-broker-keeps-registering.md)
 - [A broken link stopped transactions once all controllers were down](broken-link-without-controllers.md)
+- [Far over the budget for producers, open transactions kept new producers out of a small table](open-transactions-shut-out-new-producers.md)
 - [When every disk was slow, a follower that had a run of bad luck left the ISR](unlucky-follower-leaves-the-isr.md)
 - [A controller that the brokers could not reach took over, and stayed](cut-off-standby-stays.md)
 - [Records were kept longer if the cluster time went back twice](date-outlives-a-second-restore.md)

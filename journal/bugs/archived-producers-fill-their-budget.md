@@ -7,7 +7,7 @@ Fixed. A stop. What was left of [producers that filled memory](producers-fill-me
 **Cause.** Memory kept four bytes for each archived producer, to tell which page has it. They counted toward the budget, and nothing freed them.
 
 **Fix.** A broker that is over its budget, with a quarter of it in such hashes, moves the oldest million of its largest archive to *index pages*. Those are pages of the archive like any other, so they are copied and mended alike.
-A partition refuses new producers only for the size of its table, which halving always reduces.
+A partition refuses new producers only for the size of its table, which halving reduces unless [it is full of open transactions](open-transactions-shut-out-new-producers.md).
 
 Keeping only the range of each page's ids would need no reads, but ids are random. Forgetting the oldest pages would let a retry of a first batch be stored twice.
 
@@ -17,3 +17,7 @@ The index takes 8 more bytes in each of a page's two files for each producer, an
 
 **Tests.** `a_partition_takes_new_producers_however_many_it_has_archived` was expected to fail, and passes with more producers. `an_index_on_disk_serves_a_new_replica_after_a_blackout`, `an_index_on_disk_that_the_leader_has_lost_is_mended`,
 `the_index_lists_every_page_of_a_producer_newest_first` and `without_its_index_pages_every_page_of_a_run_is_read`.
+
+**Review.** One simulated run in twelve now has a budget of one byte, so that hashes move to disk in some. With that budget in every run, nothing was lost or doubled, and [one older stop](open-transactions-shut-out-new-producers.md) showed.
+On real brokers with an index of 32,000 producers, new idempotent and transactional producers of Java and librdkafka stored each record once and in order, before and after the leader was killed. Retries of archived producers got their first offsets.
+Logins and the overflow of the cache of lookups were only read. If a partition's only replica loses an index page and also a page of its run, the new producers whose hashes belong in that index page get `UNKNOWN_PRODUCER_ID` until they take a new epoch, as those in the lost page do. That too was only read.

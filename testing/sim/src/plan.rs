@@ -107,6 +107,9 @@ fn broker_settings(dice: &mut Dice) -> hawser_broker::Settings {
     settings.page_producers = dice.one_of([1, 2, 8]);
     if settings.page_producers == 2 {
         settings.table_producers = 4;
+    } else if settings.page_producers == 1 && settings.piece_entries == 2 {
+        // Producers are archived as soon as they have written, and their hashes soon follow.
+        settings.producer_memory_bytes = 1;
     }
     settings.coordinator.partitions = dice.number(1..=2);
     settings.coordinator.tombstone_batch_bytes = dice.size(1..=1 << 16) as usize;

@@ -15,6 +15,8 @@ use crate::view::View;
 
 /// A table with fewer producers is not worth a page on disk.
 const LEAST_ARCHIVED_TABLE: usize = 256;
+/// So many open transactions in each table do not count against new producers.
+const MOST_EXEMPT_TRANSACTIONS: usize = 256;
 
 fn least_archived_table(view: &View) -> usize {
     LEAST_ARCHIVED_TABLE.min(view.config.settings.page_producers)
@@ -25,7 +27,10 @@ pub fn has_room(view: &View, replicas: &Replicas, log: &Log) -> bool {
     // A table that is too small to be archived would never get room.
     let small = (view.config.settings.producer_memory_bytes / replicas.count() / 8)
         .max(least_archived_table(view) * PRODUCER_MEMORY_BYTES);
-    !is_far_over_budget(view, replicas) || log.producer_state().table_bytes() <= small
+    // Open transactions cannot be archived, and may be waiting to enter each other's partitions.
+    let open = log.producer_state().transactions.open_count().min(MOST_EXEMPT_TRANSACTIONS);
+    !is_far_over_budget(view, replicas)
+        || log.producer_state().table_bytes() <= small + open * PRODUCER_MEMORY_BYTES
 }
 
 pub fn is_far_over_budget(view: &View, replicas: &Replicas) -> bool {

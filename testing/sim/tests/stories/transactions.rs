@@ -184,6 +184,17 @@ fn vouches(packet: &Packet) -> bool {
 }
 
 #[test]
+fn open_transactions_do_not_shut_out_new_producers_while_memory_is_short() {
+    let mut setup = setup();
+    (setup.broker.producer_memory_bytes, setup.broker.page_producers) = (1, 2);
+    let (mut sim, Truck { scans, .. }) = truck_in(setup, Protocol::V2, &[]);
+    for (offset, name) in (0..).zip(["first", "second", "third", "fourth"]) {
+        let mut truck = Truck::new(&mut sim, name, Protocol::V2, scans);
+        assert_eq!(truck.write(&mut sim, name), Ok(offset));
+    }
+}
+
+#[test]
 fn a_write_that_arrives_after_its_marker_is_refused() {
     let (mut sim, mut truck) = truck(Protocol::V1);
     truck.begin(&mut sim);
