@@ -11,3 +11,5 @@ Fixed. A false report. What [an earlier fix](check-passed-a-node-that-could-not-
 **Cost.** If the service is given that capability, the check must be given it too.
 
 **Tests.** `the_check_refuses_a_low_port_unless_it_has_the_capability_to_bind_one` fails without it.
+
+**Review.** Read, and no fault found. Both sockets allow their address to be reused and the check's never listens, so a node that starts during a check can still bind and listen. The review's case of configurations that pass the check and cannot start still holds.

@@ -17,3 +17,5 @@ It would also leave the transaction torn for every reader of its other partition
 and their transactions did not abort, so that the application's owner can make up for them. It cannot name a batch that the replica never had, nor any below feature level 3. That is a warning, and no cure.
 
 **Tests.** `given_up_batch_tears_a_transaction` is expected to fail. `a_corrupt_batch_at_any_position_costs_only_itself` and its neighbours check that exactly the torn transactions are named.
+
+**Review.** The naming of torn transactions was read, and no fault found. Only the warning uses it, and the stories of the last replica only gained a check.

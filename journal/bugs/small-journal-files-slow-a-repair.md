@@ -16,3 +16,5 @@ The test shows the second. The first is read from the code: the pacer logs nothi
 **Cost.** A disk with small journal files now gives a repair as much of a saturated device as a disk with the default does. What that costs live writes was not measured.
 
 **Tests.** `the_least_rate_of_a_repair_does_not_depend_on_the_size_of_journal_files` was expected to fail, and passes. `cold-history` was not run again on an overloaded machine.
+
+**Review.** Nothing changes with the default size of journal files. `cold-history` passed with another seed on a machine with four times as many runnable threads as cores. The test computes the rate from the size of a piece, and would not notice if fills stopped using that size.

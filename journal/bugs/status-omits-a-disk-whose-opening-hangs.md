@@ -11,3 +11,5 @@ Fixed. A false report. What [an earlier fix](status-omits-a-disk-that-never-open
 **Cost.** A heartbeat has a new field at feature level 3. Below that level such a disk still shows only in its node's `/health`.
 
 **Tests.** `the_status_shows_a_new_disk_whose_first_opening_hangs` fails without it.
+
+**Review.** Read, and no fault found. Only the status uses the new field, so no decision depends on it.
