@@ -162,6 +162,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [The controllers passed the lead round for a broker that heard none of them, and then gave up on it for good](pleas-for-a-broker-that-hears-no-standby.md)
 - [A broker that stopped hearing the active controller just as it registered stayed out](deaf-broker-keeps-registering.md)
 - [A broken link stopped transactions once all controllers were down](broken-link-without-controllers.md)
+- [A transaction stayed open while its partition kept archiving producers, if hashes had moved to disk](marker-starves-for-the-index-on-disk.md)
 - [Far over the budget for producers, open transactions kept new producers out of a small table](open-transactions-shut-out-new-producers.md)
 - [When every disk was slow, a follower that had a run of bad luck left the ISR](unlucky-follower-leaves-the-isr.md)
 - [A controller that the brokers could not reach took over, and stayed](cut-off-standby-stays.md)

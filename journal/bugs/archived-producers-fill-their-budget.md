@@ -18,6 +18,6 @@ The index takes 8 more bytes in each of a page's two files for each producer, an
 **Tests.** `a_partition_takes_new_producers_however_many_it_has_archived` was expected to fail, and passes with more producers. `an_index_on_disk_serves_a_new_replica_after_a_blackout`, `an_index_on_disk_that_the_leader_has_lost_is_mended`,
 `the_index_lists_every_page_of_a_producer_newest_first` and `without_its_index_pages_every_page_of_a_run_is_read`.
 
-**Review.** One simulated run in twelve now has a budget of one byte, so that hashes move to disk in some. With that budget in every run, nothing was lost or doubled, and [one older stop](open-transactions-shut-out-new-producers.md) showed.
+**Review.** One simulated run in twelve now has a budget of one byte, so that hashes move to disk in some. With that budget in every run, nothing was lost or doubled, but it showed that [a marker could wait for ever](marker-starves-for-the-index-on-disk.md), and [an older stop](open-transactions-shut-out-new-producers.md). Both are fixed.
 On real brokers with an index of 32,000 producers, new idempotent and transactional producers of Java and librdkafka stored each record once and in order, before and after the leader was killed. Retries of archived producers got their first offsets.
 Logins and the overflow of the cache of lookups were only read. If a partition's only replica loses an index page and also a page of its run, the new producers whose hashes belong in that index page get `UNKNOWN_PRODUCER_ID` until they take a new epoch, as those in the lost page do. That too was only read.

@@ -15,7 +15,7 @@ use hawser_model::ProducerId;
 use hawser_storage::{Change, Ticket};
 
 use super::Log;
-use crate::producer_state::{Archive, Producer};
+use crate::producer_state::{Archive, Producer, ProducerState};
 
 /// When this many lookups are cached, or wait, they are all dropped. Their producers ask again.
 const MOST_LOOKUPS: usize = 1 << 17;
@@ -80,9 +80,17 @@ impl Log {
         self.producer_state.archive.next_index_page(id, last_read.unwrap_or(u32::MAX))
     }
 
-    /// Every new producer has a listing, which is of little use once it is in the table.
-    pub(super) fn forget_spent_lookups(&mut self) {
-        self.lookups.listings.retain(|&id, _| self.producer_state.producers.get(id).is_none());
+    /// Lets `archive` take producers out of the table, and forgets their listings, since every new
+    /// producer has one. Those who stay keep theirs: a marker or a retry may be waiting for it.
+    pub(super) fn archiving<T>(&mut self, archive: impl FnOnce(&mut ProducerState) -> T) -> T {
+        let Self { producer_state, lookups: Lookups { listings, .. }, .. } = self;
+        let present = Vec::from_iter(
+            listings.extract_if(.., |&id, _| producer_state.producers.get(id).is_some()),
+        );
+        let pages = archive(producer_state);
+        listings
+            .extend(present.into_iter().filter(|it| producer_state.producers.get(it.0).is_some()));
+        pages
     }
 
     /// Asks for the producer to be looked up in this page.

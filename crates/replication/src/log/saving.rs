@@ -62,10 +62,9 @@ impl Log {
             return 0;
         }
         let cost = self.producer_state.search_cost();
-        self.forget_spent_lookups();
-        let page = (level >= PAGES_SINCE).then_some(page_producers);
+        let (page, committed) = ((level >= PAGES_SINCE).then_some(page_producers), self.committed);
         let pages =
-            self.producer_state.sweep(expiry, (page, expired_producers), now, self.committed);
+            self.archiving(|it| it.sweep(expiry, (page, expired_producers), now, committed));
         cost + self.save_with_pages(pages)
     }
 
@@ -87,9 +86,8 @@ impl Log {
     /// Returns the CPU cost, in the unit of [`Self::save`].
     pub fn archive_idle_producers(&mut self) -> usize {
         let cost = self.producer_state.search_cost();
-        self.forget_spent_lookups();
-        let pages =
-            self.producer_state.archive_idle_half(self.limits.page_producers, self.committed);
+        let (page, committed) = (self.limits.page_producers, self.committed);
+        let pages = self.archiving(|it| it.archive_idle_half(page, committed));
         cost + self.save_with_pages(pages)
     }
 

@@ -184,6 +184,27 @@ fn vouches(packet: &Packet) -> bool {
 }
 
 #[test]
+fn a_marker_that_waits_for_the_index_on_disk_lands_although_its_table_keeps_being_halved() {
+    let mut setup = setup();
+    (setup.broker.producer_memory_bytes, setup.broker.page_producers) = (1, 1);
+    let (mut sim, mut truck) = truck_in(setup, Protocol::V2, &[]);
+    for _ in 0..40 {
+        let scan = sim.sender(truck.scans).pack("scan");
+        sim.write(&scan);
+    }
+    while truck.write(&mut sim, "last").is_err() {
+        truck.sequence = Sequence::ZERO;
+        sim.run_for(millis(10));
+    }
+    sim.run_for(seconds(1));
+
+    truck.end(&mut sim, Commit).unwrap();
+    sim.run_for(seconds(5));
+
+    assert_eq!(truck.bounds(&mut sim), [42, 42], "the marker has not landed");
+}
+
+#[test]
 fn open_transactions_do_not_shut_out_new_producers_while_memory_is_short() {
     let mut setup = setup();
     (setup.broker.producer_memory_bytes, setup.broker.page_producers) = (1, 2);
