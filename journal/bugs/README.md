@@ -161,6 +161,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Writes stopped for want of a broker that reached every controller but the active one](active-controller-misses-a-needed-broker.md)
 - [The controllers passed the lead round for a broker that heard none of them, and then gave up on it for good](pleas-for-a-broker-that-hears-no-standby.md)
 - [A broker that stopped hearing the active controller just as it registered stayed out](deaf-broker-keeps-registering.md)
+- [The controllers passed the lead round while a broker received its first snapshot](slow-snapshot-passes-the-lead-round.md)
 - [A broken link stopped transactions once all controllers were down](broken-link-without-controllers.md)
 - [A transaction stayed open while its partition kept archiving producers, if hashes had moved to disk](marker-starves-for-the-index-on-disk.md)
 - [Far over the budget for producers, open transactions kept new producers out of a small table](open-transactions-shut-out-new-producers.md)
@@ -294,3 +295,4 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A link that drops many packets gets a running broker fenced](lossy-link-fences-a-broker.md)
 - [Writes stop if every controller lacks a link to some broker that is needed](no-controller-reaches-every-needed-broker.md)
 - [Brokers whose links each work in only one direction take no writes](ring-of-one-way-links.md)
+- [After a restart of the controllers, two running replicas can wait for a dead one until an operator removes it](restarted-quorum-waits-for-a-dead-holder.md)

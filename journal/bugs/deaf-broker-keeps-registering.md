@@ -8,6 +8,8 @@ Fixed. A stall. What [the hand-over for a needed broker](active-controller-misse
 
 **Fix.** A registration says how long it has gone unanswered, as a heartbeat does.
 
-**Cost.** One field, from feature level 3. A broker whose first metadata takes longer than the session timeout to arrive is fenced, and serves its probation of 0.3 s.
+**Cost.** One field, from feature level 3.
 
 **Tests.** `a_broker_that_stops_hearing_the_active_controller_as_it_registers_gets_in` was expected to fail, and now passes.
+
+**Review.** A broker whose first snapshot was slow passed for deaf, and [the controllers passed the lead round](slow-snapshot-passes-the-lead-round.md), which is fixed.

@@ -12,3 +12,5 @@ And if a broker heard no controller for 20 s, and then both standbys but not the
 **Cost.** One field in each, from feature level 3. If a broker hears the standbys but stays fenced under every controller, each gives way once a minute, after four shorter rounds.
 
 **Tests.** `a_starved_broker_that_keeps_recovering_does_not_pass_the_lead_round` and `a_broker_that_heard_no_controller_gets_back_in_once_it_hears_the_standbys` were seen to fail.
+
+**Review.** Read only. A broker that is waiting for a large snapshot hears the standbys too: see [what that cost](slow-snapshot-passes-the-lead-round.md).

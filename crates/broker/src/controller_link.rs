@@ -32,6 +32,10 @@ const MAX_UNANSWERED_HEARTBEATS: u32 = 2;
 /// stale.
 const UNREACHABLE_AFTER: Duration = Duration::from_millis(1500);
 
+/// The controller's answers queue behind the first snapshot, so a registration does not count this
+/// much of their absence. Another controller would take over, and begin the snapshot again.
+const WAIT_FOR_SNAPSHOT: Duration = Duration::from_secs(15);
+
 const REPEAT_ASKS_AFTER: Duration = Duration::from_secs(1);
 
 /// A change that has waited for longer is sent only if no user or ACL has changed meanwhile.
@@ -185,6 +189,7 @@ impl ControllerLink {
         let unanswered_for = view.now() - self.last_heard;
         let standbys = Vec::from_iter(std::mem::take(&mut self.standbys));
         let Some(broker_epoch) = self.broker_epoch else {
+            let excused = if self.active.is_some() { WAIT_FOR_SNAPSHOT } else { Duration::ZERO };
             return FromBroker::Register(Box::new(Registration {
                 boot: config.boot,
                 replaces: self.replaces,
@@ -194,7 +199,7 @@ impl ControllerLink {
                 witness_report: on_disks,
                 metadata_copy,
                 clock,
-                unanswered_for,
+                unanswered_for: unanswered_for.saturating_sub(excused),
                 standbys,
                 feature_levels: FeatureLevels::SUPPORTED,
                 disks: Vec::new(),

@@ -127,7 +127,7 @@ pub struct Registration {
     pub feature_levels: FeatureLevels,
     /// The latest copy of the metadata on the broker's disks.
     pub metadata_copy: Option<Witness>,
-    /// As in a [`Heartbeat`].
+    /// As in a [`Heartbeat`], less the time that a snapshot may take to arrive.
     pub unanswered_for: Duration,
     /// As in a [`Heartbeat`].
     pub standbys: Vec<NodeId>,

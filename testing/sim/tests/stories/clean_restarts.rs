@@ -72,3 +72,21 @@ fn a_broker_that_starts_long_before_the_others_skips_no_offset() {
         assert_eq!(sim.write(&Parcel::plain(scans, "third")), 2, "{order:?}");
     }
 }
+
+// A known bug: journal/bugs/restarted-quorum-waits-for-a-dead-holder.md
+#[test]
+#[should_panic(expected = "two running replicas have no leader")]
+fn a_stopped_and_a_crashed_replica_go_on_without_a_dead_one_after_a_restart_of_the_quorum() {
+    let (mut sim, scans, mut truck) = three_replicas();
+    sim.write(&truck.pack("first"));
+    let [dead, restarted, _] = CONTROLLERS;
+    [dead, restarted, A, C].into_iter().for_each(|node| sim.kill(node, Crash));
+    sim.stop(B);
+    sim.run_until(|sim| !sim.is_running(B));
+
+    start(&mut sim, &[restarted, B, C]);
+    sim.run_for(seconds(120));
+
+    assert!([B, C].iter().all(|&it| sim.cluster().is_up(it)));
+    assert!(sim.leader(scans).is_some(), "two running replicas have no leader");
+}

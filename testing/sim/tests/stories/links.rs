@@ -1,6 +1,6 @@
 //! Links between running brokers break for good. Wherever two replicas reach each other, work goes on.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use hawser_model::metadata::Topic;
@@ -11,7 +11,7 @@ use hawser_protocol::peer::transaction::Protocol;
 use crate::groups::{commit_offset, coordinate, setup};
 use crate::late_requests::lead_elsewhere;
 use crate::stage::*;
-use crate::transactions::truck;
+use crate::transactions::{Truck, truck};
 
 fn cut(sim: &mut Sim, one: NodeId, other: NodeId) {
     let is_between_brokers = |message: &Message| message.channel() != Channel::Control;
@@ -19,6 +19,26 @@ fn cut(sim: &mut Sim, one: NodeId, other: NodeId) {
         [(one, other), (other, one)].contains(&(packet.from, packet.to))
             && packet.message.as_ref().is_some_and(is_between_brokers)
     });
+}
+
+/// Returns a function that delivers all such messages so far again, the latest first.
+fn record(sim: &mut Sim, is_wanted: fn(&Message) -> bool) -> impl Fn(&mut Sim) + use<> {
+    let recorded = Rc::new(RefCell::new(Vec::new()));
+    let seen = recorded.clone();
+    sim.lose(move |packet| {
+        if packet.message.as_ref().is_some_and(is_wanted) {
+            seen.borrow_mut().push((packet.from, packet.to, packet.message.clone()));
+        }
+        false
+    });
+    move |sim| {
+        let so_far = recorded.take();
+        assert!(!so_far.is_empty());
+        for (from, to, message) in so_far.into_iter().rev() {
+            sim.deliver(Packet { from, to, message });
+        }
+        sim.run_for(seconds(1));
+    }
 }
 
 fn mend_and_audit(mut sim: Sim) {
@@ -147,6 +167,38 @@ fn transactions_go_round_a_broken_link_while_all_controllers_are_down() {
     assert_eq!(truck.bounds(&mut sim), [4, 4]);
     start_all(&mut sim);
     mend_and_audit(sim);
+}
+
+#[test]
+fn detours_do_no_harm_when_they_arrive_again_in_a_later_transaction() {
+    for protocol in [Protocol::V1, Protocol::V2] {
+        let (mut sim, mut truck) = truck(protocol);
+        let [coordinator, leader] = [truck.log, truck.scans].map(|id| sim.leader(id).unwrap());
+        let write = |truck: &mut Truck, sim: &mut Sim, offset: i64| {
+            if protocol == Protocol::V1 {
+                truck.begin(sim);
+            }
+            assert_eq!(truck.write(sim, &offset.to_string()), Ok(offset as u64));
+        };
+        write(&mut truck, &mut sim, 0);
+        cut(&mut sim, coordinator, leader);
+        _ = truck.end(&mut sim, Commit);
+        sim.run_for(seconds(10));
+        setup().controllers().for_each(|it| sim.kill(it, Crash));
+        sim.run_for(seconds(5));
+        let repeat_all = record(&mut sim, |it| matches!(it, Message::Detour { .. }));
+
+        for (begin, outcome) in [(2, Commit), (4, Abort), (6, Commit)] {
+            write(&mut truck, &mut sim, begin);
+            repeat_all(&mut sim);
+            assert_eq!(truck.bounds(&mut sim), [begin, begin + 1]);
+            assert_eq!(truck.end(&mut sim, outcome), Ok(()));
+            repeat_all(&mut sim);
+            assert_eq!(truck.bounds(&mut sim), [begin + 2; 2]);
+        }
+        start_all(&mut sim);
+        mend_and_audit(sim);
+    }
 }
 
 #[test]
@@ -307,6 +359,44 @@ fn a_broker_that_stops_hearing_the_active_controller_as_it_registers_gets_in() {
     sim.start(A);
 
     sim.write(&Parcel::plain(scans, "first"));
+}
+
+/// Restarts [`A`], which a partition needs. Its first snapshot is held, and all that follows on that link.
+fn start_behind_a_snapshot() -> (Sim, PartitionId, ObstacleId) {
+    let mut sim = Sim::with(Setup::default());
+    let scans = sim.create_partition([B, A]);
+    lose_follower(&mut sim, scans, A);
+    let busy = Cell::new(None);
+    let transfer = sim.hold(move |packet| {
+        let Some(Message::ToBroker(message)) = &packet.message else { return false };
+        if packet.to == A && matches!(message, FromController::Snapshot(_)) {
+            busy.set(busy.get().or(Some((packet.from, A))));
+        }
+        busy.get() == Some((packet.from, packet.to))
+    });
+    sim.start(A);
+    (sim, scans, transfer)
+}
+
+#[test]
+fn a_snapshot_that_takes_seconds_to_arrive_costs_no_change_of_controller() {
+    let (mut sim, scans, transfer) = start_behind_a_snapshot();
+    let term = sim.cluster().position.term;
+
+    sim.run_for(seconds(8));
+    sim.clear(transfer);
+
+    sim.write(&Parcel::plain(scans, "first"));
+    assert_eq!(sim.cluster().position.term, term);
+}
+
+#[test]
+fn a_broker_whose_snapshot_never_arrives_gets_in_under_another_controller() {
+    let (mut sim, scans, _) = start_behind_a_snapshot();
+
+    sim.run_for(seconds(20));
+
+    assert_eq!(sim.write_at(B, &Parcel::plain(scans, "first")), Ok(0));
 }
 
 // A known bug: journal/bugs/no-controller-reaches-every-needed-broker.md

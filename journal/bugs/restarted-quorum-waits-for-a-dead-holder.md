@@ -1,0 +1,15 @@
+# After a restart of the controllers, two running replicas can wait for a dead one until an operator removes it
+
+Open. A stall. It is the price of [a fix for lost data](records-committed-on-two-branches.md), and the review of the simulator's sieges found that they excuse it.
+
+**How it showed.** One controller of three and one broker died for good. A second controller and a second broker crashed, and the third broker was stopped. Those three came back.
+Two replicas and a majority of the controllers reached each other, and not all holders had crashed, but the partition stayed offline.
+
+**Cause.** Controllers that restart without hearing enough of the others may have been restored from a backup. The dead broker may then have committed records with the crashed one, after a release of the stopped one that no running node has recorded.
+So the stopped replica is not trusted (`controller/src/rules/rivals.rs`). A partition also waits if all its running holders have restarted, the absent one may have gone on without them, and [the new leader has uncommitted batches](one-absent-holder-may-have-gone-on.md).
+
+**Fix.** None yet, and none was built. For the first case, the stopped replica's log could be compared with the crashed one's, which has what was committed with it unless its disk was restored too.
+For the second, a skip was tried, and the model check showed that it loses records. `hawser status` names the broker, and the `hawser remove-broker` that ends the wait.
+
+**Tests.** `a_stopped_and_a_crashed_replica_go_on_without_a_dead_one_after_a_restart_of_the_quorum` is expected to fail.
+The sieges excuse both cases in `awaits`, after any restart of one controller of three, which is more than the wait needs.
