@@ -75,12 +75,15 @@ impl Salvage {
     }
 
     pub fn read(&self, replica_id: ReplicaId, mut visit: impl FnMut(&Batch)) -> io::Result<()> {
-        let mut found = Found::default();
-        self.search(|owner, header, place, is_in_sequence| {
-            if owner == replica_id {
-                found.add(header, place, is_in_sequence);
-            }
+        let (mut all, mut found) = (Vec::new(), Found::default());
+        self.search(|owner, header, place, follows| {
+            all.extend((owner == replica_id).then_some((header, place, follows)));
         })?;
+        let mut all = all.into_iter().peekable();
+        while let Some((header, place, follows)) = all.next() {
+            let is_followed = all.peek().is_some_and(|(next, ..)| next.base == header.end());
+            found.add(header, place, follows || is_followed);
+        }
         for (header, (file, bytes)) in found.0.into_values() {
             let mut body = vec![0; bytes.len()];
             let file = self.fs.open(&self.files[file].1, Access::Buffered)?;
@@ -104,8 +107,8 @@ impl Salvage {
                 match (*name, entry) {
                     (_, Entry::Appended(id, header, _))
                     | (Name::Segment(id, _), Entry::Sorted(header, _)) => {
-                        let is_in_sequence = ends.insert(id, header.end()) == Some(header.base);
-                        visit(id, header, (index, position - body.len()..position), is_in_sequence);
+                        let follows = ends.insert(id, header.end()) == Some(header.base);
+                        visit(id, header, (index, position - body.len()..position), follows);
                     }
                     (_, Entry::Replica(id, LogEntry::Truncate(end))) => _ = ends.insert(id, end),
                     _ => {}
@@ -120,8 +123,8 @@ impl Found {
     /// A batch displaces those that it overlaps, unless one of them is from a later leader. A file
     /// that has been reused still holds older frames after its own.
     ///
-    /// Within one epoch, a batch that is out of sequence or spans more than its rival is taken to
-    /// have a corrupt header, and displaces nothing.
+    /// Within one epoch, a batch that is in sequence with neither neighbour, or spans more than its
+    /// rival, is taken to have a corrupt header, and displaces nothing.
     fn add(&mut self, header: BatchHeader, place: Place, is_in_sequence: bool) {
         let displaces = |rival: &BatchHeader| match header.epoch == rival.epoch {
             true => is_in_sequence && header.contents.span <= rival.contents.span,

@@ -232,3 +232,25 @@ fn no_flipped_bit_in_one_header_hides_other_batches_from_a_salvage() {
         rig.memory.flip_bit(&name, bit);
     }
 }
+
+#[test]
+fn nor_does_it_hide_the_next_batch_where_the_disk_has_only_one_copy() {
+    let mut rig = Rig::new();
+    rig.append(0..12);
+    rig.checkpoint();
+    rig.files(".journal").iter().for_each(|name| rig.remove(name));
+    for hit in [4, 5] {
+        let (name, before) = rig.find(".segment", hit - 1);
+        // A record has one byte after its value.
+        let header = before + value(hit - 1).len() as u64 + 1..rig.find(".segment", hit).1;
+        for bit in 8 * header.start..8 * header.end {
+            rig.memory.flip_bit(&name, bit);
+
+            let found = salvage(&rig);
+
+            let mut others = [batches(0..hit), batches(hit + 1..12)].concat().into_iter();
+            assert!(others.all(|it| found.contains(&it)), "bit {bit} of batch {hit}");
+            rig.memory.flip_bit(&name, bit);
+        }
+    }
+}
