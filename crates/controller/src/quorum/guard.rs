@@ -244,7 +244,9 @@ impl Guard {
             let is_too_soon = waited < WAIT_FOR_ANY_TO_SPEAK && witnesses.is_empty();
             let witnesses = Vec::from_iter(witnesses);
             let log = own.committed.map_or(MetadataLogId::new(0), |it| it.metadata_log_id);
-            let number = loss_number(log, floor, floor);
+            let furthest =
+                Witness { metadata_log_id: log, position: floor, last_structural: floor };
+            let number = loss_number(floor, furthest);
             if is_too_soon || !self.has_enough_witnesses(now, waited, &witnesses, number) {
                 let unheard = witnesses.into_iter().filter(|&it| !self.has_heard(now, it));
                 self.unheard = Some((unheard.collect(), number));
@@ -336,6 +338,26 @@ mod tests {
         assert_eq!(survey(&[4], &BROKERS[..2]), Some((5, term)));
         assert_eq!(survey(&[4], &BROKERS[..1]), None);
         assert_eq!(survey(&[4], &[]), None);
+    }
+
+    #[test]
+    fn only_the_number_that_was_logged_ends_the_wait_for_witnesses_after_a_restart() {
+        let restart = |accept_loss, own: Report| {
+            let mut guard = Guard::new(NodeId::new(1000), accept_loss);
+            let term = (0..100).find_map(|second| {
+                let now = Instant::default() + Duration::from_secs(second);
+                guard.report(now, NodeId::new(1001), report(4));
+                guard.take_testimony(now, BROKERS[0], &[], true);
+                guard.conclude(now, &own, &mut StdRng::seed_from_u64(0))
+            });
+            term.ok_or_else(|| guard.unheard.unwrap().1)
+        };
+        let logged = restart(None, report(1)).unwrap_err();
+
+        assert!(restart(Some(logged), report(2)).is_ok());
+        assert_eq!(restart(Some(report(1).last.index), report(1)), Err(logged));
+        let in_another_term = Report { last: Position { term: 2, index: 1 }, ..report(2) };
+        assert!(restart(Some(logged), in_another_term).is_err());
     }
 
     /// The simulator found this as seed 75304392. Voters that skipped terms each time that they

@@ -213,8 +213,8 @@ impl Quorum {
         } else {
             return None;
         };
-        let furthest = seen.iter().map(|it| it.position).max()?;
-        let number = loss_number(kept.metadata_log_id, kept.last_structural, furthest);
+        let furthest = seen.iter().max_by_key(|it| it.position)?;
+        let number = loss_number(kept.last_structural, *furthest);
         (self.accept_loss != Some(number)).then(|| {
             format!(
                 "{risk}. To accept that, restart this node with controller.accept_loss={number}"

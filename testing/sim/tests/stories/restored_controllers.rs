@@ -4,6 +4,7 @@
 use hawser_model::Offset;
 use std::cmp::Ordering;
 
+use hawser_controller::loss_number;
 use hawser_model::TopicId;
 use hawser_protocol::peer::admin::{Reply, Request};
 use hawser_protocol::peer::control::FromController;
@@ -230,6 +231,26 @@ fn restored_controllers_that_have_gone_on_with_an_old_broker_give_way_to_the_lat
     start_all(&mut sim);
 
     assert_served_again(&mut sim, billing);
+}
+
+#[test]
+fn the_number_that_accepts_a_loss_still_fits_although_the_restart_brings_an_election() {
+    let (mut sim, _, backups) = with_an_old_witness();
+    let seen = sim.cluster().witness().unwrap();
+    restore_controllers(&mut sim, &backups);
+    start(&mut sim, &CONTROLLERS);
+    sim.start(D);
+    sim.run_for(seconds(40));
+    sim.start(A);
+    sim.run_for(seconds(40));
+    assert!(!sim.has_an_active_controller(), "the others may have seen more");
+
+    sim.controller_settings().accept_loss = Some(loss_number(seen.last_structural, seen));
+    CONTROLLERS.into_iter().for_each(|node| sim.kill(node, Crash));
+    start(&mut sim, &CONTROLLERS);
+    sim.run_for(seconds(40));
+
+    assert!(sim.has_an_active_controller(), "the number no longer fits");
 }
 
 #[test]

@@ -22,7 +22,7 @@ pub fn leave_one_behind(sim: &mut Sim) -> [NodeId; 2] {
 
 /// The number that consents to losing all that has been decided since.
 fn loss_since(sim: &Sim, kept: Witness) -> u64 {
-    loss_number(kept.metadata_log_id, kept.last_structural, sim.cluster().position)
+    loss_number(kept.last_structural, sim.cluster().witness().unwrap())
 }
 
 pub fn lose(sim: &mut Sim, controllers: &[NodeId]) {
@@ -339,13 +339,15 @@ fn a_topic_that_nobody_remembers_is_given_up_only_if_an_operator_names_that_very
     let forgotten = sim.create_partition([A, B, C]);
     sim.write(&Parcel::plain(forgotten, "set aside"));
     let (loss, replica) = (loss_since(&sim, kept), sim.replica_on(forgotten, A).unwrap());
-    let (log, seen) = (kept.metadata_log_id, sim.cluster().position);
+    let (kept, seen) = (kept.last_structural, sim.cluster().witness().unwrap());
+    let in_another_term = Position { term: seen.last_structural.term + 1, ..seen.last_structural };
+    let earlier = Position { index: seen.position.index - 1, ..seen.position };
     let other_losses = [
-        seen.index,
-        loss_number(MetadataLogId::new(7), kept.last_structural, seen),
-        loss_number(log, seen, seen),
-        loss_number(log, kept.last_structural, Position { term: seen.term + 1, ..seen }),
-        loss_number(log, kept.last_structural, Position { index: seen.index - 1, ..seen }),
+        seen.position.index,
+        loss_number(kept, Witness { metadata_log_id: MetadataLogId::new(7), ..seen }),
+        loss_number(seen.position, seen),
+        loss_number(kept, Witness { last_structural: in_another_term, ..seen }),
+        loss_number(kept, Witness { position: earlier, ..seen }),
     ];
     drop_metadata_copies(&mut sim);
     black_out_brokers(&mut sim);
