@@ -13,3 +13,5 @@ A broker ignores the snapshot of an earlier term, so each takeover began the tra
 A snapshot that takes longer than that can still be begun again, until the controllers' pauses between takeovers have grown long enough.
 
 **Tests.** `a_snapshot_that_takes_seconds_to_arrive_costs_no_change_of_controller` was seen to fail. `a_broker_whose_snapshot_never_arrives_gets_in_under_another_controller` guards the fix.
+
+**Review.** Read only. The allowance changes only what a registration reports, and ends by itself, so it can delay a hand-over but cannot keep a broker out.
