@@ -73,6 +73,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Fixed: wrong answers
 
+- [A Metadata request that named a deleted topic could be answered without a row for it](listing-answers-a-request-by-name.md)
 - [`hawser cluster down` in a copy of a folder stopped the original](cluster-down-in-a-copy.md)
 - [A commit was forgotten with its witness, if that left before any holder had reported](commit-forgotten-before-any-holder-reports.md)
 - [A commit was still forgotten with its witness while a comparison waited for a holder](commit-forgotten-while-a-holder-is-awaited.md)
@@ -290,6 +291,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A broker's death can still hang a librdkafka client that asks for all topics](dead-broker-leaves-a-listing-of-all-topics.md)
 - [Deleting a topic does not free a full disk if uncommitted batches that exceed a journal file are spread over many](emergency-file-runs-out.md)
 - [Creating a huge topic, and naming very many in a Metadata request, each hold up writes for one long step](large-changes-and-listings-take-one-step.md)
+- [One user's long names can get everybody's listings of groups or transactions refused](huge-listing-is-refused.md)
 - [Two histories of the metadata that both changed topics cannot be joined](diverged-metadata.md)
 - [Emptied controllers found a second cluster if an emptied broker reaches them first](empty-broker-founds-a-second-cluster.md)
 - [A link that drops many packets gets a running broker fenced](lossy-link-fences-a-broker.md)

@@ -16,3 +16,4 @@ took 1.6 s, of which about 0.7 s were processor time. Most of it went to a Delet
 **Review.** The first fix answered the groups beyond 16,384 with `COORDINATOR_LOAD_IN_PROGRESS`, and one run of the flood with it had no fencing. But a client that repeats its whole request never got past them, so the slices replaced it.
 With them, five of the nine floods together, this one among them, had no fencing in one run of 30 s. All nine were not run again.
 The limit on tombstones has no such fault, since a group that has been deleted writes none.
+A second reader found nothing in the slices. The rights that a request had when it came hold for all of them.

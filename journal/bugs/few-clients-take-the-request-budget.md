@@ -17,3 +17,4 @@ Others still wait for their turn, up to 32 s, behind every 64 clients that trick
 
 **Review.** A frame that had waited for its overdraft had 0.3 s to bring a sixteenth of its whole size: 7 MB/s for one of 32 MiB. So an honest producer on a slower link could be dropped at every try while others waited.
 A stride now shrinks with its timeout. `a_frame_that_waited_for_its_overdraft_need_only_arrive_in_half_a_minute` shows it.
+A second reader checked that the rate needed is the same at every timeout, so the bound of 32 s holds.

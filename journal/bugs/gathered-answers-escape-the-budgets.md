@@ -17,4 +17,4 @@ A listing of over a million groups or transactional ids on one broker needs a fi
 
 **Review.** A first batch that found no memory was dropped, and the Fetch came back empty. While other clients kept the budget that full, a consumer whose batches exceed its limit for a partition made no progress.
 The batch is now read again once the Fetch waits for nothing else, and the first test demands a batch in every answer where it used to demand an empty one.
-The refusal of a huge listing stays, and it costs more than time: the default limits allow 4 million transactional ids on one broker, and a user who may make 4,200 with the longest names can have others' unfiltered listings refused until they expire.
+The refusal of a huge listing is [an open bug](huge-listing-is-refused.md). A second reader found nothing in the repeated read: it happens at most once, and a replica that has gone meanwhile fails it like any other.

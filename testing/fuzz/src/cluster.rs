@@ -136,6 +136,11 @@ impl Cluster {
         }
     }
 
+    #[cfg(test)]
+    pub fn stall_controller(&mut self, time: Duration) {
+        self.busy_until.insert(CONTROLLER, self.now.instant + time);
+    }
+
     pub fn ask(&mut self, request: admin::Request) {
         let id = self.now.wall.get() as u64;
         self.tell([Event::Ask { id, rights: Rights::UNLIMITED, request }]);

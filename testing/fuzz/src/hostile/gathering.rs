@@ -39,25 +39,31 @@ fn fetches_that_wait_for_the_disks_together_gather_only_so_much_and_each_gets_re
     assert_eq!(fetch_together(&[1 << 20]), [16]);
 }
 
-#[test]
-fn a_listing_that_would_be_huge_is_refused() {
+/// The error code and the number of rows of a ListTransactions, after that many ids of 32,000 bytes.
+fn listing_of_long_ids(count: usize) -> (i16, usize) {
     let mut cluster = Cluster::with(1, 100, |settings| settings.coordinator.memory_bytes = 1 << 30);
     let find = FindCoordinatorRequest::default().with_key(name(NAME)).with_key_type(1);
     answer_to(&mut cluster, &find, 1);
-    let mut list_after = |numbers: std::ops::Range<usize>| {
-        for number in numbers {
-            let id = StrBytes::from(format!("{number:032000}")).into();
-            let init = InitProducerIdRequest::default().with_transactional_id(Some(id));
-            answer_to(&mut cluster, &init.with_transaction_timeout_ms(1000), 4);
-        }
-        cluster.request(
-            Request::decode(frame(&ListTransactionsRequest::default(), 0).into()).unwrap(),
-        );
-        cluster.await_answers();
-        let Some(Response::ListTransactions(it)) = cluster.responses.pop() else { panic!() };
-        (it.error_code, it.transaction_states.len())
-    };
+    for number in 0..count {
+        let id = StrBytes::from(format!("{number:032000}")).into();
+        let init = InitProducerIdRequest::default().with_transactional_id(Some(id));
+        answer_to(&mut cluster, &init.with_transaction_timeout_ms(1000), 4);
+    }
+    cluster.request(Request::decode(frame(&ListTransactionsRequest::default(), 0).into()).unwrap());
+    cluster.await_answers();
+    let Some(Response::ListTransactions(it)) = cluster.responses.pop() else { panic!() };
+    (it.error_code, it.transaction_states.len())
+}
 
-    assert_eq!(list_after(0..4100), (0, 4100));
-    assert_eq!(list_after(4100..4200), (ErrorCode::PolicyViolation.code(), 0));
+#[test]
+fn a_listing_that_would_be_huge_is_refused() {
+    assert_eq!(listing_of_long_ids(4100), (0, 4100));
+    assert_eq!(listing_of_long_ids(4200), (ErrorCode::PolicyViolation.code(), 0));
+}
+
+// A known bug: journal/bugs/huge-listing-is-refused.md
+#[test]
+#[should_panic(expected = "the listing is refused")]
+fn a_client_with_long_transactional_ids_does_not_keep_them_all_from_being_listed() {
+    assert_eq!(listing_of_long_ids(4200).0, 0, "the listing is refused");
 }

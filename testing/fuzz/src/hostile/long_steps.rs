@@ -1,5 +1,7 @@
 //! Work that grows with the metadata must be done in slices, since writes wait for each step.
 
+use std::time::Duration;
+
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::messages::create_acls_request::AclCreation;
 use hawser_protocol::kafka::messages::create_topics_request::CreatableTopic;
@@ -94,6 +96,23 @@ fn each_topic_of_a_request_in_parts_gets_the_answer_that_it_would_get_at_once() 
     let [twice, beyond] = [ErrorCode::InvalidRequest.code(), ErrorCode::PolicyViolation.code()];
     let refused = Vec::from_iter(refused.map(|(place, row)| (place, row.error_code)));
     assert_eq!(refused, [(0, twice), (9999, twice), (10_000, beyond)]);
+}
+
+#[test]
+fn no_part_is_sent_after_one_that_has_timed_out() {
+    let mut cluster = Cluster::with_room(1, 10_000);
+    cluster.stall_controller(Duration::from_secs(7));
+    let topic = CreatableTopic::default().with_num_partitions(1).with_replication_factor(1);
+    let topics = (0..2500).map(|number| topic.clone().with_name(numbered(number)));
+    let request = CreateTopicsRequest::default().with_timeout_ms(5000);
+    call(&mut cluster, &request.with_topics(topics.collect()), 7);
+
+    let Some(Response::CreateTopics(it)) = cluster.responses.pop() else { panic!() };
+    let timed_out = ErrorCode::RequestTimedOut.code();
+    assert_eq!(it.topics.iter().filter(|it| it.error_code == timed_out).count(), 2500);
+    create_numbered(&mut cluster, 1000..2500);
+    let Some(Response::CreateTopics(it)) = cluster.responses.pop() else { panic!() };
+    assert_eq!(it.topics.iter().filter(|it| it.error_code == 0).count(), 1500);
 }
 
 #[test]

@@ -122,11 +122,13 @@ impl AllTopics {
 
 impl Draft {
     fn new(view: &View, (version, question, _): &Key) -> Self {
+        let ids = Vec::from_iter(topics(view, question).map(|topic| topic.id));
         Self {
-            remaining: Vec::from_iter(topics(view, question).map(|topic| topic.id)).into_iter(),
+            // One of the topics that the client could see may have been deleted while it waited.
+            spans_a_change: question.as_ref().is_some_and(|named| ids.len() < named.len()),
+            remaining: ids.into_iter(),
             rows: TopicRows::new(*version),
             brokers: BTreeMap::new(),
-            spans_a_change: false,
         }
     }
 
@@ -160,4 +162,39 @@ fn is_large(view: &View, question: &Question) -> bool {
         items += items_of(topic);
         items > ITEMS_PER_STEP
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use hawser_model::PartitionId;
+    use hawser_model::metadata::Record;
+    use hawser_protocol::kafka::TopicRef;
+
+    use super::*;
+    use crate::coordinators::Coordinators;
+    use crate::fixtures::{SCANS, manager, partition, shared};
+
+    #[test]
+    fn a_listing_that_lost_a_topic_while_it_waited_is_not_given_to_a_client_that_names_the_topic() {
+        let mut shared = shared();
+        let mut manager = manager(&mut shared);
+        let mut coordinators = Coordinators::new(shared.view.config.producer_id_key);
+        let (id, cluster) = (TopicId::new(2), &mut shared.view.cluster);
+        cluster.apply(&Record::Topic { id, name: "large".to_owned(), settings: Box::default() });
+        for index in 0..ITEMS_PER_STEP as u32 {
+            cluster.apply(&Record::Partition(PartitionId { topic: id, index }, partition()));
+        }
+        let visible = ["scans", "large"].map(|name| TopicRef::Name(name.into()));
+        let key = (12, Some(visible.into()), Vec::new());
+        let (mut all_topics, mut cache) = (AllTopics::default(), MetadataCache::default());
+
+        let cx = &mut Context::new(shared.env(), &mut manager, &mut coordinators);
+        let answer = all_topics.wait_for(cx, &key).expect("it is large");
+        shared.view.cluster.apply(&Record::RemoveTopic(SCANS.topic));
+        all_topics.note_change();
+        let cx = &mut Context::new(shared.env(), &mut manager, &mut coordinators);
+        assert!(matches!(all_topics.resume(cx, &mut cache, answer), Progress::Respond(_)));
+
+        assert!(cache.get(&key).is_none(), "it lacks the row that says that the topic is unknown");
+    }
 }

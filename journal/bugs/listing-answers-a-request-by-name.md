@@ -1,0 +1,14 @@
+# A Metadata request that named a deleted topic could be answered without a row for it
+
+Fixed. A wrong answer, in no release. Found by reading [the slices for many topics](many-topics-in-one-step.md).
+
+**How it showed.** In a unit test, a topic is deleted while a listing of all topics waits for its first slice. The listing leaves it out, rightly, and is cached.
+A request that named the same topics in the same order would get it, with no `UNKNOWN_TOPIC_OR_PARTITION` for the deleted one.
+
+**Cause.** Under ACLs, a listing is cached under the names that its client could see when it asked. Only a change after the first slice kept it out of the cache.
+
+**Fix.** So does a name that is gone by the first slice.
+
+**Cost.** None.
+
+**Tests.** `a_listing_that_lost_a_topic_while_it_waited_is_not_given_to_a_client_that_names_the_topic`, seen to fail without the fix.
