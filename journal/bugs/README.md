@@ -167,6 +167,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A transaction stayed open while its partition kept archiving producers, if hashes had moved to disk](marker-starves-for-the-index-on-disk.md)
 - [Far over the budget for producers, open transactions kept new producers out of a small table](open-transactions-shut-out-new-producers.md)
 - [When every disk was slow, a follower that had a run of bad luck left the ISR](unlucky-follower-leaves-the-isr.md)
+- [A producer kept retrying at a leader that was cut off, and never looked for its successor](cut-off-leader-keeps-a-retrying-producer.md)
 - [A controller that the brokers could not reach took over, and stayed](cut-off-standby-stays.md)
 - [Records were kept longer if the cluster time went back twice](date-outlives-a-second-restore.md)
 - [A broker's restart or death could hang librdkafka's transactions and consumers](dead-broker-leaves-metadata-at-once.md)

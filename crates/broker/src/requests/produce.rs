@@ -38,6 +38,10 @@ use crate::waiter::Outcome;
 /// Some clients send a timeout of zero with `acks=0` or `acks=1`, expecting no wait at all.
 const MIN_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// A connection is closed to make its client look for a new leader only once it is this old. That
+/// bounds the harm to its other partitions, and librdkafka reconnects after so long without waiting.
+const OLD_CONNECTION: Duration = Duration::from_secs(10);
+
 /// The first version that knows TRANSACTION_ABORTABLE, and the first that leaves it to the leader
 /// to add its partition to the transaction.
 const ABORTABLE_VERSION: i16 = 11;
@@ -60,6 +64,8 @@ pub struct Produce {
     /// When searches of the log are given up.
     deadline: Instant,
     batches: Vec<(Origin, Stage)>,
+    /// Its connection is closed in place of a response.
+    hangs_up: bool,
 }
 
 #[derive(Debug)]
@@ -75,6 +81,7 @@ enum Stage {
         replica_id: ReplicaId,
         base: Offset,
         log_append_time: Option<Timestamp>,
+        is_retry: bool,
     },
     Done(Result<Written, Refusal>),
 }
@@ -131,7 +138,7 @@ impl Producers {
         let batches = partitions.into_iter().enumerate().map(begin).collect();
         let deadline = cx.view.now() + timeout;
         cx.complete(
-            Produce { source, acks, version, timeout, deadline, batches },
+            Produce { source, acks, version, timeout, deadline, batches, hangs_up: false },
             Produce::into_response,
         )
     }
@@ -172,7 +179,7 @@ impl Producers {
                 Err(ErrorCode::NotLeaderOrFollower)
             }
             (
-                Stage::Committing { replica_id, base, log_append_time },
+                Stage::Committing { replica_id, base, log_append_time, .. },
                 Outcome::Committed(Ok(())),
             ) => {
                 // A former leader may know of a log start offset that the current leader does not
@@ -180,7 +187,15 @@ impl Producers {
                 let log_start = cx.replicas().as_leading(replica_id).map(|it| it.log.start());
                 Ok(Stage::Done(Ok(Written { base, log_start, log_append_time })))
             }
-            (Stage::Committing { .. }, Outcome::Committed(Err(doubt))) => Err(doubt.code()),
+            (Stage::Committing { replica_id, is_retry, .. }, Outcome::Committed(Err(doubt))) => {
+                // Neither code for "in doubt" makes Java or librdkafka refresh its metadata, so it
+                // would retry for minutes at a leader that has been replaced without knowing it.
+                let is_old = cx.view.now() - request.source.opened_at >= OLD_CONNECTION;
+                let leading = cx.replicas().as_leading(replica_id);
+                request.hangs_up |=
+                    is_retry && is_old && leading.is_some_and(|it| it.leader.is_cut_off());
+                Err(doubt.code())
+            }
             (refused @ Stage::Done(_), Outcome::Due) => Ok(refused),
             (_, other) => unreachable!("the batch from {origin:?} does not wait for {other:?}"),
         };
@@ -201,6 +216,7 @@ impl Producers {
     ) -> Result<Stage, ErrorCode> {
         let span = u64::from(batch.contents.span);
         let (replica_id, decision) = decide(cx, &mut self.refusals, &batch, origin, search)?;
+        let is_retry = matches!(decision, Decision::Duplicate { .. });
         let (base, log_append_time) = match decision {
             Decision::Append(timestamps) => {
                 let now = cx.view.clock.cluster_now();
@@ -236,7 +252,7 @@ impl Producers {
         };
         // A batch commits whole, so the wait rests on nothing that a retry says about itself.
         cx.await_commit(place, replica_id, base, timeout);
-        Ok(Stage::Committing { replica_id, base, log_append_time })
+        Ok(Stage::Committing { replica_id, base, log_append_time, is_retry })
     }
 
     fn refuse(&mut self, cx: &Context, origin: &Origin, code: ErrorCode) -> Stage {
@@ -318,7 +334,7 @@ impl Produce {
             it.result.as_ref().is_err_and(|refusal| refusal.code == MAY_BE_LATE)
         };
         match self.acks {
-            _ if partitions.iter().any(may_be_late) => Response::HangUp,
+            _ if self.hangs_up || partitions.iter().any(may_be_late) => Response::HangUp,
             0 if partitions.iter().all(|partition| partition.result.is_ok()) => Response::Silence,
             // With `acks=0` the client reads no response. Closing the connection is the only way to
             // make it refresh its metadata.

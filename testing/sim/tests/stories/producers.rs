@@ -162,6 +162,23 @@ fn a_deposed_leader_does_not_call_a_correct_batch_out_of_order() {
     assert_eq!(sim.write(&third), 2);
 }
 
+/// Stock clients refresh their metadata when a connection closes, and not when a write is in doubt.
+#[test]
+fn a_leader_that_is_cut_off_does_not_keep_a_producer_retrying_there() {
+    let (mut sim, scans, mut truck) = three_replicas();
+    let write_at_a = sim.connect_to(A);
+    assert_eq!(write_at_a(&mut sim, &truck.pack("first")), Ok(0));
+    cut_off(&mut sim, A);
+    let second = truck.pack("second");
+    assert_eq!(write_at_a(&mut sim, &second), Err(ErrorCode::RequestTimedOut));
+    sim.run_until_led_by_another_than(scans, A);
+    assert_eq!(write_at_a(&mut sim, &second), Err(ErrorCode::RequestTimedOut));
+
+    sim.run_for(seconds(10));
+    assert_eq!(write_at_a(&mut sim, &second), Err(ErrorCode::NetworkException));
+    assert_eq!(sim.write(&second), 1);
+}
+
 #[test]
 fn a_leader_that_is_deposed_after_appending_never_says_not_written() {
     let (mut sim, scans, mut truck) = three_replicas();
