@@ -6,13 +6,15 @@ import java.util.zip.CRC32;
 import org.apache.kafka.clients.consumer.*;
 import org.apache.kafka.clients.producer.*;
 import org.apache.kafka.common.*;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.serialization.*;
 
 /**
  * Drives Kafka's own Java client, and prints what it sent and was given as lines of a history.
  *
  * <p>Only timeouts differ from the defaults: requests give up early, so that faults cause retries,
- * and deliveries never do, so that every failed write is the cluster's fault.
+ * and deliveries never do, so that every failed write is the cluster's fault. The careless habit
+ * is the exception.
  */
 public class Worker {
     static final String SCANS = "scans";
@@ -23,6 +25,8 @@ public class Worker {
     static final int PRODUCERS = 3;
     static final int TRANSACTORS = 2;
     static final int MEMBERS = 2;
+    /** Just over one request's timeout. */
+    static final int SHORT_DELIVERY_MS = 2_100;
 
     static String bootstrap;
     static List<String> habits, furtherSettings;
@@ -37,6 +41,7 @@ public class Worker {
         for (int i = 0; i < TRANSACTORS; i++) writers.add(start("java-clerk-" + i, id -> new Clerk(id).run()));
         for (String topic : List.of(SCANS, LEDGER)) start("java-reader-" + topic, name -> readAlone(name, topic));
         if (habits.contains("idles")) writers.add(start("java-deserter", Worker::desert));
+        if (habits.contains("careless")) writers.add(start("java-impatient", Worker::produceImpatiently));
         if (habits.contains("keeps_tables")) writers.add(start("java-tabulator", Worker::readTables));
         for (String protocol : List.of("classic", "consumer")) {
             String group = "java-group-" + (habits.contains("mixes_protocols") ? "mixed" : protocol);
@@ -62,6 +67,17 @@ public class Worker {
             for (long number = 0; !stopping; number++) {
                 send(producer, SCANS, name + "#" + number, null);
                 Thread.sleep(random(10));
+            }
+        }
+    }
+
+    /** Gives up on a record that takes too long, and goes on with the next. */
+    static void produceImpatiently(String name) {
+        try (var producer = producer(Map.of("delivery.timeout.ms", SHORT_DELIVERY_MS, "max.block.ms", Long.MAX_VALUE))) {
+            for (long number = 0; !stopping; number++) {
+                // Each has a writer of its own, since the client may take a new epoch after any.
+                send(producer, SCANS, name + "-" + number + "#0", null);
+                producer.flush();
             }
         }
     }
@@ -105,7 +121,7 @@ public class Worker {
                     haunt(transaction);
                     return;
                 } else if (fate < 5) {
-                    current.flush();
+                    if (!habits.contains("careless")) current.flush();
                     insist(current::abortTransaction);
                 } else {
                     outcome = "unknown";
@@ -115,9 +131,21 @@ public class Worker {
                 note("transaction_ended", "transaction", transaction, "outcome", outcome);
             } catch (KafkaException | IllegalStateException error) {
                 System.err.println(transaction + " failed: " + error);
-                note("transaction_ended", "transaction", transaction, "outcome", outcome);
+                boolean carriesOn = habits.contains("careless") && tryToAbort();
+                note("transaction_ended", "transaction", transaction, "outcome", carriesOn ? "aborted" : outcome);
+                if (carriesOn) return;
                 current.close(Duration.ZERO);
                 takeOver();
+            }
+        }
+
+        boolean tryToAbort() throws InterruptedException {
+            try {
+                insist(producer::abortTransaction);
+                return true;
+            } catch (KafkaException | IllegalStateException error) {
+                System.err.println(id + " cannot abort: " + error);
+                return false;
             }
         }
 
@@ -138,7 +166,9 @@ public class Worker {
         }
 
         void takeOver() throws InterruptedException {
-            producer = producer(Map.of("transactional.id", id, "transaction.timeout.ms", 10_000, "max.block.ms", 10_000));
+            var settings = new HashMap<String, Object>(Map.of("transactional.id", id, "transaction.timeout.ms", 10_000, "max.block.ms", 10_000));
+            if (habits.contains("careless")) settings.put("delivery.timeout.ms", SHORT_DELIVERY_MS);
+            producer = producer(settings);
             insist(producer::initTransactions);
             try (var consumer = consumer(Map.of("group.id", id, "enable.auto.commit", false))) {
                 insist(() -> {
@@ -201,6 +231,7 @@ public class Worker {
         producer.send(record, (written, error) -> {
             if (error == null && !written.hasOffset()) note("acked_as_duplicate", "record", tag);
             else if (error == null) note("acked", "record", tag, "offset", written.offset());
+            else if (tag.contains("impatient") && error instanceof RetriableException) note("gave_up", "record", tag);
             else if (transaction == null) note("complaint", "client", tag, "error", error.toString());
         });
     }
@@ -247,7 +278,13 @@ public class Worker {
     /** Leaves and joins again now and then, so that rebalances meet the faults. */
     static void readInGroup(String name, String group, String protocol) {
         note("reader", "reader", name, "team", group, "topic", SCANS);
-        var consumer = consumer(Map.of("group.id", group, "group.protocol", protocol, "auto.offset.reset", "earliest", "auto.commit.interval.ms", 200));
+        var settings = new HashMap<String, Object>(
+                Map.of("group.id", group, "group.protocol", protocol, "auto.offset.reset", "earliest", "auto.commit.interval.ms", 200));
+        if (habits.contains("short_sessions") && protocol.equals("classic")) {
+            // The last of these also bounds the wait for the answer to a JoinGroup.
+            settings.putAll(Map.of("session.timeout.ms", 6_000, "heartbeat.interval.ms", 1_000, "max.poll.interval.ms", 6_000));
+        }
+        var consumer = consumer(settings);
         var listener = new ConsumerRebalanceListener() {
             public void onPartitionsRevoked(Collection<TopicPartition> partitions) {}
 

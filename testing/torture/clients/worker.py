@@ -1,7 +1,7 @@
 """Drives librdkafka, and prints what it sent and was given as lines of a history.
 
 Requests give up early, so that faults cause retries, and deliveries never do, so that every
-failed write is the cluster's fault.
+failed write is the cluster's fault. The careless habit is the exception.
 """
 
 import collections
@@ -30,6 +30,7 @@ CODECS = ("none", "gzip", "snappy", "lz4", "zstd")
 HABITS = sys.argv[2].split(",")
 PRODUCERS, MEMBERS = 2, 2
 REQUEST_TIMEOUT_S = 2
+SHORT_DELIVERY = {"message.timeout.ms": 1000}
 
 COMMON = {
     "bootstrap.servers": sys.argv[1],
@@ -76,6 +77,8 @@ def send(producer, topic, partition, tag, transaction=None):
             note("acked_as_duplicate", record=tag)
         elif error is None:
             note("acked", record=tag, offset=message.offset())
+        elif "impatient" in tag and error.code() == KafkaError._MSG_TIMED_OUT:
+            note("gave_up", record=tag)
         elif transaction is None:
             note("complaint", client=tag, error=str(error))
 
@@ -100,6 +103,18 @@ def produce(name):
             break
         send(producer, SCANS, random.randrange(partitions), f"{name}#{number}")
     producer.flush()
+
+
+def produce_impatiently(name):
+    """Gives up on a record that takes too long, and goes on with the next."""
+    producer = make_producer({"enable.idempotence": True} | SHORT_DELIVERY)
+    partitions = count_partitions(producer, SCANS)
+    for number in itertools.count():
+        if stopping.is_set():
+            break
+        # Each has a writer of its own, since the client may take a new epoch after any.
+        send(producer, SCANS, random.randrange(partitions), f"{name}-{number}#0")
+        producer.flush()
 
 
 def insist(call, *arguments):
@@ -144,7 +159,8 @@ class Clerk:
             if fate == 0:
                 return self.haunt(transaction)
             if fate < 5:
-                self.producer.flush(self.PATIENCE_S)
+                if "careless" not in HABITS:
+                    self.producer.flush(self.PATIENCE_S)
                 insist(self.producer.abort_transaction)
             else:
                 outcome = "unknown"
@@ -153,10 +169,19 @@ class Clerk:
             is_in_doubt = False
         except KafkaException as error:
             print(transaction, "failed:", error, file=sys.stderr)
-            is_in_doubt = True
+            is_in_doubt = not ("careless" in HABITS and self.try_to_abort())
+            outcome = outcome if is_in_doubt else "aborted"
         note("transaction_ended", transaction=transaction, outcome=outcome)
         if is_in_doubt:
             self.take_over()
+
+    def try_to_abort(self):
+        try:
+            insist(self.producer.abort_transaction)
+            return True
+        except KafkaException as error:
+            print(self.id, "cannot abort:", error, file=sys.stderr)
+            return False
 
     def write(self, transaction, number):
         self.producer.begin_transaction()
@@ -195,6 +220,8 @@ class Clerk:
 
     def try_to_take_over(self):
         settings = {"transactional.id": self.id, "transaction.timeout.ms": self.PATIENCE_S * 1000}
+        if "careless" in HABITS:
+            settings |= SHORT_DELIVERY
         # By default, librdkafka drops its handles of the brokers when it can reach none, and then
         # waits on a dropped one in `send_offsets_to_transaction`. It does so with Kafka too.
         self.producer = make_producer(settings | {"metadata.recovery.strategy": "none"})
@@ -286,6 +313,9 @@ def read_in_group(name, group):
         "session.timeout.ms": 6000,
         "heartbeat.interval.ms": 1000,
     }
+    if "short_sessions" in HABITS:
+        # It also bounds the wait for the answer to a JoinGroup.
+        settings["max.poll.interval.ms"] = 10_000
     consumer = Consumer(READING | settings)
     consumer.subscribe([SCANS], on_assign=assigned)
     while True:
@@ -335,6 +365,8 @@ def main():
     writers.append(start(lambda name: Clerk(name).run(), "rdkafka-clerk"))
     if "idles" in HABITS:
         writers.append(start(desert, "rdkafka-deserter"))
+    if "careless" in HABITS:
+        writers.append(start(produce_impatiently, "rdkafka-impatient"))
     if "keeps_tables" in HABITS:
         writers.append(start(read_tables, "rdkafka-tabulator"))
     for topic in (SCANS, LEDGER):

@@ -84,6 +84,10 @@ pub enum Event {
         record: Tag,
         error: String,
     },
+    /// Its delivery timed out, so it may be in the log or not.
+    GaveUp {
+        record: Tag,
+    },
     /// From now on a newer epoch of this writer is in force.
     Fenced {
         writer: String,
@@ -166,6 +170,12 @@ pub enum Event {
         offset: i64,
     },
     OffsetAcked {
+        group: String,
+        offset: i64,
+    },
+    /// Its connection had been answered before, and is not used again. So a broker can tell if the
+    /// commit arrives after a later one.
+    OffsetGivenUp {
         group: String,
         offset: i64,
     },

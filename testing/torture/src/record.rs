@@ -10,6 +10,7 @@ mod drawn_configs;
 mod gambler;
 mod health;
 mod intruder;
+mod latecomer;
 mod layout;
 mod napper;
 mod offsets;
@@ -41,7 +42,7 @@ use stock::StockClient;
 pub use topics::{SCANS, TOPIC_RESOURCE};
 
 use crate::history::{Event, Moment, Partition};
-use crate::wire::Survey;
+use crate::wire::{Connection, LONGEST_DELAY, Survey};
 
 /// Long enough for an overloaded machine: running out of it means stuck, not slow.
 pub const PATIENCE: Duration = Duration::from_secs(120);
@@ -83,6 +84,14 @@ pub struct Load {
     /// Some groups never change, and some transactions are left to time out
     #[arg(long)]
     pub idles: bool,
+    /// The stock clients' groups wait only seconds for a silent member or coordinator. By default
+    /// they wait for minutes, which no broker can shorten
+    #[arg(long)]
+    pub short_sessions: bool,
+    /// Requests arrive late on connections that were given up, deliveries time out, and
+    /// transactional producers abort without a flush and carry on after errors
+    #[arg(long)]
+    pub careless: bool,
     /// Adds topics whose configs this seed draws and changes, and whose records are deleted on
     /// request
     #[arg(long, value_name = "SEED")]
@@ -108,6 +117,8 @@ impl Default for Load {
             keeps_tables: false,
             churns: false,
             idles: false,
+            short_sessions: false,
+            careless: false,
             topic_seed: None,
             expires_quickly: false,
             compacts_late: false,
@@ -134,6 +145,11 @@ struct Site {
 impl Site {
     fn is_stopping(&self) -> bool {
         self.is_stopping.load(Ordering::Relaxed)
+    }
+
+    /// For a writer, whose requests the load may make late.
+    fn connect_to_any(&self) -> Connection {
+        self.survey.connect_to_any().careless(self.load.careless)
     }
 }
 
@@ -199,6 +215,10 @@ impl Recorder {
         self.writers.extend(
             offsets::groups().map(|it| self.runtime.spawn(offsets::commit(site.clone(), it))),
         );
+        // Their offsets must last from one transaction to the next.
+        let latecomers = (0..latecomer::COUNT).filter(|_| load.careless && !load.expires_quickly);
+        self.writers
+            .extend(latecomers.map(|it| self.runtime.spawn(latecomer::run(site.clone(), it))));
         let tenants = tenant::names().filter(|_| load.churns);
         self.writers.extend(tenants.map(|it| self.runtime.spawn(tenant::run(site.clone(), it))));
         Ok(())
@@ -223,6 +243,10 @@ impl Recorder {
         &self.site.survey
     }
 
+    pub fn load(&self) -> &Load {
+        &self.site.load
+    }
+
     pub fn runtime(&self) -> &Runtime {
         &self.runtime
     }
@@ -235,11 +259,16 @@ impl Recorder {
         Some(format!("{stalled} has not: {:?}", self.survey().placement(&stalled)))
     }
 
-    /// Names a stock client that has committed no transaction after `since`, or that reads without a
-    /// group and has been given no record of some partition.
-    pub fn stalled_stock_client(&self, since: Moment) -> Option<String> {
+    /// Names a client that has committed no transaction or no offset after `since`, or a group or
+    /// lone reader that has been given no record of some partition.
+    pub fn stalled_client(&self, since: Moment) -> Option<String> {
         let scans = Vec::from_iter(topics::usual().filter(|it| it.topic == SCANS));
-        self.site.pen.progress(|it| it.idle_clerk(since).or_else(|| it.idle_reader(&scans, since)))
+        self.site.pen.progress(|progress| {
+            let group = offsets::groups().find(|it| !progress.has_committed_offset(it, since));
+            (group.map(|group| format!("{group} has committed no offset")))
+                .or_else(|| progress.idle_clerk(since))
+                .or_else(|| progress.idle_reader(&scans, since))
+        })
     }
 
     /// Where the acknowledged records end in the partitions that keep them for only seconds.
@@ -312,6 +341,9 @@ impl Recorder {
             let stock: Vec<_> = stock.map(StockClient::name).collect();
             (own + stock.len() > 0).then(|| format!("{own} producers and {stock:?} still wait"))
         })?;
+        if self.site.load.careless {
+            std::thread::sleep(LONGEST_DELAY);
+        }
         self.wait_for_rest()?;
         let mut last_visible = Vec::new();
         for partition in topics::all(&self.site.load) {

@@ -111,6 +111,7 @@ impl Trial {
             Step::Inject(fault) => self.inject(fault),
             Step::Lift(fault) => self.lift(fault),
             Step::Sleep(time) => self.sleep(*time),
+            Step::Progress if self.recorder.load().short_sessions => self.progress_of_all_clients(),
             Step::Progress => self.progress(),
             Step::Heal => self.heal(),
             Step::Quorum => self.quorum(),
@@ -152,12 +153,12 @@ impl Trial {
         self.wait_at_most(LONGEST_STALL, "every partition to take a write", stall)
     }
 
-    /// The stock clients must read and commit transactions, too.
+    /// Consumers and their groups must read, and offsets and transactions be committed, too.
     pub fn progress_of_all_clients(&self) -> Result<()> {
         self.progress()?;
         let since = Moment::now();
-        let stall = || self.recorder.stalled_stock_client(since);
-        self.wait_at_most(LONGEST_STALL, "the stock clients to read and commit", stall)
+        let stall = || self.recorder.stalled_client(since);
+        self.wait_at_most(LONGEST_STALL, "every client to read and commit", stall)
     }
 
     /// No partition may take a write for this long.

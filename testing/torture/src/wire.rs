@@ -8,7 +8,7 @@ mod login;
 pub mod records;
 mod survey;
 
-pub use connection::Connection;
+pub use connection::{Connection, LONGEST_DELAY};
 pub use login::Login;
 pub use survey::{Placement, Survey, View};
 

@@ -66,8 +66,8 @@ pub fn wrong_end_offsets(facts: &Facts) -> Vec<String> {
     })
 }
 
-/// An attempt that got no answer may take effect at any later time. One that was acknowledged
-/// must never be seen again once a later one has been. None may expire before its time.
+/// An attempt that got no answer may take effect at any later time. One that was acknowledged or
+/// given up must never be seen once a later one has been acknowledged. None may expire early.
 pub fn wrong_group_offsets(facts: &Facts) -> Vec<String> {
     let (mut sent, mut unanswered) = (HashMap::new(), HashSet::new());
     let mut acked = HashMap::<_, Rising>::new();
@@ -80,6 +80,9 @@ pub fn wrong_group_offsets(facts: &Facts) -> Vec<String> {
             Event::OffsetAcked { group, offset } => {
                 unanswered.remove(&(group, *offset));
                 acked.entry(group).or_default().see(at, *offset);
+            }
+            Event::OffsetGivenUp { group, offset } => {
+                unanswered.remove(&(group, *offset));
             }
             Event::OffsetFetched { asked, broker, group, offset } => {
                 let least = acked.get(group).and_then(|acked| acked.before(*asked));

@@ -47,6 +47,7 @@ fn name_of(event: &Event) -> Option<&'static str> {
         Event::Acked { .. } => "acks",
         Event::AckedAsDuplicate { .. } => "late repeats",
         Event::Refused { .. } => "refusals",
+        Event::GaveUp { .. } | Event::OffsetGivenUp { .. } => "writes given up",
         Event::Fenced { .. } => "fences",
         Event::Read { .. } => "reads",
         Event::Table { .. } => "tables",

@@ -37,11 +37,14 @@ pub(super) async fn commit(site: Site, group: String) {
             sleep(INTERVAL).await;
             continue;
         };
-        let mut connection = site.survey.connect(&address);
+        let mut connection = site.survey.connect(&address).careless(site.load.careless);
         for _ in 0..rand::random_range(1..10) {
             offset += 1;
             site.pen.write(Event::OffsetSent { group: group.clone(), offset });
             if try_commit(&mut connection, &group, offset).await.is_err() {
+                if site.load.careless {
+                    site.pen.write(Event::OffsetGivenUp { group: group.clone(), offset });
+                }
                 break;
             }
             site.pen.write(Event::OffsetAcked { group: group.clone(), offset });

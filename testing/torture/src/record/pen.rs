@@ -23,8 +23,10 @@ pub struct Progress {
     team_of: HashMap<String, String>,
     team_topics: BTreeSet<(String, String)>,
     furthest_read: HashMap<(String, Partition), i64>,
-    /// When each reader without a group was last given a record of a partition.
-    last_reads: HashMap<String, HashMap<Partition, Moment>>,
+    /// When each team was last given a record of a partition.
+    last_reads: HashMap<(String, Partition), Moment>,
+    /// When each group that only commits offsets last had one acknowledged.
+    last_offset_commits: HashMap<String, Moment>,
     /// When each transactional id last committed.
     last_commits: HashMap<String, Moment>,
     has_complaints: bool,
@@ -86,13 +88,14 @@ impl Progress {
             }
             Event::Read { reader, partition, offset, .. } => {
                 let team = self.team_of[&reader].clone();
-                if team == reader {
-                    self.last_reads.entry(reader).or_default().insert(partition.clone(), at);
-                }
+                self.last_reads.insert((team.clone(), partition.clone()), at);
                 raise(self.furthest_read.entry((team, partition)).or_default(), offset);
             }
             Event::TransactionEnded { transaction, outcome: Outcome::Committed } => {
                 self.last_commits.insert(transaction.owner, at);
+            }
+            Event::OffsetAcked { group, .. } => {
+                self.last_offset_commits.insert(group, at);
             }
             Event::Complaint { .. } => self.has_complaints = true,
             _ => {}
@@ -109,10 +112,16 @@ impl Progress {
     }
 
     pub fn idle_reader(&self, partitions: &[Partition], since: Moment) -> Option<String> {
-        self.last_reads.iter().find_map(|(reader, reads)| {
-            let idle = partitions.iter().find(|it| reads.get(it).is_some_and(|at| *at <= since))?;
-            Some(format!("{reader} has read nothing of {idle}"))
+        self.team_topics.iter().find_map(|(team, topic)| {
+            let last_read = |it: &Partition| self.last_reads.get(&(team.clone(), it.clone()));
+            let mut of_topic = partitions.iter().filter(|it| it.topic == *topic);
+            let idle = of_topic.find(|it| last_read(it) <= Some(&since))?;
+            Some(format!("{team} has read nothing of {idle}"))
         })
+    }
+
+    pub fn has_committed_offset(&self, group: &str, since: Moment) -> bool {
+        self.last_offset_commits.get(group).is_some_and(|&at| at > since)
     }
 
     /// The greatest that any broker has named.

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::produce_request::{PartitionProduceData, TopicProduceData};
-use kafka_protocol::messages::{ProduceRequest, ProduceResponse};
+use kafka_protocol::messages::{ProduceRequest, ProduceResponse, TransactionalId};
 use kafka_protocol::records::Compression;
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -12,9 +12,11 @@ use uuid::Uuid;
 use super::{Pen, Site, topics};
 use crate::history::{Event, Partition, Tag};
 use crate::wire::records::{self, Payload, Stamp};
-use crate::wire::{Connection, codecs, topic_name};
+use crate::wire::{Connection, codecs, text, topic_name};
 
 const PRODUCE_VERSION: i16 = 9;
+/// KafkaJS's, at which a broker lets a producer use the sequence of a failed batch again.
+const TRANSACTIONAL_VERSION: i16 = 7;
 const PRODUCE_BY_ID_VERSION: i16 = 13;
 const REQUEST_TIMEOUT_MS: i32 = 1_500;
 const KEYS: f64 = 500.0;
@@ -46,6 +48,8 @@ pub enum Answer {
 /// One writer's way to one partition.
 pub struct Channel {
     pub site: Site,
+    /// Its batches belong to this one, whose owner is the transactional id.
+    pub transaction: Option<Tag>,
     partition: Partition,
     /// If it has one, the topic is named by this.
     topic_id: Option<Uuid>,
@@ -56,12 +60,25 @@ pub struct Channel {
 
 impl Channel {
     pub fn new(site: Site, partition: Partition, acks: i16) -> Self {
-        let connection = site.survey.connect_to_any();
-        Self { site, partition, topic_id: None, connection, acks, records_made: 0 }
+        let connection = site.connect_to_any();
+        Self {
+            site,
+            transaction: None,
+            partition,
+            topic_id: None,
+            connection,
+            acks,
+            records_made: 0,
+        }
     }
 
     pub fn with_topic_id(self, id: Uuid) -> Self {
         Self { topic_id: Some(id), ..self }
+    }
+
+    /// A broker must know the retry of any batch that is still in the log.
+    pub fn expects_old_retries_to_pass(&self) -> bool {
+        self.site.load.careless && topics::kept_whole().any(|it| it == self.partition)
     }
 
     /// Notes its records as sent.
@@ -74,7 +91,7 @@ impl Channel {
                 partition: self.partition.clone(),
                 key: key.clone(),
                 digest: records::digest(value.as_ref()),
-                transaction: None,
+                transaction: self.transaction.clone(),
                 bytes: (key.as_ref().map_or(0, String::len) + value.as_ref().map_or(0, Bytes::len))
                     as u64,
             });
@@ -117,7 +134,11 @@ impl Channel {
         let leader = leader.filter(|_| !rand::random_bool(STRAY_CHANCE));
         self.connection.point_at(leader.as_deref().unwrap_or(self.site.survey.any_address()));
         let requests: Vec<_> = batches.iter().map(|batch| self.request(batch)).collect();
-        let version = self.topic_id.map_or(PRODUCE_VERSION, |_| PRODUCE_BY_ID_VERSION);
+        let version = match (self.topic_id, &self.transaction) {
+            (Some(_), _) => PRODUCE_BY_ID_VERSION,
+            (None, Some(_)) => TRANSACTIONAL_VERSION,
+            (None, None) => PRODUCE_VERSION,
+        };
         match self.connection.pipeline(version, &requests).await {
             Ok(responses) => responses.iter().map(Answer::from).collect(),
             Err(_) => vec![Answer::MaybeWritten; batches.len()],
@@ -133,7 +154,9 @@ impl Channel {
             Some(id) => topic.with_topic_id(id),
             None => topic.with_name(topic_name(&self.partition.topic)),
         };
+        let id = self.transaction.as_ref().map(|it| TransactionalId(text(&it.owner)));
         ProduceRequest::default()
+            .with_transactional_id(id)
             .with_acks(self.acks)
             .with_timeout_ms(REQUEST_TIMEOUT_MS)
             .with_topic_data(vec![topic])

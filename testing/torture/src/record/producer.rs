@@ -65,7 +65,7 @@ pub(super) async fn first_stamp(site: &Site) -> Stamp {
         match connection.call(INIT_PRODUCER_ID_VERSION, request).await {
             Ok(granted) if granted.error_code == 0 => {
                 let (producer, epoch) = (granted.producer_id.0, granted.producer_epoch);
-                return Stamp { producer, epoch, sequence: 0 };
+                return Stamp { producer, epoch, sequence: 0, is_transactional: false };
             }
             _ => sleep(BACKOFF).await,
         }
@@ -131,7 +131,8 @@ impl Producer {
 
     async fn repeat(&mut self) -> Result<(), Rejected> {
         let place = rand::random_range(0..self.remembered.len());
-        let is_forgettable = self.remembered.len() - place > WINDOW;
+        let is_forgettable =
+            self.remembered.len() - place > WINDOW && !self.channel.expects_old_retries_to_pass();
         self.deliver(&[self.remembered[place].clone()], is_forgettable).await
     }
 

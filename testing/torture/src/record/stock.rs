@@ -80,6 +80,8 @@ fn habits(load: &Load) -> String {
         ("compresses", load.compresses),
         ("keeps_tables", load.keeps_tables),
         ("idles", load.idles),
+        ("careless", load.careless),
+        ("short_sessions", load.short_sessions),
     ];
     all.iter().filter(|(_, is_on)| *is_on).map(|(name, _)| *name).collect::<Vec<_>>().join(",")
 }

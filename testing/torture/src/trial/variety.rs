@@ -46,6 +46,8 @@ pub enum Variety {
     Secure,
     /// Producers and group offsets expire within seconds
     Expiring,
+    /// Requests arrive late, deliveries time out, and producers carry on after errors
+    Careless,
     /// Default settings, and enough bytes that journal files fill up. Takes gigabytes
     Heavy,
 }
@@ -53,7 +55,9 @@ pub enum Variety {
 impl Variety {
     pub(super) fn settings(self) -> Vec<(&'static str, &'static str)> {
         match self {
-            Self::Usual | Self::Compacting | Self::Secure | Self::Heavy => Vec::new(),
+            Self::Usual | Self::Compacting | Self::Secure | Self::Careless | Self::Heavy => {
+                Vec::new()
+            }
             Self::Sorting | Self::Changing => SORTING.to_vec(),
             Self::Unsorted => UNSORTED.to_vec(),
             Self::Crowded => CROWDED.to_vec(),
@@ -95,7 +99,8 @@ impl Variety {
             Self::Compacting => Load { compresses: true, idles: true, keeps_tables: true, ..load },
             Self::Changing => Load { compresses: true, idles: true, churns: true, ..load },
             Self::Secure => Load { compresses: true, idles: true, ..load },
-            Self::Expiring => Load { expires_quickly: true, ..load },
+            Self::Expiring => Load { expires_quickly: true, careless: true, ..load },
+            Self::Careless => Load { careless: true, short_sessions: true, ..load },
             _ => load,
         }
     }

@@ -6,15 +6,16 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use bytes::{BufMut, Bytes, BytesMut};
 use kafka_protocol::messages::{
-    RequestHeader, ResponseHeader, SaslAuthenticateRequest, SaslHandshakeRequest,
+    ApiVersionsRequest, RequestHeader, ResponseHeader, SaslAuthenticateRequest,
+    SaslHandshakeRequest,
 };
 use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion, Request};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::{Login, text};
 
@@ -22,6 +23,11 @@ use super::{Login, text};
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_RESPONSE_BYTES: u32 = 64 << 20;
 const SASL_VERSION: i16 = 1;
+const API_VERSIONS_VERSION: i16 = 3;
+/// How often a careless connection is given up with its requests still on their way.
+const LATE_CHANCE: f64 = 0.05;
+/// Most late requests take far less.
+pub const LONGEST_DELAY: Duration = Duration::from_secs(4);
 
 trait Stream: AsyncRead + AsyncWrite + Unpin + Send + Sync {}
 impl<T: AsyncRead + AsyncWrite + Unpin + Send + Sync> Stream for T {}
@@ -33,11 +39,19 @@ pub struct Connection {
     socket: Option<Socket>,
     login: Option<Login>,
     patience: Duration,
+    is_careless: bool,
 }
 
 impl Connection {
     pub fn to(address: &str, login: Option<Login>) -> Self {
-        Self { address: address.to_owned(), socket: None, login, patience: REQUEST_TIMEOUT }
+        let address = address.to_owned();
+        Self { address, socket: None, login, patience: REQUEST_TIMEOUT, is_careless: false }
+    }
+
+    /// A careless connection fails some calls at once, and sends their requests later on the socket
+    /// that it has given up, as a kernel does that keeps retransmitting.
+    pub fn careless(self, is_careless: bool) -> Self {
+        Self { is_careless, ..self }
     }
 
     pub fn with_patience(self, patience: Duration) -> Self {
@@ -67,6 +81,10 @@ impl Connection {
                 Some(socket) => socket,
                 None => self.open().await?,
             };
+            if self.is_careless && rand::random_bool(LATE_CHANCE) {
+                tokio::spawn(send_late(socket, encode(version, requests)?));
+                bail!("the connection is given up");
+            }
             let responses = exchange(&mut socket, version, requests).await?;
             anyhow::Ok((socket, responses))
         };
@@ -80,7 +98,7 @@ impl Connection {
     async fn open(&self) -> Result<Socket> {
         let socket = TcpStream::connect(&self.address).await?;
         socket.set_nodelay(true)?;
-        let Some(login) = &self.login else { return Ok(Box::new(socket)) };
+        let Some(login) = &self.login else { return self.greet(Box::new(socket)).await };
         let mut socket: Socket = Box::new(login.encrypt(socket).await?);
         let offer = SaslHandshakeRequest::default().with_mechanism(text("PLAIN"));
         exchange(&mut socket, SASL_VERSION, &[offer]).await?;
@@ -89,6 +107,26 @@ impl Connection {
         ensure!(code == 0, "{} cannot log in: {code}", login.user);
         Ok(socket)
     }
+
+    /// No broker can tell that a request is late if it is the first on its connection.
+    async fn greet(&self, mut socket: Socket) -> Result<Socket> {
+        if self.is_careless {
+            let greeting = ApiVersionsRequest::default()
+                .with_client_software_name(text("torture"))
+                .with_client_software_version(text("1"));
+            exchange(&mut socket, API_VERSIONS_VERSION, &[greeting]).await?;
+        }
+        Ok(socket)
+    }
+}
+
+async fn send_late(mut socket: Socket, frames: BytesMut) -> Result<()> {
+    sleep(LONGEST_DELAY.mul_f64(rand::random::<f64>().powi(4))).await;
+    socket.write_all(&frames).await?;
+    socket.flush().await?;
+    // A broker that saw the socket close might drop the requests unread.
+    timeout(REQUEST_TIMEOUT, tokio::io::copy(&mut socket, &mut tokio::io::sink())).await??;
+    Ok(())
 }
 
 async fn exchange<R: Request>(

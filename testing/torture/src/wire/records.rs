@@ -25,10 +25,11 @@ pub struct Stamp {
     pub producer: i64,
     pub epoch: i16,
     pub sequence: i32,
+    pub is_transactional: bool,
 }
 
 impl Stamp {
-    pub const NONE: Self = Self { producer: -1, epoch: -1, sequence: -1 };
+    pub const NONE: Self = Self { producer: -1, epoch: -1, sequence: -1, is_transactional: false };
 }
 
 /// The same CRC-32 that Java's and Python's standard libraries compute.
@@ -39,7 +40,7 @@ pub fn digest(value: Option<&Bytes>) -> Option<u32> {
 pub fn encode(stamp: Stamp, payloads: &[Payload], compression: Compression) -> Bytes {
     let timestamp = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as i64;
     let record = |(place, payload): (i32, &Payload)| Record {
-        transactional: false,
+        transactional: stamp.is_transactional,
         control: false,
         delete_horizon: false,
         partition_leader_epoch: -1,

@@ -223,6 +223,20 @@ fn a_group_offset_that_goes_back_or_was_never_committed_is_caught() {
 }
 
 #[test]
+fn a_late_commit_that_sets_an_offset_back_is_caught_if_the_broker_could_tell() {
+    let late = |story: &mut Story| {
+        story.say(Event::OffsetSent { group: "billing".into(), offset: 0 });
+        story.group_offset(Some(0));
+    };
+    allows(late);
+    catches(GroupOffsetsNeverGoBack, |story| {
+        late(story);
+        story.say(Event::OffsetGivenUp { group: "billing".into(), offset: 0 });
+        story.group_offset(Some(0));
+    });
+}
+
+#[test]
 fn two_leaders_in_one_epoch_are_caught() {
     catches(OneLeaderAnEpoch, |story| {
         story.say(Event::Leader { partition: partition(SCANS), epoch: 1, broker: 2 })

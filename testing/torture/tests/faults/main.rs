@@ -43,8 +43,9 @@ fn tell(setup: Setup, story: impl FnOnce(&mut Trial) -> Result<()> + Send) -> Re
     trial::run(setup, story).map(|summary| println!("{summary}"))
 }
 
-/// Each in turn: writes, reads and transactions must go on while it lasts, and all heal after it.
-fn ride_out(setup: Setup, faults: &[Fault]) -> Result<()> {
+/// Each in turn: every kind of client must go on while it lasts, and all heal after it.
+fn ride_out(mut setup: Setup, faults: &[Fault]) -> Result<()> {
+    setup.load.short_sessions = true;
     tell(setup, |trial| {
         faults.iter().try_for_each(|fault| {
             trial.sleep(seconds(1))?;

@@ -1,6 +1,6 @@
 //! One short story for each variety that the fixed seeds and the other stories leave out.
 //!
-//! In all of them batches are compressed, some groups must outlive their coordinators without a
+//! In all but the careless one, batches are compressed, some groups must outlive their coordinators without a
 //! rebalance, and some transactions are left to their timeouts.
 
 use anyhow::Result;
@@ -35,4 +35,9 @@ fn passwords_and_rights_hold_through_an_empty_broker_and_a_blackout() -> Result<
         }
         Ok(())
     })
+}
+
+#[test]
+fn careless_clients_have_each_record_land_once_and_each_transaction_whole() -> Result<()> {
+    ride_out(moving(3, Variety::Careless), &[Fault::Pause(1), Fault::Kill(2), Fault::Pause(3)])
 }
