@@ -14,6 +14,7 @@ mod latecomer;
 mod layout;
 mod napper;
 mod offsets;
+mod orphans;
 mod pen;
 mod produce;
 mod producer;
@@ -344,6 +345,10 @@ impl Recorder {
         if self.site.load.careless {
             std::thread::sleep(LONGEST_DELAY);
         }
+        self.wait("abandoned requests to arrive", || {
+            let address = orphans::destination(self.survey().addresses())?;
+            Some(format!("one is on its way to {address}"))
+        })?;
         self.wait_for_rest()?;
         let mut last_visible = Vec::new();
         for partition in topics::all(&self.site.load) {
