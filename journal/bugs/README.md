@@ -132,6 +132,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A compacted topic's list of aborted transactions only grew](aborted-transactions-pile-up.md)
 - [Listing all ACLs held up writes for one long step](acls-listed-in-one-step.md)
 - [Large admin requests could pile up at the controller](admin-requests-pile-up-at-the-controller.md)
+- [A rolling restart killed aiokafka's transactional producers far more often than under Kafka](aiokafka-dies-on-a-stopped-broker.md)
 - [aiokafka was refused for good if the leader changed right after a batch that was too large](aiokafka-refused-after-change-of-leader.md)
 - [aiokafka was refused for good after a batch that was too large](aiokafka-refused-for-good.md)
 - [After a billion archived producers, a broker's fullest partitions took no new ones](archived-producers-fill-their-budget.md)

@@ -13,7 +13,7 @@ A repeat is proof in its case, because it closes a connection before it repeats 
 **Why the rest is open.** Under another client id only its versions could tell it apart, and a wrong guess would [let an aborted write in](late-copies-far-apart-pass-for-a-repeat.md). Let the application's `client_id` begin with `aiokafka`.
 Answers leave in order, so the lookup cannot be answered before the write. To refuse the write and close a little later would make the deaths rarer, and has not been tried.
 
-Under any id, aiokafka still dies if the broker that it asks is just stopping, as it does with Kafka. A broker's connections stay open for 30 ms after its last answer, which makes that likelier.
+Under any id, aiokafka can still die if the broker that it asks is [just stopping](aiokafka-dies-on-a-stopped-broker.md), as it can with Kafka.
 By reading, it can also die if its broker is cut off from the controller, or has just refused a late copy of its write. Both close the connection.
 
 **Cost.** One refusal where there was a closure. After an abort its next offsets are refused once too. No other client may have a client id that begins with `aiokafka`.
@@ -21,4 +21,7 @@ By reading, it can also die if its broker is cut off from the controller, or has
 **Tests.** `aiokafka_keeps_its_connection_through_an_abort` and `a_new_coordinator_does_not_take_aiokafka_for_kafkajs` fail without the fix.
 `aiokafka_keeps_its_connection_through_an_abort_under_a_client_id_of_its_applications` is expected to fail.
 In one run each without faults, two of 16 producers died before the fix, and none after it, with version 0.15 or 0.12. None died while brokers were paused and cut off.
-In 14 restarts 12 died, each on a connection to the broker that was stopping.
+In 14 restarts 12 died, each on a connection to the broker that was stopping. That has since been made rare.
+
+**Review.** aiokafka 0.15 was read again. It has one write in flight to a broker, closes the connection at any timeout, and ends a transaction only once its batches and offsets are settled. So a connection carries at most one late copy.
+That copy is no repeat of a write that was refused before the abort, which `aiokafkas_late_write_is_no_repeat_of_one_that_was_refused_before_the_abort` now checks. No fault was found.

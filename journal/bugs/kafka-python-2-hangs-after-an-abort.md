@@ -24,3 +24,5 @@ By hand, both versions hung before the fix, and commit after it.
 So the trust is now limited to the versions that kafka-python 2 sends: `late_offsets_are_kept_out_although_a_newer_client_added_their_group_only_once` fails without that. The other stories now use version 2.
 In those versions the rule still rests on the client. aiokafka adds a group only once, but by reading it never aborts while its offsets are unanswered.
 Six producers of kafka-python 2.3.3 ran 600 transactions, half of them aborted, without a hang or a wrong offset.
+
+**Second review.** The limit was read, and no fault was found. The three controls had stopped covering version 3, and now run in both versions.

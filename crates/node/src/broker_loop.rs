@@ -67,7 +67,8 @@ impl BrokerLoop {
             let next = self.answers.end_step(took).map_or(next, |due| due.min(next));
             self.inspector.admit(&broker);
             if has_exited {
-                return;
+                // A request sent from now on would get no answer, which can be fatal to aiokafka.
+                return self.answers.close_all();
             }
             self.pace.between_rounds().await;
             tokio::select! {

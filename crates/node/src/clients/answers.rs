@@ -48,6 +48,11 @@ impl Outbox {
         }
     }
 
+    /// Closes each connection as soon as it is owed no response.
+    pub fn close_all(&self) {
+        self.clients.pipelines.read().values().for_each(|it| it.hang_up_when_empty());
+    }
+
     /// A new account for a connection that has a request in flight.
     pub fn account_of(&self, connection: ConnectionId) -> Account {
         self.clients.pipelines.read()[&connection].share().account()

@@ -393,6 +393,22 @@ async fn an_idle_connection_is_closed_unless_it_is_owed_an_answer() {
 }
 
 #[tokio::test]
+async fn a_broker_that_has_stopped_closes_each_connection_behind_its_last_answer() {
+    let mut rig = Rig::new(|_| {}).await;
+    let mut idle = rig.client_sending(&[]).await;
+    rig.next(|event| matches!(event, Event::Connected { .. }).then_some(())).await;
+    let mut waiting = rig.client_sending(&pings(1)).await;
+    let (id, _) = rig.request().await;
+
+    Outbox::new(Arc::clone(&rig.clients)).close_all();
+    assert_eq!(next_answer(&mut idle).await, None);
+    // The last answer may still be on its way to its connection's thread.
+    rig.answer(id);
+    assert_eq!(next_answer(&mut waiting).await, Some(0));
+    assert_eq!(next_answer(&mut waiting).await, None);
+}
+
+#[tokio::test]
 async fn connections_over_the_limit_are_closed_until_one_leaves() {
     let total = Rig::new(|limits| limits.max_connections = 1).await;
     let per_address = Rig::new(|limits| limits.max_connections_per_address = Some(1)).await;

@@ -103,8 +103,8 @@ impl Node<'_> {
         Ok(disks)
     }
 
-    /// Opens the Kafka port once the returned `Notify` is signalled. Until then connections are
-    /// refused, so that clients try another broker at once.
+    /// Opens the Kafka port once the returned `Notify` is signalled. Until then, and once the
+    /// broker has stopped, connections are refused, so that clients try another broker at once.
     fn admit_when_ready(&self, clients: Arc<Clients>, port: Port) -> Arc<Notify> {
         let disks = self.config.disks.len();
         let (lifecycle, address) = (self.lifecycle.clone(), self.config.listen.kafka.clone());
@@ -116,7 +116,11 @@ impl Node<'_> {
                 Ok(listener) => {
                     tracing::info!(%address, "serving clients");
                     lifecycle.advance(Role::Broker, Phase::Running);
-                    clients.accept(listener, move || open_files::for_kafka_clients(disks)).await;
+                    let spare_files = move || open_files::for_kafka_clients(disks);
+                    tokio::select! {
+                        () = clients.accept(listener, spare_files) => {}
+                        _ = lifecycle.until(|state| state.broker == Some(Phase::Stopped)) => {}
+                    }
                 }
                 Err(error) => lifecycle.fail(format!("{error:#}")),
             }

@@ -40,6 +40,22 @@ fn write_after_an_abort(client_id: &'static str) {
 }
 
 #[test]
+fn aiokafkas_late_write_is_no_repeat_of_one_that_was_refused_before_the_abort() {
+    let (mut sim, mut truck) = under_way();
+    let abandoned = sim.open_with_id(sim.leader(truck.scans).unwrap(), AIOKAFKA);
+    truck.end(&mut sim, Abort).unwrap();
+    truck.begin(&mut sim);
+    let request = truck.write_request(&sim, "second");
+    let first_try = sim.begin_on(&abandoned, &request, 7);
+    assert_eq!(sim.receipt(&first_try), Err(NotEnoughReplicas));
+    truck.end(&mut sim, Abort).unwrap();
+    truck.begin(&mut sim);
+
+    let late = sim.begin_on(&abandoned, &request, 7);
+    assert_eq!(sim.receipt(&late), Err(NotEnoughReplicas));
+}
+
+#[test]
 fn a_new_coordinator_does_not_take_aiokafka_for_kafkajs() {
     let (mut sim, truck) = under_way();
     let heir = if sim.leader(truck.log) == Some(A) { B } else { A };

@@ -272,14 +272,16 @@ struct Unnamed {
     truck: Truck,
     control: Connection,
     group: Connection,
+    /// Of TxnOffsetCommit.
+    version: i16,
 }
 
 impl Unnamed {
-    fn new() -> Self {
+    fn new(version: i16) -> Self {
         let (mut sim, truck) = under_way();
         let offsets = coordinate(&mut sim, Topic::GROUPS);
         let [control, group] = [truck.log, offsets].map(|it| connect(&mut sim, it));
-        Self { sim, truck, control, group }
+        Self { sim, truck, control, group, version }
     }
 
     fn add_offsets(&mut self) {
@@ -290,11 +292,11 @@ impl Unnamed {
     fn send_offset(&mut self, offset: i64) -> Result<(), ErrorCode> {
         self.add_offsets();
         let request = self.truck.offset_request(&self.sim, offset);
-        self.send(&request, KAFKA_PYTHON_2)
+        self.send(&request)
     }
 
-    fn send(&mut self, request: &TxnOffsetCommitRequest, version: i16) -> Result<(), ErrorCode> {
-        let answer = self.sim.request_on(&self.group, request, version)?;
+    fn send(&mut self, request: &TxnOffsetCommitRequest) -> Result<(), ErrorCode> {
+        let answer = self.sim.request_on(&self.group, request, self.version)?;
         result(answer.topics[0].partitions[0].error_code)
     }
 
@@ -306,7 +308,7 @@ impl Unnamed {
 
 #[test]
 fn a_client_that_never_repeats_its_offsets_sends_them_after_an_abort() {
-    let mut client = Unnamed::new();
+    let mut client = Unnamed::new(KAFKA_PYTHON_2);
     for (sends, outcome) in [(1, Abort), (2, Abort), (1, Commit), (1, Abort), (1, Commit)] {
         for _ in 0..sends {
             assert_eq!(client.send_offset(73), Ok(()), "the only try to send offsets is refused");
@@ -319,7 +321,7 @@ fn a_client_that_never_repeats_its_offsets_sends_them_after_an_abort() {
 #[test]
 #[should_panic(expected = "the only try to send offsets is refused")]
 fn a_client_that_never_repeats_its_offsets_sends_them_to_a_coordinator_that_has_returned() {
-    let mut client = Unnamed::new();
+    let mut client = Unnamed::new(KAFKA_PYTHON_2);
     client.send_offset(72).unwrap();
     client.end(Commit);
     let offsets = coordinate(&mut client.sim, Topic::GROUPS);
@@ -336,8 +338,9 @@ fn late_offsets_are_kept_out_although_earlier_ones_were_answered_on_their_connec
         lead_elsewhere(&mut client.sim, client.truck.log, |_| {});
         client.control = connect(&mut client.sim, client.truck.log);
     };
-    for meanwhile in [|_: &mut Unnamed| {}, ends_before, moves] {
-        let mut client = Unnamed::new();
+    let stories = [|_: &mut Unnamed| {}, ends_before, moves];
+    for (meanwhile, version) in stories.into_iter().flat_map(|it| [(it, KAFKA_PYTHON_2), (it, 3)]) {
+        let mut client = Unnamed::new(version);
         client.send_offset(72).unwrap();
         meanwhile(&mut client);
         client.add_offsets();
@@ -349,38 +352,42 @@ fn late_offsets_are_kept_out_although_earlier_ones_were_answered_on_their_connec
 
 #[test]
 fn late_offsets_are_kept_out_although_a_newer_client_added_their_group_only_once() {
-    let mut client = Unnamed::new();
+    let mut client = Unnamed::new(3);
     let [answered, late] = [72, 73].map(|it| client.truck.offset_request(&client.sim, it));
     client.add_offsets();
-    client.send(&answered, 3).unwrap();
+    client.send(&answered).unwrap();
     client.end(Abort);
     client.add_offsets();
 
-    assert_eq!(client.send(&late, 3), Err(CoordinatorLoadInProgress));
+    assert_eq!(client.send(&late), Err(CoordinatorLoadInProgress));
 }
 
 #[test]
 fn the_late_retry_of_offsets_that_were_refused_in_part_is_kept_out() {
-    let mut client = Unnamed::new();
-    client.add_offsets();
-    let mut request = client.truck.offset_request(&client.sim, 73);
-    let unknown = request.topics[0].partitions[0].clone().with_partition_index(1);
-    request.topics[0].partitions.push(unknown);
-    client.send(&request, KAFKA_PYTHON_2).unwrap();
-    client.end(Abort);
+    for version in [KAFKA_PYTHON_2, 3] {
+        let mut client = Unnamed::new(version);
+        client.add_offsets();
+        let mut request = client.truck.offset_request(&client.sim, 73);
+        let unknown = request.topics[0].partitions[0].clone().with_partition_index(1);
+        request.topics[0].partitions.push(unknown);
+        client.send(&request).unwrap();
+        client.end(Abort);
 
-    assert_eq!(client.send_offset(73), Err(CoordinatorLoadInProgress));
+        assert_eq!(client.send_offset(73), Err(CoordinatorLoadInProgress));
+    }
 }
 
 #[test]
 fn librdkafkas_late_copy_of_offsets_that_were_answered_is_kept_out() {
-    let mut client = Unnamed::new();
-    let offsets = coordinate(&mut client.sim, Topic::GROUPS);
-    client.group = connect_librdkafka(&mut client.sim, offsets);
-    client.send_offset(73).unwrap();
-    client.end(Abort);
+    for version in [KAFKA_PYTHON_2, 3] {
+        let mut client = Unnamed::new(version);
+        let offsets = coordinate(&mut client.sim, Topic::GROUPS);
+        client.group = connect_librdkafka(&mut client.sim, offsets);
+        client.send_offset(73).unwrap();
+        client.end(Abort);
 
-    assert_eq!(client.send_offset(73), Err(NetworkException));
+        assert_eq!(client.send_offset(73), Err(NetworkException));
+    }
 }
 
 #[test]
