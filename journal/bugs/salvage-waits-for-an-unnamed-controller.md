@@ -13,3 +13,6 @@ And a list from a branch in a later term passed for the latest, although a broke
 **Cost.** A controller may fetch one version of the metadata for each branch.
 
 **Tests.** `a_salvage_names_a_missing_controller_that_only_the_brokers_know_of` shows the first part. `a_salvage_hears_a_voter_that_only_the_brokers_disks_know_of` fails without either of the others.
+
+**Review.** Read, and nothing was found. A referral only adds to those whom a broker tries while no controller answers it. The broker still ignores metadata of another cluster, or of an older term.
+The review's 13 reproductions about metadata hold.

@@ -28,6 +28,7 @@ mod restored_controllers;
 mod retention;
 mod retries;
 mod salvage;
+mod second_salvage;
 mod sequences;
 mod sieges;
 mod skipped_transactions;

@@ -3,7 +3,6 @@
 use hawser_controller::loss_number;
 use hawser_model::MetadataLogId;
 use hawser_model::metadata::{BrokerState, Position, Witness};
-use hawser_protocol::peer::control::FromController::RequestMetadata;
 
 use crate::restored_controllers::*;
 use crate::stage::*;
@@ -21,7 +20,7 @@ pub fn leave_one_behind(sim: &mut Sim) -> [NodeId; 2] {
 }
 
 /// The number that consents to losing all that has been decided since.
-fn loss_since(sim: &Sim, kept: Witness) -> u64 {
+pub fn loss_since(sim: &Sim, kept: Witness) -> u64 {
     loss_number(kept.last_structural, sim.cluster().witness().unwrap())
 }
 
@@ -124,80 +123,6 @@ fn every_controller_may_lose_its_disk_while_the_brokers_run_and_again_afterwards
     sim.run_until_settled();
     assert_eq!(sim.consume(scans), ["first", "second"]);
     sim.audit();
-}
-
-#[test]
-fn a_log_that_ends_soon_after_a_salvage_can_be_salvaged_again() {
-    let (mut sim, scans, mut truck) = three_replicas();
-    for (value, lost) in [("first", &CONTROLLERS[..]), ("second", &CONTROLLERS[1..])] {
-        lose(&mut sim, lost);
-        start_all(&mut sim);
-        assert!(carries_on(&mut sim));
-        sim.run_for(seconds(30));
-        sim.run_until_settled();
-        sim.write(&truck.pack(value));
-    }
-
-    assert!(sim.cluster().position.index < 3 << 20, "there was a third salvage");
-    assert_eq!(sim.consume(scans), ["first", "second"]);
-    sim.audit();
-}
-
-/// Only C, which is now down, has seen the first of two salvages.
-fn salvage_twice() -> (Sim, PartitionId) {
-    let (mut sim, scans, _) = three_replicas();
-    sim.kill(C, PowerLoss);
-    sim.write(&Parcel::plain(scans, "before"));
-    sim.run_for(seconds(5));
-
-    lose(&mut sim, &CONTROLLERS);
-    let unheard = sim.lose(|packet| match &packet.message {
-        Some(Message::ToBroker(it)) => packet.to != C && !matches!(it, RequestMetadata),
-        _ => false,
-    });
-    start_all(&mut sim);
-    sim.run_until(|sim| sim.is_ready(C));
-    sim.run_for(seconds(1));
-
-    sim.kill(C, PowerLoss);
-    lose(&mut sim, &CONTROLLERS);
-    sim.clear(unheard);
-    start(&mut sim, &CONTROLLERS);
-    sim.run_for(seconds(20));
-    // The checks go by the first salvage, and so do not know who leads.
-    let writes = [A, B].map(|node| sim.send(node, &Parcel::plain(scans, "without C")));
-    assert_eq!(writes.iter().filter(|it| sim.receipt(it).is_ok()).count(), 1);
-    (sim, scans)
-}
-
-#[test]
-fn a_broker_that_alone_has_seen_a_salvage_is_taken_back_after_the_next_one() {
-    let (mut sim, scans) = salvage_twice();
-
-    sim.start(C);
-    sim.run_for(seconds(60));
-
-    sim.run_until_settled();
-    assert_eq!(sim.consume(scans), ["before", "without C"]);
-    sim.audit();
-}
-
-// A known bug: journal/bugs/diverged-metadata.md
-#[test]
-#[should_panic(expected = "its disks are refused")]
-fn even_if_a_topic_has_been_created_since() {
-    let (mut sim, scans) = salvage_twice();
-    sim.create_partition([A, B]);
-
-    // It would exit if its disks opened before it has registered.
-    let bays: Vec<_> = sim.bays(C).collect();
-    bays.iter().for_each(|&bay| sim.break_disk(bay, Fault::Eio));
-    sim.start(C);
-    sim.run_for(seconds(5));
-    mount(&mut sim, bays);
-    sim.run_for(seconds(60));
-
-    assert_eq!(sim.state(scans, C), Some(InSync), "its disks are refused");
 }
 
 #[test]
@@ -426,6 +351,20 @@ fn grown_from_one_controller() -> (Sim, PartitionId, Vec<NodeId>) {
     }
     let voters = setup.controllers().chain(setup.spares()).collect();
     (sim, scans, voters)
+}
+
+#[test]
+fn a_new_cluster_waits_until_a_founder_whose_disk_died_at_its_first_write_is_replaced() {
+    let mut sim = Sim::new(Setup::default(), hawser_sim::Dice::new(Sim::story_seed()));
+    let store = Bay::Store(CONTROLLERS[2]);
+    sim.run_for(millis(200));
+    sim.break_disk(store, Fault::Eio);
+    sim.run_for(seconds(30));
+    assert!(sim.has_an_active_controller() && !sim.is_ready(A));
+
+    sim.replace_dead_disk(store);
+    start_all(&mut sim);
+    assert!(sim.run_at_most(seconds(30), |sim| sim.is_ready(A)));
 }
 
 #[test]
