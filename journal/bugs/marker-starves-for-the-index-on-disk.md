@@ -11,3 +11,5 @@ Fixed. A stop. Caused by [a fix](archived-producers-fill-their-budget.md) that w
 **Cost.** In a partition with an index on disk, a producer in the table may take about 50 more bytes, outside the budget, up to the cache's bound of 131,072 lookups.
 
 **Tests.** `a_marker_that_waits_for_the_index_on_disk_lands_although_its_table_keeps_being_halved`.
+
+**Review.** Only read. A listing that is kept cannot go out of date, since every change of the index drops them all.

@@ -11,3 +11,5 @@ Fixed. A stop. Found by the reviewer of [the index on disk](archived-producers-f
 **Cost.** Up to 32 KiB more for each replica.
 
 **Tests.** `open_transactions_do_not_shut_out_new_producers_while_memory_is_short`.
+
+**Review.** Only read. With up to 256 open transactions, a table that refuses a new producer has enough others to be halved.

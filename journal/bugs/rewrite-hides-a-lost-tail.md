@@ -14,3 +14,7 @@ Fixed. It could have lost data. Caused by [a fix](uncommitted-batches-keep-a-dis
 **Cost.** An ordinary truncation within such damage counts too. That replica is then behind, where it would have been doubtful.
 
 **Tests.** `damage_to_batches_that_were_written_again_is_not_taken_for_the_loss_of_the_last_writes` and `a_lost_tail_is_not_forgotten_by_writing_the_rest_again`.
+
+**Review.** A crash alone cannot make a replica corrupt this way: a truncation counts only within damage to a group commit that was durable, and only for a replica with a corrupt batch.
+Storage's model test now also damages disks that fill up, though not with unreadable sectors. It demands that a lost tail is reported until the next write, and that a cut spares older batches. It found no loss, but [a disk that did not open](damaged-full-disk-does-not-open.md).
+Its 300 seeds pass without this fix, so only the two tests above guard it. Both fail without it.

@@ -13,5 +13,5 @@ Logs with a corrupt uncommitted batch are left alone, and so are [those whose un
 
 **Tests.** `a_delete_frees_a_full_disk_although_its_journal_files_hold_uncommitted_batches` was expected to fail, and passes. `a_power_loss_while_uncommitted_batches_are_written_again_loses_none`.
 
-**Review.** It could [hide a replica's lost batches in two ways](rewrite-hides-a-lost-tail.md), which are fixed. Storage's model test reaches a rewrite about 900 times in 600 runs with full disks and crashes, and the simulator reaches it too. The model never damages a full disk.
+**Review.** It could [hide a replica's lost batches in two ways](rewrite-hides-a-lost-tail.md), which are fixed. Storage's model test reaches a rewrite about 900 times in 600 runs with full disks and crashes, and the simulator reaches it too.
 A rewrite that finds no space for its group commit stays first among the waiting requests, so no log changes before it. That was only read.

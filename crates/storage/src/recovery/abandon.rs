@@ -45,7 +45,9 @@ pub fn abandon_journal(
         "the journal is corrupt, and durable writes are lost; what follows is kept in *.aside files"
     );
     let mut open = match create(None) {
-        Err(error) if is_full(&error) => create(Some(Name::Standby))?,
+        Err(error) if is_full(&error) => {
+            emergency::spend_on(folder, 0, || create(Some(Name::Standby)))?
+        }
         open => open?,
     };
     let is_copied = copy_aside(folder, end)?;

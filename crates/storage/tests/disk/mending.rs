@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use hawser_format::FeatureLevel;
 use hawser_model::{LeaderEpoch, Offset};
-use hawser_storage::fs::BLOCK_BYTES;
+use hawser_storage::fs::{BLOCK_BYTES, FileSystem};
 use hawser_storage::{Change, Command, Options, SavedState, WorkQueue};
 
 use crate::rig::{REPLICA, Rig, batch, batches, offsets, quiet};
@@ -387,4 +387,17 @@ fn nor_after_a_power_loss_at_any_step_of_a_recovery_that_finds_it_full() {
 
         assert!(rig.restart().damaged_end, "after {operations}");
     }
+}
+
+#[test]
+fn a_full_disk_with_a_damaged_journal_opens_although_its_standby_file_is_used_up() {
+    let mut rig = Rig::with(one_large_file());
+    append_singly(&mut rig, 0..5);
+    blank(&rig, 4, u64::MAX);
+    rig.memory.remove("standby").unwrap();
+    rig.memory.sync_folder().unwrap();
+    rig.take_all_free_space();
+
+    assert!(rig.restart().damaged_end);
+    assert_eq!(rig.read(0..4), Ok(batches(0..4)));
 }

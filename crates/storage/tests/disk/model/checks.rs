@@ -54,6 +54,7 @@ impl World {
         let is_admitted = recovered.lossy || recovered.damaged_end;
         assert!(writes >= self.durable || is_admitted || is_excused, "a durable write is lost");
         self.may_lack_outline = false;
+        self.check_lost_tails(&recovered, writes);
         let mut reference = self.references[writes].clone();
         if recovered.lossy || recovered.damaged_end {
             reference.closed_by = None;
@@ -75,6 +76,26 @@ impl World {
         self.compactions = 0;
     }
 
+    /// A loss is reported until the next write, and a cut spares all that was written before it.
+    fn check_lost_tails(&mut self, recovered: &Recovered, writes: usize) {
+        let lost = recovered.replicas.iter().filter(|it| it.lost_tail);
+        let before =
+            std::mem::replace(&mut self.lost_tails, lost.map(|it| it.replica_id).collect());
+        let is_still_told = before.iter().all(|it| self.lost_tails.contains(it));
+        assert!(
+            is_still_told || writes > self.writes_at_opening || recovered.lossy,
+            "a loss is hidden"
+        );
+        let Some(cut) = &recovered.cut else { return };
+        for found in recovered.replicas.iter().filter(|it| cut.replicas.contains(&it.replica_id)) {
+            let end = found.uncommitted.last().map_or(found.committed, |it| it.header.end());
+            let log = |writes: usize| self.references[writes].logs.get(&found.replica_id);
+            let lost = log(writes).unwrap().batches.iter().find(|it| it.header.base == end);
+            let older = log((cut.position % LEAP) as usize).map_or(&[][..], |it| &it.batches);
+            assert!(lost.is_none_or(|it| !older.contains(it)), "an older batch is cut");
+        }
+    }
+
     fn check_recovered_replica(&mut self, log: &mut Log, replica_id: RecoveredReplica) {
         assert_eq!(
             (replica_id.start, replica_id.committed, replica_id.adopted),
@@ -83,7 +104,7 @@ impl World {
         assert_eq!(replica_id.marks, log.marks);
         log.epoch = log.epoch.next();
         if replica_id.lost_tail {
-            assert!(self.trouble == Trouble::Corrupt);
+            assert!(self.trouble.corrupts());
             let end =
                 replica_id.uncommitted.last().map_or(replica_id.committed, |it| it.header.end());
             log.batches.retain(|batch| batch.header.base < end);
@@ -95,9 +116,8 @@ impl World {
             self.note_admitted(replica_id.replica_id, log, range);
         }
         let Some(state) = replica_id.state else {
-            let is_excused = self.trouble == Trouble::Corrupt
-                || self.trouble == Trouble::Full
-                    && !self.is_alive(replica_id.replica_id, log.instance);
+            let is_excused = self.trouble.corrupts()
+                || self.trouble.fills() && !self.is_alive(replica_id.replica_id, log.instance);
             assert!(
                 is_excused || covers(&self.admitted, log.instance, log.saved_at),
                 "state is lost"
@@ -111,8 +131,7 @@ impl World {
     }
 
     fn note_admitted(&mut self, replica_id: ReplicaId, log: &Log, range: Range<Offset>) {
-        let is_excused =
-            |offset| self.trouble == Trouble::Corrupt || self.may_lack(replica_id, log, offset);
+        let is_excused = |offset| self.trouble.corrupts() || self.may_lack(replica_id, log, offset);
         assert!(each(&range).all(is_excused), "{range:?} of {replica_id:?} is missing");
         self.admitted.push((log.instance, range));
     }
@@ -126,7 +145,7 @@ impl World {
         let latest = self.latest().logs.get(&replica_id).filter(|it| it.instance == log.instance);
         was_jumped_over && !covers(&self.filled, log.instance, offset)
             || offset < latest.unwrap_or(log).forgotten
-            || self.trouble == Trouble::Full && self.was_let_go(replica_id, log, offset)
+            || self.trouble.fills() && self.was_let_go(replica_id, log, offset)
             || self.trouble != Trouble::CrashesOnly && covers(&self.admitted, log.instance, offset)
     }
 
@@ -141,7 +160,7 @@ impl World {
             Completion::FoundTime { id, result } => self.check_answer(id, result, check_time),
             Completion::Filled { replica_id, range, stored } => {
                 let instance = self.fills.remove(&replica_id).expect("no such fill");
-                assert!(stored || self.trouble == Trouble::Full);
+                assert!(stored || self.trouble.fills());
                 self.filled.extend(stored.then_some((instance, range)));
             }
             Completion::Corrupt { replica_id, range, .. } => {
@@ -149,9 +168,9 @@ impl World {
                 log.into_iter().for_each(|log| self.note_admitted(replica_id, &log, range.clone()));
             }
             Completion::SaveNeeded { .. } | Completion::Reread { .. } => {
-                assert!(self.trouble == Trouble::Corrupt)
+                assert!(self.trouble.corrupts())
             }
-            Completion::Full(_) => assert!(self.trouble == Trouble::Full),
+            Completion::Full(_) => assert!(self.trouble.fills()),
             Completion::Failed { reason } => assert!(self.fs.has_died(), "{reason}"),
             Completion::Expired { .. } | Completion::Usage { .. } | Completion::CatchingUp => {}
             Completion::Prepared => {}
@@ -173,7 +192,7 @@ impl World {
         assert!(end > range.start);
         let mut found = headers.into_iter().peekable();
         for header in log.within(range.start..end).into_iter().map(|batch| batch.header) {
-            let is_excused = self.trouble == Trouble::Corrupt
+            let is_excused = self.trouble.corrupts()
                 || self.may_lack(replica_id, &log, header.base.max(range.start));
             assert!(found.next_if_eq(&header).is_some() || is_excused, "{header:?} is left out");
         }
@@ -201,10 +220,7 @@ impl World {
             Err(ReadError::Missing) => {
                 let mut needed = each(range).take(if is_search { usize::MAX } else { 1 });
                 let is_excused = needed.any(|offset| self.may_lack(replica_id, &log, offset));
-                assert!(
-                    is_excused || self.trouble == Trouble::Corrupt,
-                    "{command:?} found nothing"
-                );
+                assert!(is_excused || self.trouble.corrupts(), "{command:?} found nothing");
             }
         }
     }

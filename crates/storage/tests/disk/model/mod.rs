@@ -20,7 +20,7 @@ use hawser_model::{BrokerEpoch, DiskId, Now, Offset, ReplicaId, Timestamp};
 use hawser_protocol::peer::backfill::Chunk;
 use hawser_storage::fs::{BLOCK_BYTES, FileSystem, MemoryFileSystem};
 use hawser_storage::{
-    Change, Command, Disk, Options, Priority, ReadId, Ticket, TimeQuery, WorkQueue,
+    Change, Command, Disk, OpenError, Options, Priority, ReadId, Ticket, TimeQuery, WorkQueue,
 };
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -40,6 +40,17 @@ enum Trouble {
     CrashesOnly,
     Full,
     Corrupt,
+    FullAndCorrupt,
+}
+
+impl Trouble {
+    fn fills(self) -> bool {
+        matches!(self, Self::Full | Self::FullAndCorrupt)
+    }
+
+    fn corrupts(self) -> bool {
+        matches!(self, Self::Corrupt | Self::FullAndCorrupt)
+    }
 }
 
 #[test]
@@ -55,6 +66,12 @@ fn a_disk_that_fills_up_drops_no_write() {
 #[test]
 fn corruption_is_never_served_and_never_hidden() {
     run_seeds(Trouble::Corrupt);
+}
+
+#[test]
+fn corruption_is_neither_served_nor_hidden_by_a_disk_that_fills_up() {
+    run_seeds(Trouble::FullAndCorrupt);
+    run_seeds_widely(Trouble::FullAndCorrupt);
 }
 
 #[test]
@@ -139,6 +156,8 @@ struct World {
     /// The ranges that the disk has reported missing, by replica instance.
     admitted: Vec<(u64, Range<Offset>)>,
     has_journal_corrupted: bool,
+    /// The replicas that the last recovery said had lost their tails.
+    lost_tails: Vec<ReplicaId>,
     /// Whether an outline has been damaged since the disk was last opened.
     may_lack_outline: bool,
     /// When the disk is next given the newest feature level. Until then it writes at the oldest.
@@ -164,6 +183,7 @@ impl World {
             questions: BTreeMap::new(),
             admitted: Vec::new(),
             has_journal_corrupted: false,
+            lost_tails: Vec::new(),
             may_lack_outline: false,
             writes_until_raised: [0, 0, 20, 100, 300][seed as usize % 5],
         }
@@ -215,10 +235,19 @@ impl World {
                     self.check_recovered(recovered);
                     return WorkQueues::start(disk, &interlude, self.random.random());
                 }
+                Err(OpenError::Full(_)) if self.has_no_room_for_a_new_journal() => {
+                    self.fs.set_capacity(None)
+                }
                 Err(error) => assert!(self.fs.has_died(), "{error}"),
             }
             self.crash();
         }
+    }
+
+    /// A damaged journal goes on in a new file, for which the disk may have to wait.
+    fn has_no_room_for_a_new_journal(&self) -> bool {
+        let is_spent = !self.fs.files().iter().any(|(name, size)| name == "emergency" && *size > 0);
+        self.trouble.fills() && self.has_journal_corrupted && is_spent && !self.fs.has_died()
     }
 
     fn step(&mut self, work_queues: &WorkQueues) {
@@ -248,12 +277,9 @@ impl World {
     fn make_trouble(&mut self) {
         match self.trouble {
             Trouble::CrashesOnly => {}
-            Trouble::Full => {
-                let capacity =
-                    self.fs.used_bytes() + [0, 5000, 50_000].choose(&mut self.random).unwrap();
-                self.fs.set_capacity(self.random.random_bool(0.6).then_some(capacity));
-            }
-            Trouble::Corrupt => {
+            Trouble::Full => self.set_capacity(),
+            Trouble::FullAndCorrupt if self.random.random_bool(0.7) => self.set_capacity(),
+            Trouble::Corrupt | Trouble::FullAndCorrupt => {
                 let kinds = [".segment", ".segment", ".index", ".state", ".journal"];
                 let kind = *kinds.choose(&mut self.random).unwrap();
                 self.has_journal_corrupted |= kind == ".journal";
@@ -264,6 +290,11 @@ impl World {
                 self.damage_a_file();
             }
         }
+    }
+
+    fn set_capacity(&mut self) {
+        let capacity = self.fs.used_bytes() + [0, 5000, 50_000].choose(&mut self.random).unwrap();
+        self.fs.set_capacity(self.random.random_bool(0.6).then_some(capacity));
     }
 
     fn latest(&self) -> &Reference {
@@ -278,7 +309,7 @@ impl World {
         for _ in 0..count {
             let change = changes::draw(&mut self.random, &mut next, &filler);
             // Damage can hide a deletion together with a creation. No controller gives an id out twice.
-            if let (Change::Delete { replica_id }, Trouble::Corrupt) = (&change, self.trouble) {
+            if let (Change::Delete { replica_id }, true) = (&change, self.trouble.corrupts()) {
                 next.retired.insert(*replica_id);
             }
             changes.push(change);

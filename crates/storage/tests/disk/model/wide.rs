@@ -8,10 +8,10 @@ use hawser_storage::{Change, Command, CompactionOrder, ReadId};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
+use super::World;
 use super::changes::between;
 use super::reference::Reference;
 use super::work_queues::WorkQueues;
-use super::{Trouble, World};
 
 impl World {
     pub(super) fn step_widely(&mut self, work_queues: &WorkQueues) {
@@ -24,7 +24,7 @@ impl World {
                 let millis = *[0, 0, 0, 3, 30].choose(&mut self.random).unwrap();
                 self.fs.set_time_per_operation(Duration::from_millis(millis));
             }
-            _ if self.trouble == Trouble::Corrupt => self.damage_a_file(),
+            _ if self.trouble.corrupts() => self.damage_a_file(),
             _ => {}
         }
     }
@@ -74,7 +74,9 @@ impl World {
         files.retain(|(name, size)| !name.ends_with(".checkpoint") && *size > 0);
         let Some((name, size)) = files.choose(&mut self.random) else { return };
         self.has_journal_corrupted |= name.ends_with(".journal");
-        self.may_lack_outline |= name.ends_with(".outline");
+        // On a full disk, `durable` stands in for the outline.
+        self.may_lack_outline |=
+            name.ends_with(".outline") || self.trouble.fills() && name == "durable";
         let at = self.random.random_range(0..*size);
         let block = at - at % BLOCK_BYTES as u64;
         let overwrite = |at: u64, byte, most: usize| {
@@ -88,7 +90,8 @@ impl World {
             1 => self.fs.open(name, Access::Buffered).and_then(|file| file.resize(at)),
             2 | 3 => overwrite(block, 0, BLOCK_BYTES),
             4 => overwrite(at, 0xff, 4),
-            5 => return self.fs.spoil_block(name, at),
+            // In memory, space runs out within a block. In a bad one that would fail the disk.
+            5 if !self.trouble.fills() => return self.fs.spoil_block(name, at),
             _ => overwrite(block + (at % 200).min(size - 1 - block), 0xff, 4),
         };
     }

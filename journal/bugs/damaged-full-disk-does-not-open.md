@@ -1,0 +1,13 @@
+# A full disk with a damaged journal did not open, if its standby file was used up
+
+Fixed. A stop. Found by storage's model test, once it damaged disks that fill up.
+
+**How it showed.** In 16 of 2,000 runs, recovery failed for lack of space. In 15 of them the `emergency` file still held some. Such a disk is offline, so it can free nothing.
+
+**Cause.** A damaged journal goes on in a new file. Recovery took the space for that only from the `standby` file, which a full disk uses up when it seals its journal early.
+
+**Fix.** It also takes it from the `emergency` file. If both are used up, the disk keeps all that it has and waits for space, as before.
+
+**Cost.** Less of the `emergency` file is left for sorting.
+
+**Tests.** `a_full_disk_with_a_damaged_journal_opens_although_its_standby_file_is_used_up` and `corruption_is_neither_served_nor_hidden_by_a_disk_that_fills_up`.
