@@ -32,6 +32,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A committed offset expired as soon as its topic's subscriber was briefly away](offset-expires-during-a-short-absence.md)
 - [Old disks led while the intact ones were away](old-disks-lead-without-the-intact-one.md)
 - [Restored controllers used offsets again that a single absent holder had gone on to commit](one-absent-holder-may-have-gone-on.md)
+- [Restored controllers used offsets again that an absent holder had committed with a follower whose disk was then lost](emptied-follower-of-an-absent-holder.md)
 - [One flipped bit in the last replica ended its log, tore a transaction or doubled a retry](one-flipped-bit-costs-too-much.md)
 - [A user could fence another's producer, or have its record acknowledged and dropped](one-user-harms-anothers-producer.md)
 - [A confirmed outage deleted records that were young by their timestamps, if their stamp had lain in the future](outage-overrules-a-future-stamps-dates.md)
@@ -152,6 +153,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Repeated changes of large configs grew a controller by gigabytes](config-changes-fill-controller.md)
 - [Consumers that replayed history almost stopped a repair](consumers-starve-a-repair.md)
 - [A clean restart of the cluster skipped offsets, if one replica had been released while it stopped](clean-restart-skips-beside-a-released-replica.md)
+- [After a clean restart with one dead broker, a partition stayed offline for 10 s more than it had to](election-waits-after-the-last-other-broker.md)
 - [`hawser controller add` with a broker's id cut that broker off, even after it was called off](controller-with-a-brokers-id.md)
 - [One heartbeat converted a classic group into gigabytes](converting-a-group-takes-gigabytes.md)
 - [A copy of a disk displaced the original, and a mistyped path became a disk](copy-of-a-disk-displaced-it.md)
@@ -286,6 +288,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A running broker can kill an aiokafka producer whose client id does not begin with `aiokafka`](closure-kills-aiokafka.md)
 - [A change of coordinator hangs a transactional producer of kafka-python 2.2 or 2.3](kafka-python-2-hangs-at-a-new-coordinator.md)
 - [Restored controllers use offsets again that were committed with a broker which they know nothing of](absent-broker-became-a-holder-after-the-backup.md)
+- [Restored controllers use offsets again once an absent holder is removed](removed-rival-leaves-no-skip.md)
 - [Equal records are acknowledged and dropped if a client of Produce version 7 restarts its sequence after one batch](equal-first-batch-dropped-in-old-versions.md)
 - [A reader sees the rest of a committed transaction of which a batch was given up](given-up-batch-tears-a-transaction.md)
 - [A late EndTxn of transactions v1 can end the next transaction, if it is its connection's first request](late-end-passes-for-a-timely-one.md)

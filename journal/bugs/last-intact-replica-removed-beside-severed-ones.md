@@ -11,3 +11,5 @@ Fixed. Lost data. Caused by [the fix that mends severed tails](damaged-replicas-
 **Cost.** None.
 
 **Tests.** `the_last_intact_replica_is_not_removed_until_another_has_mended_its_tail` failed before the fix.
+
+**Review.** Reading found no flaw: the change only refuses more, and a severed replica without a report counts as not mended.

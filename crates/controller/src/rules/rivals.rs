@@ -35,8 +35,9 @@ pub fn holds_up_election(partition: &Partition, environment: &impl Environment) 
 }
 
 /// Whether no holder has kept running, and an unheard holder may have gone on without this replica.
-/// It may have done so alone, with other unheard brokers, or with followers that recorded nothing of it.
-/// But a follower has what was committed with it, so one that is not ahead of this replica took no part.
+/// It may have done so alone, with other unheard brokers, or with followers that recorded nothing of it
+/// or have lost their disks. But a follower has what was committed with it, so one that is not ahead of
+/// this replica took no part.
 pub fn may_be_outrun(
     partition: &Partition,
     replica: &Replica,
@@ -47,9 +48,11 @@ pub fn may_be_outrun(
         let reports = report(follower).zip(report(replica));
         reports.is_none_or(|(it, own)| it.severed.max(Some(it.position)) > Some(own.position))
     };
-    let followers = heard(partition, environment)
-        .filter(|it| matches!(it.state, ReplicaState::Doubtful | ReplicaState::Behind))
-        .filter(|it| may_be_ahead(it));
+    let may_have_run = |it: &Replica| {
+        matches!(it.state, ReplicaState::Doubtful | ReplicaState::Behind)
+            || environment.health(it) == Health::Gone
+    };
+    let followers = heard(partition, environment).filter(|it| may_have_run(it) && may_be_ahead(it));
     unheard_holders(partition, environment).next().is_some()
         && !has_kept_running(partition, environment)
         && environment.count_unheard() + count_brokers(followers) >= usize::from(partition.min_isr)

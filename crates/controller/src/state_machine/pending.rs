@@ -202,6 +202,10 @@ impl PendingImage {
         }
     }
 
+    pub fn count_unheard(&self) -> usize {
+        self.cluster.brokers().filter(|it| self.notes.is_unheard(it.id)).count()
+    }
+
     pub fn is_running(&self, replica: &Replica) -> bool {
         self.health(place(replica)) >= Health::Degraded
     }
@@ -540,7 +544,7 @@ impl Environment for View<'_> {
     }
 
     fn count_unheard(&self) -> usize {
-        self.pending.cluster.brokers().filter(|it| self.is_unheard(it.id)).count()
+        self.pending.count_unheard()
     }
 
     fn has_gone_past(&self, replica: &Replica, batch: LogPosition) -> bool {

@@ -32,7 +32,12 @@ pub fn hear(pending: &mut PendingImage, from: NodeId, heartbeat: &Heartbeat) {
     if pending.notes().is_unheard(from) && heartbeat.disks.iter().any(is_shown) {
         pending.note(Note::Unheard(from, false));
         let offline = pending.elections().keys().copied();
-        let is_here = |id: &_| pending.partition(*id).holders().any(|it| it.node == from);
-        pending.review(Vec::from_iter(offline.filter(is_here)));
+        let unheard = pending.count_unheard();
+        let is_affected = |id: &_| {
+            let partition = pending.partition(*id);
+            unheard < usize::from(partition.min_isr)
+                || partition.holders().any(|it| it.node == from)
+        };
+        pending.review(Vec::from_iter(offline.filter(is_affected)));
     }
 }

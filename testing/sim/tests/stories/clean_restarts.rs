@@ -90,3 +90,23 @@ fn a_stopped_and_a_crashed_replica_go_on_without_a_dead_one_after_a_restart_of_t
     assert!([B, C].iter().all(|&it| sim.cluster().is_up(it)));
     assert!(sim.leader(scans).is_some(), "two running replicas have no leader");
 }
+
+#[test]
+fn a_partition_goes_on_as_soon_as_its_dead_holder_is_the_only_broker_that_is_absent() {
+    let mut sim = Sim::with_brokers(4);
+    let scans = sim.create_partition([A, B, C]);
+    for node in [A, B, C, D] {
+        sim.stop(node);
+        sim.run_until(|sim| !sim.is_running(node));
+    }
+    sim.kill(A, Blackout);
+    start(&mut sim, &CONTROLLERS);
+    start(&mut sim, &[A, B]);
+    sim.run_for(seconds(5));
+
+    sim.start(D);
+    sim.run_for(seconds(3));
+
+    let leader = sim.leader(scans).expect("the partition is still offline");
+    assert_eq!(sim.write_at(leader, &Parcel::plain(scans, "scan")), Ok(0));
+}

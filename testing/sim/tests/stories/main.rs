@@ -1,6 +1,7 @@
 //! The known ways in which a replicated log goes wrong, each told as a story that must end well.
 //! `docs/hazards.md` is their index.
 
+mod absent_holders;
 mod aiokafka;
 mod blackouts;
 mod branches;

@@ -1,7 +1,6 @@
 //! Controllers whose metadata goes back while the brokers are down, or before they can object. The
 //! brokers' disks are all that remembers.
 
-use hawser_model::Offset;
 use std::cmp::Ordering;
 
 use hawser_controller::loss_number;
@@ -442,70 +441,6 @@ fn a_failover_of_the_controller_makes_no_partition_wait_for_dead_brokers() {
     sim.run_for(seconds(10));
 
     assert!(sim.write_at(sim.leader(scans).unwrap(), &Parcel::plain(scans, "scan")).is_ok());
-}
-
-#[test]
-fn restored_controllers_do_not_use_the_offsets_of_one_absent_holder_again() {
-    let mut sim = Sim::with_brokers(3);
-    let scans = sim.create_partition_with([A, B], &[("min.insync.replicas", "1")]);
-    sim.stop(B);
-    sim.run_until(|sim| !sim.is_running(B));
-    sim.kill(C, Crash);
-    let backups = back_up_controllers(&mut sim);
-    let first = sim.write(&Parcel::plain(scans, "first"));
-    black_out_brokers(&mut sim);
-    restore_controllers(&mut sim, &backups);
-
-    start(&mut sim, &CONTROLLERS);
-    start(&mut sim, &[B, C]);
-    sim.checks.expect_loss_from(scans, Offset::new(first));
-    sim.run_for(seconds(20));
-
-    let second = sim.write_at(B, &Parcel::plain(scans, "second")).unwrap();
-    assert!(second > first, "two records were acknowledged at one offset");
-}
-
-/// [`B`] and [`C`] have stopped when the controllers are backed up. [`A`] goes on with [`D`] and a
-/// minimum of two. Returns whether the restored controllers reuse an offset while those are absent.
-fn reuses_the_offset_of_a_later_replica(is_known: bool) -> bool {
-    let mut sim = Sim::with_brokers(4);
-    let scans = sim.create_partition([A, B, C]);
-    for node in [B, C, D] {
-        sim.stop(node);
-        sim.run_until(|sim| !sim.is_running(node));
-    }
-    if !is_known {
-        sim.operate(Operation::RemoveBroker(D)).unwrap();
-        Vec::from_iter(sim.bays(D)).into_iter().for_each(|bay| sim.wipe(bay));
-    }
-    let backups = back_up_controllers(&mut sim);
-    sim.start(D);
-    sim.run_for(seconds(3));
-    reassign(&mut sim, scans, [A, B, D]);
-    let first = sim.write(&Parcel::plain(scans, "first"));
-    sim.kill(D, PowerLoss);
-    black_out_brokers(&mut sim);
-    restore_controllers(&mut sim, &backups);
-
-    start(&mut sim, &CONTROLLERS);
-    start(&mut sim, &[B, C]);
-    sim.checks.expect_loss_from(scans, Offset::new(first));
-    sim.run_for(seconds(20));
-
-    let parcel = Parcel::plain(scans, "second");
-    [B, C].into_iter().find_map(|node| sim.write_at(node, &parcel).ok()).unwrap() == first
-}
-
-#[test]
-fn restored_controllers_do_not_use_the_offsets_of_an_absent_holder_and_its_new_replica_again() {
-    assert!(!reuses_the_offset_of_a_later_replica(true));
-}
-
-// A known bug: journal/bugs/absent-broker-became-a-holder-after-the-backup.md
-#[test]
-#[should_panic(expected = "an offset was used again")]
-fn restored_controllers_do_not_use_offsets_again_that_a_broker_unknown_to_them_has_committed() {
-    assert!(!reuses_the_offset_of_a_later_replica(false), "an offset was used again");
 }
 
 // A known bug: journal/bugs/diverged-metadata.md

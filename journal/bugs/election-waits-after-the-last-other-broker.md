@@ -1,0 +1,13 @@
+# After a clean restart with one dead broker, a partition stayed offline for 10 s more than it had to
+
+Fixed. A stall. Caused by [the fix for one absent holder](one-absent-holder-may-have-gone-on.md), and found by a reviewer in the simulator.
+
+**How it showed.** Four brokers stop cleanly, and three start again after the controllers. If the last of those had no replica of a partition, that one got its leader 10 s later.
+
+**Cause.** Every unheard broker can hold up an election, but hearing one reviewed only the partitions of which it was a holder.
+
+**Fix.** An offline partition is also reviewed once fewer brokers than its min ISR are unheard.
+
+**Cost.** None.
+
+**Tests.** `a_partition_goes_on_as_soon_as_its_dead_holder_is_the_only_broker_that_is_absent` failed before the fix.

@@ -1,0 +1,114 @@
+//! Restored controllers start without a holder that has acknowledged records since their backup.
+
+use hawser_model::Offset;
+
+use crate::restored_controllers::{back_up_controllers, restore_controllers, start};
+use crate::salvage::{CONTROLLERS, black_out_brokers};
+use crate::stage::*;
+
+#[test]
+fn restored_controllers_do_not_use_the_offsets_of_one_absent_holder_again() {
+    let mut sim = Sim::with_brokers(3);
+    let scans = sim.create_partition_with([A, B], &[("min.insync.replicas", "1")]);
+    sim.stop(B);
+    sim.run_until(|sim| !sim.is_running(B));
+    sim.kill(C, Crash);
+    let backups = back_up_controllers(&mut sim);
+    let first = sim.write(&Parcel::plain(scans, "first"));
+    black_out_brokers(&mut sim);
+    restore_controllers(&mut sim, &backups);
+
+    start(&mut sim, &CONTROLLERS);
+    start(&mut sim, &[B, C]);
+    sim.checks.expect_loss_from(scans, Offset::new(first));
+    sim.run_for(seconds(20));
+
+    let second = sim.write_at(B, &Parcel::plain(scans, "second")).unwrap();
+    assert!(second > first, "two records were acknowledged at one offset");
+}
+
+/// [`A`] acknowledges a record with [`C`] after the controllers' backup. Those are then restored, and
+/// start without [`A`] and with empty disks on [`C`].
+fn restored_beside_an_emptied_follower() -> (Sim, PartitionId) {
+    let (mut sim, scans, _) = three_replicas();
+    sim.stop(B);
+    sim.run_until(|sim| !sim.is_running(B));
+    let backups = back_up_controllers(&mut sim);
+    sim.write(&Parcel::plain(scans, "first"));
+    black_out_brokers(&mut sim);
+    restore_controllers(&mut sim, &backups);
+    Vec::from_iter(sim.bays(C)).into_iter().for_each(|bay| sim.wipe(bay));
+
+    start(&mut sim, &CONTROLLERS);
+    start(&mut sim, &[B, C]);
+    sim.run_for(seconds(20));
+    (sim, scans)
+}
+
+#[test]
+fn restored_controllers_wait_for_an_absent_holder_whose_follower_has_lost_its_disk() {
+    let (mut sim, scans) = restored_beside_an_emptied_follower();
+
+    let waits = status(&mut sim, B).under_replicated.into_iter().flat_map(|it| it.waiting_for);
+    assert!(String::from_iter(waits).contains("`hawser remove-broker 1`"));
+    sim.start(A);
+    sim.run_for(seconds(30));
+    assert_eq!(sim.consume(scans), ["first"]);
+}
+
+// A known bug: journal/bugs/removed-rival-leaves-no-skip.md
+#[test]
+#[should_panic(expected = "an offset was used again")]
+fn restored_controllers_do_not_use_the_offsets_of_a_holder_that_was_removed_unheard_again() {
+    let (mut sim, scans) = restored_beside_an_emptied_follower();
+    sim.checks.expect_loss_from(scans, Offset::ZERO);
+
+    sim.operate(Operation::RemoveBroker(A)).unwrap();
+    sim.run_for(seconds(20));
+
+    let second = sim.write_at(B, &Parcel::plain(scans, "second")).unwrap();
+    assert!(second > 0, "an offset was used again");
+}
+
+/// [`B`] and [`C`] have stopped when the controllers are backed up. [`A`] goes on with [`D`] and a
+/// minimum of two. Returns whether the restored controllers reuse an offset while those are absent.
+fn reuses_the_offset_of_a_later_replica(is_known: bool) -> bool {
+    let mut sim = Sim::with_brokers(4);
+    let scans = sim.create_partition([A, B, C]);
+    for node in [B, C, D] {
+        sim.stop(node);
+        sim.run_until(|sim| !sim.is_running(node));
+    }
+    if !is_known {
+        sim.operate(Operation::RemoveBroker(D)).unwrap();
+        Vec::from_iter(sim.bays(D)).into_iter().for_each(|bay| sim.wipe(bay));
+    }
+    let backups = back_up_controllers(&mut sim);
+    sim.start(D);
+    sim.run_for(seconds(3));
+    reassign(&mut sim, scans, [A, B, D]);
+    let first = sim.write(&Parcel::plain(scans, "first"));
+    sim.kill(D, PowerLoss);
+    black_out_brokers(&mut sim);
+    restore_controllers(&mut sim, &backups);
+
+    start(&mut sim, &CONTROLLERS);
+    start(&mut sim, &[B, C]);
+    sim.checks.expect_loss_from(scans, Offset::new(first));
+    sim.run_for(seconds(20));
+
+    let parcel = Parcel::plain(scans, "second");
+    [B, C].into_iter().find_map(|node| sim.write_at(node, &parcel).ok()).unwrap() == first
+}
+
+#[test]
+fn restored_controllers_do_not_use_the_offsets_of_an_absent_holder_and_its_new_replica_again() {
+    assert!(!reuses_the_offset_of_a_later_replica(true));
+}
+
+// A known bug: journal/bugs/absent-broker-became-a-holder-after-the-backup.md
+#[test]
+#[should_panic(expected = "an offset was used again")]
+fn restored_controllers_do_not_use_offsets_again_that_a_broker_unknown_to_them_has_committed() {
+    assert!(!reuses_the_offset_of_a_later_replica(false), "an offset was used again");
+}
