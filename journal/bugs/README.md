@@ -192,6 +192,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A full disk kept deleted records that were under an eighth of its journal](full-disk-keeps-small-deletions.md)
 - [Answers that were still being gathered were charged to no budget](gathered-answers-escape-the-budgets.md)
 - [A test of the benchmark failed now and then in a figure's last digit](generators-disagree-in-the-last-digit.md)
+- [A test of librdkafka failed now and then on a delivery without an offset](librdkafka-acknowledges-without-an-offset.md)
 - [Long group ids made one scrape of `/metrics` take hundreds of megabytes](group-names-blow-up-metrics.md)
 - [A large static group that restarted exhausted its coordinator](group-records-without-back-pressure.md)
 - [One controller with a hung disk kept the other two from electing a leader](hung-controller-blocks-elections.md)

@@ -2,14 +2,25 @@
 
 import sys
 import threading
+from collections import defaultdict
 
 from confluent_kafka import Consumer, KafkaException, Producer
 
+# For each partition, the values that have been delivered and not yet printed.
+unprinted = defaultdict(list)
+
 
 def report(error, message):
+    """librdkafka takes a batch's success to acknowledge the failed batches before it too, and gives
+    those no offsets. They must lie right before that batch."""
     if error:
         raise KafkaException(error)
-    print(message.partition(), message.offset(), message.value().decode(), flush=True)
+    partition, last = message.partition(), message.offset()
+    unprinted[partition].append(message.value().decode())
+    if last is not None:
+        values = unprinted.pop(partition)
+        for offset, value in enumerate(values, last + 1 - len(values)):
+            print(partition, offset, value, flush=True)
 
 
 def produce(bootstrap, topic, codec, transactional_id=None):
@@ -31,6 +42,7 @@ def produce(bootstrap, topic, codec, transactional_id=None):
             producer.produce(topic, key=line, value=line, on_delivery=report)
             producer.poll(0)
     producer.flush()
+    assert not unprinted, f"acknowledged without an offset, and by no later batch: {unprinted}"
 
 
 def consume(bootstrap, topic, group, protocol):
