@@ -12,3 +12,7 @@ A producer with any new batch for that broker was refused, and moved on. One tha
 **Cost.** While a leader is cut off, a producer that retries there loses its connection at most once in 10 s, and sends its unanswered batches for the broker's other partitions again. On a new connection the stall still lasts 10 s.
 
 **Tests.** `a_leader_that_is_cut_off_does_not_keep_a_producer_retrying_there` fails without the fix. With real processes, the stall showed at the ninth of a series of cuts. With the fix, 30 cuts brought none of 30 s.
+
+**Review.** No lost data and no new stall were found. While the controllers are down, a leader counts as cut off only for a partition that cannot commit anyway.
+`without_controllers_a_stuck_partition_closes_only_the_old_connection_that_retries_there` shows that the broker's other partitions go on.
+By reading, the closure [can kill](closure-kills-aiokafka.md) a transactional aiokafka producer under any client id, if it looks a coordinator up on that connection just then. It is not exempted, since it could then stall as Java did. aiokafka, kafka-python and KafkaJS were not run through this case.

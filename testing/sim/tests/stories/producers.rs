@@ -180,6 +180,30 @@ fn a_leader_that_is_cut_off_does_not_keep_a_producer_retrying_there() {
 }
 
 #[test]
+fn without_controllers_a_stuck_partition_closes_only_the_old_connection_that_retries_there() {
+    let (mut sim, scans, mut truck) = three_replicas();
+    let healthy = sim.create_partition([A, B]);
+    let mut van = sim.sender(healthy);
+    let [trucks, vans] = [A, A].map(|it| sim.connect_to(it));
+    let (parcel, stuck) = (van.pack("first"), truck.pack("stuck"));
+    assert_eq!(vans(&mut sim, &parcel), Ok(0));
+    Setup::default().controllers().chain([C]).for_each(|it| sim.kill(it, Crash));
+    assert_eq!(trucks(&mut sim, &stuck), Err(ErrorCode::RequestTimedOut));
+    sim.run_for(seconds(20));
+
+    assert_eq!(trucks(&mut sim, &stuck), Err(ErrorCode::NetworkException));
+    assert_eq!(vans(&mut sim, &parcel), Ok(0));
+    assert_eq!(vans(&mut sim, &van.pack("second")), Ok(1));
+    let anew = sim.connect_to(A);
+    assert_eq!(anew(&mut sim, &stuck), Err(ErrorCode::RequestTimedOut));
+    assert_eq!(anew(&mut sim, &van.pack("third")), Ok(2));
+
+    Setup::default().controllers().for_each(|it| sim.start(it));
+    sim.write(&stuck);
+    assert_eq!(sim.consume(scans), ["stuck"]);
+}
+
+#[test]
 fn a_leader_that_is_deposed_after_appending_never_says_not_written() {
     let (mut sim, scans, mut truck) = three_replicas();
     let deafness = sim.lose(|packet| packet.to == A && is_pull(packet));
