@@ -14,3 +14,4 @@ Fixed. A stop. The review's R5.
 It fails with the fix taken out.
 
 **Review.** Read only. The wait applies whenever no broker is registered, so also after the last one has been removed.
+A later review found that the active controller dropped those registrations in silence. It now names the controllers that it waits for in its log, every ten seconds.

@@ -31,6 +31,7 @@ use crate::state_machine::{Admission, Clocks, PendingImage, StateMachine, overvi
 /// For this long after a takeover, the controller ignores standbys' reports that brokers cannot
 /// reach it, because brokers go on calling the standbys for a moment.
 const TAKEOVER_GRACE: Duration = Duration::from_secs(2);
+const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
 pub struct Active {
     id: NodeId,
@@ -48,6 +49,7 @@ pub struct Active {
     held: VecDeque<Held>,
     access_answers: AccessAnswers,
     first_disks: FirstDisks,
+    next_warning: Instant,
 }
 
 struct Answer {
@@ -96,6 +98,8 @@ impl Active {
             held: VecDeque::new(),
             access_answers: AccessAnswers::new(since, ended),
             first_disks: FirstDisks::new(since, image.has_skipped_terms()),
+            // In an ordinary founding the other voters store the log a moment later.
+            next_warning: since + WARNING_INTERVAL,
         }
     }
 
@@ -129,7 +133,10 @@ impl Active {
             // A new cluster serves no client until it can spare a controller.
             FromBroker::Register(_)
                 if quorum.image().cluster.brokers().len() == 0
-                    && !quorum.have_all_voters_joined() => {}
+                    && quorum.empty_voters().next().is_some() =>
+            {
+                self.warn_of_empty_voters(now, quorum);
+            }
             FromBroker::Register(it) => self.register(now, from, &it, quorum.image(), out),
             FromBroker::Heartbeat(it) => self.heartbeat(now, from, &it, quorum.image(), out),
             FromBroker::Ask { request, .. }
@@ -160,6 +167,17 @@ impl Active {
                 out.push(Effect::tell(to, relayed));
             }
             FromBroker::Metadata(_) => {}
+        }
+    }
+
+    fn warn_of_empty_voters(&mut self, now: Instant, quorum: &Quorum) {
+        if now >= self.next_warning {
+            self.next_warning = now + WARNING_INTERVAL;
+            tracing::warn!(
+                controllers = ?Vec::from_iter(quorum.empty_voters().map(NodeId::get)),
+                "a new cluster registers no broker until these controllers have stored the metadata \
+                 log; start them, and check their disks and links"
+            );
         }
     }
 

@@ -43,11 +43,12 @@ impl Quorum {
         self.leadership.as_ref().is_some_and(|it| it.has_majority(&self.raft, has_answered))
     }
 
-    /// Whether every other voter has some of the log on disk. One that has none counts as emptied,
-    /// and could not help to elect our successor.
-    pub fn have_all_voters_joined(&self) -> bool {
-        let mut followers = self.leadership.iter().flat_map(|it| &it.followers);
-        followers.all(|(&id, it)| it.matched > 0 || !self.raft.members().is_voter(id))
+    /// The other voters that have none of the log on disk. They count as emptied, and could not help
+    /// to elect our successor.
+    pub fn empty_voters(&self) -> impl Iterator<Item = NodeId> {
+        let followers = self.leadership.iter().flat_map(|it| &it.followers);
+        let empty = followers.filter(|(_, it)| it.matched == 0).map(|(&id, _)| id);
+        empty.filter(|&id| self.raft.members().is_voter(id))
     }
 
     /// Gives way to a standby that the brokers can reach.
