@@ -24,6 +24,7 @@ mod links;
 mod mending;
 mod moves;
 mod overload;
+mod producer_ids;
 mod producers;
 mod restored_controllers;
 mod retention;
