@@ -103,6 +103,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [At feature level 2, a controller that loaded a snapshot could serve a late repeat again](level-2-snapshot-forgets-requests.md)
 - [An aborted transaction was committed with the next, if its marker was lost and its producer used many partitions](lost-marker-of-a-forgotten-partition.md)
 - [A committed transaction was hidden in a partition that lost its marker, if the coordinator had forgotten that partition](forgotten-commit-counts-as-aborted.md)
+- [Restored controllers used offsets again once an absent holder was removed](removed-rival-leaves-no-skip.md)
 - [After two skips in a coordinator's log, the next transaction decided one whose record the second had lost](second-skip-reuses-a-serial.md)
 - [A lost commit marker counted as an abort, if its producer had since used many partitions and its coordinator had skipped offsets too](commit-counts-as-aborted-after-two-skips.md)
 - [A lost commit marker counted as an abort, if its producer had since used many partitions and got a new producer id](former-ids-commit-counts-as-aborted.md)
@@ -289,7 +290,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A running broker can kill an aiokafka producer whose client id does not begin with `aiokafka`](closure-kills-aiokafka.md)
 - [A change of coordinator hangs a transactional producer of kafka-python 2.2 or 2.3](kafka-python-2-hangs-at-a-new-coordinator.md)
 - [Restored controllers use offsets again that were committed with a broker which they know nothing of](absent-broker-became-a-holder-after-the-backup.md)
-- [Restored controllers use offsets again once an absent holder is removed](removed-rival-leaves-no-skip.md)
+- [Restored controllers commit batches that a removed holder had replaced](removed-rival-replaced-uncommitted-batches.md)
 - [Equal records are acknowledged and dropped if a client of Produce version 7 restarts its sequence after one batch](equal-first-batch-dropped-in-old-versions.md)
 - [A reader sees the rest of a committed transaction of which a batch was given up](given-up-batch-tears-a-transaction.md)
 - [A late EndTxn of transactions v1 can end the next transaction, if it is its connection's first request](late-end-passes-for-a-timely-one.md)

@@ -12,3 +12,6 @@ The leader stays away, and its follower starts with empty disks. The stopped bro
 **Cost.** After a restart of the controllers and of all its brokers, a partition with one holder absent and another's disk gone waits for that holder, or for `hawser remove-broker`.
 
 **Tests.** `restored_controllers_wait_for_an_absent_holder_whose_follower_has_lost_its_disk` failed before the fix. The model check loses no disks where it restores the controllers.
+
+**Review.** A second reading found no flaw. A failed disk is away and not gone, and a replica that is gone never reports, so it always counts as one that may be ahead. The replica of a broker that was removed counts too,
+for as long as the partition lists it. So the cost is also paid where no spare broker has taken its place. The removal that ends the wait [made no skip](removed-rival-leaves-no-skip.md), which is fixed.

@@ -1,13 +1,17 @@
-# Restored controllers use offsets again once an absent holder is removed
+# Restored controllers used offsets again once an absent holder was removed
 
-Open. A wrong answer. What is left of [one absent holder](one-absent-holder-may-have-gone-on.md).
+Fixed. A wrong answer. What was left of [one absent holder](one-absent-holder-may-have-gone-on.md).
 
-**How it shows.** The controllers are restored from a backup, and a partition waits for a holder that has acknowledged records since. The operator runs the `hawser remove-broker` that the status gives.
-A replica that had stopped cleanly then leads, and gives out the offsets of those records again.
+**How it showed.** The controllers were restored from a backup, and a partition waited for a holder that had acknowledged records since. The operator ran the `hawser remove-broker` that the status gave.
+A replica that had stopped cleanly then led, and gave out the offsets of those records again.
 
-**Cause.** A holder that is gone no longer counts as unheard, so the election makes no skip.
+**Cause.** A holder that is gone no longer counts as unheard, so the election made no skip.
 
-**A cure, which has not been tried.** Let a holder that was removed while it was unheard still count in `may_be_outrun`, for a skip without a wait.
-Its replica can outlast the removal for want of a spare broker, so that must not make a later clean restart skip.
+**Fix.** If an offline partition's unheard holder may have gone on, the removal of its broker or disk is recorded in the partition (`Evidence::is_skip_owed`, new in feature level 3). The next leader skips offsets,
+as soon as it has reported its position. The mark outlasts restarts and ends with that election, so a removed replica that stays in the partition makes no later restart skip.
 
-**Tests.** `restored_controllers_do_not_use_the_offsets_of_a_holder_that_was_removed_unheard_again` is expected to fail.
+**Cost.** Such a removal skips offsets even if the controllers were not restored. That includes the removal of a dead broker after a restart of everything, before the other brokers have started.
+[One case is still open](removed-rival-replaced-uncommitted-batches.md).
+
+**Tests.** `restored_controllers_do_not_use_the_offsets_of_a_holder_that_was_removed_unheard_again` was the expected failure. See also `a_removed_holder_costs_one_skip_whenever_the_others_start`.
+The model check removes no broker where it restores the controllers, and no test covers `hawser remove-disk` here.

@@ -11,7 +11,7 @@ use hawser_protocol::peer::control::FinalCommit;
 use super::links::{blocks_move, is_stranded, unless_stranded};
 use super::rivals::is_skip_due;
 use super::{
-    Comparison, Environment, Health, compare, holds_up_election, may_be_outrun, set_leader,
+    Comparison, Environment, Health, Report, compare, holds_up_election, may_be_outrun, set_leader,
 };
 
 /// What is known of a replica whose disk has just been opened.
@@ -69,11 +69,13 @@ pub fn review(partition: &mut Partition, environment: &impl Environment) {
 fn elect(partition: &mut Partition, leader: Option<ReplicaId>, environment: &impl Environment) {
     let newcomer = leader.and_then(|id| partition.replica(id));
     let newcomer = newcomer.filter(|it| it.state != ReplicaState::InSync);
-    let Some(newcomer) = newcomer.filter(|it| may_be_outrun(partition, it, environment)) else {
+    let is_outrun = newcomer.is_some_and(|it| may_be_outrun(partition, it, environment));
+    let Some(newcomer) = newcomer.filter(|_| is_outrun || partition.evidence.is_skip_owed) else {
         return set_leader(partition, leader);
     };
     let is_due = partition.leader.is_none() && is_skip_due(partition, environment);
-    match environment.report(newcomer).filter(|it| is_due && it.committed.end == it.position.end) {
+    let may_go_on = |it: &Report| !is_outrun || (is_due && it.committed.end == it.position.end);
+    match environment.report(newcomer).filter(may_go_on) {
         Some(report) => {
             set_leader(partition, leader);
             skip_offsets(partition, report.position, false);
@@ -133,7 +135,8 @@ pub fn skip_offsets(partition: &mut Partition, from: LogPosition, is_written_off
 
 /// Commits no longer wait for a holder that was released, and one that has caught up lacks nothing.
 fn forget_spent_evidence(partition: &mut Partition) {
-    let Partition { replicas, evidence, .. } = partition;
+    let Partition { replicas, evidence, leader, .. } = partition;
+    evidence.is_skip_owed &= leader.is_none();
     let state = |id| replicas.iter().find(|replica| replica.id == id).map(|replica| replica.state);
     evidence.commit_bounds.retain(|it| state(it.holder).is_some_and(ReplicaState::is_holder));
     evidence.damaged_ends.retain(|&id| state(id) == Some(ReplicaState::Doubtful));

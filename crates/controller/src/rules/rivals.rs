@@ -58,6 +58,19 @@ pub fn may_be_outrun(
         && environment.count_unheard() + count_brokers(followers) >= usize::from(partition.min_isr)
 }
 
+/// Called before the operator's word makes some replicas gone. Nothing waits for those any more, but
+/// the offsets that they may have used must still be skipped.
+pub fn give_up_on(
+    partition: &mut Partition,
+    is_removed: impl Fn(&Replica) -> bool,
+    environment: &impl Environment,
+) {
+    let is_outrun = |it| !is_removed(it) && may_be_outrun(partition, it, environment);
+    partition.evidence.is_skip_owed |= partition.leader.is_none()
+        && unheard_holders(partition, environment).any(&is_removed)
+        && partition.holders().any(is_outrun);
+}
+
 /// Whether to stop waiting for an unheard holder. A skip cannot be undone, so it is not made before
 /// there are enough replicas to take writes.
 pub fn is_skip_due(partition: &Partition, environment: &impl Environment) -> bool {

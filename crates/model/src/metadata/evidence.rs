@@ -21,6 +21,9 @@ pub struct Evidence {
     pub joined: Vec<ReplicaId>,
     /// The doubtful holders whose log a corrupt uncommitted batch has cut short.
     pub severed: Vec<SeveredLog>,
+    /// Whether the next leader must skip offsets, because a holder that may have used them under
+    /// metadata which the controllers have lost was removed while the partition was offline.
+    pub is_skip_owed: bool,
 }
 
 impl Evidence {

@@ -56,9 +56,7 @@ fn restored_controllers_wait_for_an_absent_holder_whose_follower_has_lost_its_di
     assert_eq!(sim.consume(scans), ["first"]);
 }
 
-// A known bug: journal/bugs/removed-rival-leaves-no-skip.md
 #[test]
-#[should_panic(expected = "an offset was used again")]
 fn restored_controllers_do_not_use_the_offsets_of_a_holder_that_was_removed_unheard_again() {
     let (mut sim, scans) = restored_beside_an_emptied_follower();
     sim.checks.expect_loss_from(scans, Offset::ZERO);
@@ -68,6 +66,61 @@ fn restored_controllers_do_not_use_the_offsets_of_a_holder_that_was_removed_unhe
 
     let second = sim.write_at(B, &Parcel::plain(scans, "second")).unwrap();
     assert!(second > 0, "an offset was used again");
+}
+
+fn stop(sim: &mut Sim, node: NodeId) {
+    sim.stop(node);
+    sim.run_until(|sim| !sim.is_running(node));
+}
+
+#[test]
+fn a_removed_holder_costs_one_skip_whenever_the_others_start() {
+    let (mut sim, scans, _) = three_replicas();
+    [A, B, C].into_iter().for_each(|node| stop(&mut sim, node));
+    sim.kill(A, Blackout);
+    start(&mut sim, &CONTROLLERS);
+    sim.start(B);
+    sim.run_for(seconds(20));
+    sim.operate(Operation::RemoveBroker(A)).unwrap();
+
+    for _ in 0..2 {
+        stop(&mut sim, B);
+        sim.kill(B, Blackout);
+        start(&mut sim, &CONTROLLERS);
+        start(&mut sim, &[B, C]);
+        sim.run_for(seconds(3));
+
+        assert!(sim.leader(scans).is_some());
+        assert_eq!(sim.cluster().partition(scans).unwrap().skips.len(), 1);
+        stop(&mut sim, C);
+    }
+}
+
+// A known bug: journal/bugs/removed-rival-replaced-uncommitted-batches.md
+#[test]
+#[should_panic(expected = "an offset was used again")]
+fn restored_controllers_commit_no_batch_that_a_removed_holder_had_replaced() {
+    let mut sim = Sim::with_brokers(3);
+    let scans = sim.create_partition_with([B, A], &[("min.insync.replicas", "1")]);
+    strand(&mut sim, B, &Parcel::plain(scans, "stranded"));
+    let apart = cut_off(&mut sim, B);
+    stop(&mut sim, B);
+    sim.clear(apart);
+    sim.run_until(|sim| sim.leader(scans) == Some(A));
+    let backups = back_up_controllers(&mut sim);
+    assert_eq!(sim.write(&Parcel::plain(scans, "first")), 0);
+    black_out_brokers(&mut sim);
+    restore_controllers(&mut sim, &backups);
+    start(&mut sim, &CONTROLLERS);
+    start(&mut sim, &[B, C]);
+    sim.checks.expect_loss_from(scans, Offset::ZERO);
+    sim.run_for(seconds(20));
+
+    sim.operate(Operation::RemoveBroker(A)).unwrap();
+    sim.run_for(seconds(20));
+
+    let batches = sim.fetch_at(B, scans, 0).unwrap();
+    assert!(batches.iter().all(|it| it.header.base > Offset::ZERO), "an offset was used again");
 }
 
 /// [`B`] and [`C`] have stopped when the controllers are backed up. [`A`] goes on with [`D`] and a
