@@ -15,3 +15,5 @@ That took 30 ms, or up to half a second more on a node whose controller had to h
 
 **Tests.** `a_broker_that_has_stopped_closes_each_connection_behind_its_last_answer` fails if the connections are left open. That the broker's loop asks for this, and that the port closes, has no test of its own,
 since from outside it differs from the process's end only by those 30 ms.
+
+**Review.** Read only. No answer that is owed is dropped. The call at the broker's exit and the closing of the port are covered only by the measurement.

@@ -11,3 +11,5 @@ Fixed. A stop. Found by storage's model test, once it damaged disks that fill up
 **Cost.** Less of the `emergency` file is left for sorting.
 
 **Tests.** `a_full_disk_with_a_damaged_journal_opens_although_its_standby_file_is_used_up` and `corruption_is_neither_served_nor_hidden_by_a_disk_that_fills_up`.
+
+**Review.** Read only, and no fault was found. A disk that has used up both files has no test of its own: see [the emergency file](emergency-file-runs-out.md).

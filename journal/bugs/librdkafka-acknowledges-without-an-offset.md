@@ -12,3 +12,5 @@ A change of leader can bring that about. The broker cannot have left the offset 
 **Cost.** None.
 
 **Tests.** By hand, a proxy turned four of a broker's answers into `REQUEST_TIMED_OUT`. The old program printed four records without an offset. The new one printed exactly the log.
+
+**Review.** Read only. Every record's offset is still compared with the log, and one that no later batch places fails the test.

@@ -12,3 +12,5 @@ A request that named the same topics in the same order would get it, with no `UN
 **Cost.** None.
 
 **Tests.** `a_listing_that_lost_a_topic_while_it_waited_is_not_given_to_a_client_that_names_the_topic`, seen to fail without the fix.
+
+**Review.** Read only, and no fault was found.

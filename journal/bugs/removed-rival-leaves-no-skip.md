@@ -15,3 +15,5 @@ as soon as it has reported its position. The mark outlasts restarts and ends wit
 
 **Tests.** `restored_controllers_do_not_use_the_offsets_of_a_holder_that_was_removed_unheard_again` was the expected failure. See also `a_removed_holder_costs_one_skip_whenever_the_others_start`.
 The model check removes no broker where it restores the controllers, and no test covers `hawser remove-disk` here.
+
+**Review.** Read only. No broker counts as unheard below feature level 3, so the mark is never written there.
