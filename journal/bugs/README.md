@@ -279,6 +279,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 - [librdkafka hangs in a transaction after a short blackout](librdkafka-hangs-after-a-short-blackout.md), by a fault of its own
 - [Guesses at a password from a user's own address delay that user, and Prometheus sends its password in the clear](guesses-delay-a-login.md)
+- [The simulator demanded the purge of a partition's last record](final-tombstone-counted-as-overdue.md)
 - [A request that is over a limit closes its connection](oversized-request-closes-its-connection.md)
 - [A backfill of unsorted history on a slow disk is slow](unsorted-history-is-slow-to-backfill.md)
 - [Writes that belong to no one producer can change places](writes-of-no-one-producer-change-places.md)

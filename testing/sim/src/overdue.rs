@@ -149,9 +149,13 @@ fn hurry_compaction(sim: &mut Sim, id: PartitionId) {
     sim.run_for(seconds(1));
 }
 
+/// A delayed write may still come after the one of [`hurry_compaction`], and end with a tombstone.
 fn has_tombstones(sim: &mut Sim, id: PartitionId) -> bool {
-    sim.consume_batches(id).iter().any(|batch| {
+    let mut are_tombstones = Vec::new();
+    for batch in sim.consume_batches(id) {
         let records = batch.records().expect("well-formed records");
-        records.iter().any(|record| record.key.is_some() && record.value.is_none())
-    })
+        are_tombstones.extend(records.iter().map(|it| it.key.is_some() && it.value.is_none()));
+    }
+    are_tombstones.pop();
+    are_tombstones.contains(&true)
 }

@@ -1,0 +1,13 @@
+# The simulator demanded the purge of a partition's last record
+
+No bug of the broker's. The check was wrong. Seed 426359572 showed it, on `d277c3d`.
+
+**How it showed.** A tombstone was reported as overdue, although every replica had ended its purge.
+
+**Cause.** The last record [is never removed](../../docs/storage.md), as in Kafka. So the check writes one more record before it waits. A write without idempotence, which the network had delayed, came 0.1 s after that one, and ended with a tombstone.
+
+**Fix.** The check passes over the last record, whoever wrote it. Every other tombstone must still go.
+
+**Cost.** None.
+
+**Tests.** That seed fails with the old check, and passes with the new.
