@@ -15,3 +15,4 @@ Fixed. A broken promise, which could undo changes of the metadata unasked. Found
 **Review.** The fix had a bug: it took in the term that had been reached. Controllers that step down for a broker's later metadata restate that term from their own, so the number changed whenever the restart brought an election.
 With real processes, a single controller logged three numbers in three restarts and never went on. So did three that were restarted together. The term is now left out, and
 `the_number_that_accepts_a_loss_still_fits_although_the_restart_brings_an_election` fails with it. The number for witnesses was stable, and now has `only_the_number_that_was_logged_ends_the_wait_for_witnesses_after_a_restart`.
+A second reader checked the changed story. It still offers five wrong numbers. One now differs in the term of the last structural change, since the term that had been reached must no longer count.

@@ -12,4 +12,8 @@ Fixed. A stop. Found by storage's model test, once it damaged disks that fill up
 
 **Tests.** `a_full_disk_with_a_damaged_journal_opens_although_its_standby_file_is_used_up` and `corruption_is_neither_served_nor_hidden_by_a_disk_that_fills_up`.
 
-**Review.** Read only, and no fault was found. A disk that has used up both files has no test of its own: see [the emergency file](emergency-file-runs-out.md).
+**Review.** Read only, and no fault was found. A disk that has used up both files stays offline, which is [an open bug](emergency-file-runs-out.md).
+That is one of the model's three excuses for a disk that is both full and damaged. The other two hide no bug that was found:
+
+- It makes no unreadable sectors. With them, seed 67 fails, but only because the file system in memory runs out of space within a block. With such a write ending before the bad block, 1,000 seeds passed. That edit was not kept.
+- Damage to `durable` counts as damage to an outline. It excuses a loss only if the journal is damaged too, as [the limits](../../docs/guarantees.md#lost-and-corrupt-disks) do for an outline, though also where the outline was whole.

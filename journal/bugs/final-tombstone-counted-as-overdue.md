@@ -11,3 +11,6 @@ No bug of the broker's. The check was wrong. Seed 426359572 showed it, on `d277c
 **Cost.** None.
 
 **Tests.** That seed fails with the old check, and passes with the new.
+
+**Review.** The old check was wrong: in that seed, the only tombstone left was the last of 67 records. With the purging of tombstones switched off, the new check still fails that seed.
+The check's own tombstone is never the last record, so there is always one to purge. By reading, a final tombstone that only transaction markers follow would still raise a false alarm.

@@ -12,3 +12,5 @@ ListGroups can be filtered only by state and type, so for groups a filter may no
 It could be spooled to a disk, or its rows could share their names with the coordinators. Meanwhile, use a filter, or [ACLs](../../docs/security.md) that say who may make groups and transactional ids.
 
 **Tests.** `a_client_with_long_transactional_ids_does_not_keep_them_all_from_being_listed` is expected to fail. The case of groups was read, and not run.
+
+**Review.** `a_listing_that_would_be_huge_is_refused` was rearranged to share its setup with that test. By reading, it demands the same two answers, each now from a fresh cluster. The fix must replace it.

@@ -12,3 +12,6 @@ The broker found another process in its place, and exited.
 **Cost.** A field of `Alive`, at level 3.
 
 **Tests.** `nor_if_the_announcement_of_that_term_is_late_too` was expected to fail before the fix.
+
+**Review.** Only read, and no fault was found. A controller pushes only to a broker whose registration or heartbeat it has answered, and both answers name the process. Those of `ab53891` always carry the time.
+If the answer is lost and the metadata arrives, that is dropped, and sent again after a later report. A late answer to the very process that still runs does announce its term, as before.

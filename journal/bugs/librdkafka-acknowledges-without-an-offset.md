@@ -14,3 +14,6 @@ A change of leader can bring that about. The broker cannot have left the offset 
 **Tests.** By hand, a proxy turned four of a broker's answers into `REQUEST_TIMED_OUT`. The old program printed four records without an offset. The new one printed exactly the log.
 
 **Review.** Read only. Every record's offset is still compared with the log, and one that no later batch places fails the test.
+
+**Review.** Only read. The comparison with the log is unchanged, so a record that is lost, doubled or elsewhere still fails it.
+This one program can no longer tell if a broker leaves the offset out of a success that is not a partition's last.

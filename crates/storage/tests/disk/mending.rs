@@ -5,7 +5,7 @@ use std::ops::Range;
 use hawser_format::FeatureLevel;
 use hawser_model::{LeaderEpoch, Offset};
 use hawser_storage::fs::{BLOCK_BYTES, FileSystem};
-use hawser_storage::{Change, Command, Options, SavedState, WorkQueue};
+use hawser_storage::{Change, Command, OpenError, Options, SavedState, WorkQueue};
 
 use crate::rig::{REPLICA, Rig, batch, batches, offsets, quiet};
 
@@ -397,6 +397,35 @@ fn a_full_disk_with_a_damaged_journal_opens_although_its_standby_file_is_used_up
     rig.memory.remove("standby").unwrap();
     rig.memory.sync_folder().unwrap();
     rig.take_all_free_space();
+
+    assert!(rig.restart().damaged_end);
+    assert_eq!(rig.read(0..4), Ok(batches(0..4)));
+}
+
+/// A full disk whose journal is damaged, and which has no space set aside any more.
+fn damaged_with_nothing_to_spare() -> Rig {
+    let mut rig = Rig::with(one_large_file());
+    append_singly(&mut rig, 0..5);
+    blank(&rig, 4, u64::MAX);
+    ["standby", "emergency"].iter().for_each(|name| rig.memory.remove(name).unwrap());
+    rig.memory.sync_folder().unwrap();
+    rig.take_all_free_space();
+    rig
+}
+
+// A known bug: journal/bugs/emergency-file-runs-out.md
+#[test]
+#[should_panic(expected = "the disk stays offline")]
+fn a_full_disk_with_a_damaged_journal_opens_although_its_emergency_file_is_used_up_too() {
+    let opened = damaged_with_nothing_to_spare().try_restart();
+    assert!(!matches!(opened, Err(OpenError::Full(_))), "the disk stays offline");
+}
+
+#[test]
+fn a_damaged_disk_that_had_no_space_to_open_keeps_its_batches_and_reports_the_damage_later() {
+    let mut rig = damaged_with_nothing_to_spare();
+    (0..3).for_each(|_| drop(rig.try_restart()));
+    rig.memory.set_capacity(None);
 
     assert!(rig.restart().damaged_end);
     assert_eq!(rig.read(0..4), Ok(batches(0..4)));
