@@ -34,8 +34,8 @@ beginning a move no longer counts.
 2. The one with the furthest log takes that, or a running broker's metadata if it is later (`quorum/recovery.rs`).
 3. It waits for every broker that was running, and for most of all. If one is missing, or has seen a later reshaping, it
    logs what is at risk and the number that accepts it.
-4. Epochs, versions, ids and the log's index leap by 2^20, and by one more for each lost entry. Producer ids come from
-   incarnations, so they leap too. Every holder becomes doubtful and no partition has a leader (`ledger/salvage.rs`).
+4. Epochs, versions, ids and the log's index leap by 2^20, and by one more for each lost entry. Producer ids go on
+   [from the new term](bugs/two-processes-share-a-range-of-producer-ids.md). Every holder becomes doubtful and no partition has a leader (`ledger/salvage.rs`).
 5. That is its snapshot, in a fresh term. Raft does the rest.
 
 A controller that is gone for good has no case of its own. Giving it an empty disk is the operator's word that it is gone.

@@ -23,7 +23,7 @@ write that two copies hold dies with those two. We kept the in-sync set.
 | producer state is folded at append, and rebuilt on truncation | folded at commit, with the uncommitted laid over it | no snapshot is ever made wrong by a truncation, so there is no code to discard one |
 | a follower behind the page cache reads the leader's disk | it jumps ahead and backfills | [the pull protocol](pull-protocol.md) |
 | many threads, and a lock for each partition | one state machine for each broker | see below |
-| producer ids come in blocks from the controller | from the broker's incarnation and a counter | producers can start while the controllers are down |
+| producer ids come in blocks from the controller | from a range that each process is given when it registers, and a counter | producers can start while the controllers are down |
 | a deposed leader fails its waiting writes | it waits, as a follower, to see whether they commit | a handover fails no write that survived it |
 
 ### Only the leader releases a holder

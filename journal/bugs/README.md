@@ -5,6 +5,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Fixed: lost data
 
+- [Restored controllers used offsets again that were committed with a broker which they knew nothing of](absent-broker-became-a-holder-after-the-backup.md)
 - [One bad sector in the journal lost all that followed it](bad-sector-loses-the-rest-of-the-journal.md)
 - [Calling off a move discarded the only replica that knew of a commit](called-off-move-discards-a-witness.md)
 - [Clocks that were wrong together deleted fresh records](clocks-wrong-together.md)
@@ -126,6 +127,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [`hawser verify` said that replicas differed which had only compacted while it read them](verify-blames-compaction.md)
 - [`hawser verify` said that all agree although a replica of a compacted topic lacked a key's latest record](verify-misses-a-lost-latest-record.md)
 - [A replica could serve an aborted record that its leader's list of aborted transactions left out](unlisted-abort-is-served.md)
+- [Two processes shared a range of producer ids after the controllers had forgotten a broker's start](two-processes-share-a-range-of-producer-ids.md)
 
 ## Fixed: stalls, crashes and other broken promises
 
@@ -290,14 +292,13 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [An abort is fatal to librdkafka if its AddPartitionsToTxn never reaches the coordinator, and its last transaction was committed](empty-abort-kills-librdkafka.md)
 - [A running broker can kill an aiokafka producer whose client id does not begin with `aiokafka`](closure-kills-aiokafka.md)
 - [A change of coordinator hangs a transactional producer of kafka-python 2.2 or 2.3](kafka-python-2-hangs-at-a-new-coordinator.md)
-- [Restored controllers use offsets again that were committed with a broker which they know nothing of](absent-broker-became-a-holder-after-the-backup.md)
+- [Restored controllers use offsets again that one absent broker committed after min ISR was lowered](absent-holder-went-on-with-less-than-the-backup-requires.md)
 - [Restored controllers commit batches that a removed holder had replaced](removed-rival-replaced-uncommitted-batches.md)
 - [Equal records are acknowledged and dropped if a client of Produce version 7 restarts its sequence after one batch](equal-first-batch-dropped-in-old-versions.md)
 - [A reader sees the rest of a committed transaction of which a batch was given up](given-up-batch-tears-a-transaction.md)
 - [A late EndTxn of transactions v1 can end the next transaction, if it is its connection's first request](late-end-passes-for-a-timely-one.md)
 - [An aborted transaction's offsets join the next one if a KafkaJS application sent them twice and both copies are late](late-copies-far-apart-pass-for-a-repeat.md)
 - [In data of feature level 2, a record can pass for the frames behind its own corrupt header](record-of-level-2-passes-for-frames-behind-damage.md)
-- [A producer id can come twice, by chance, after the controllers have forgotten a broker's start](two-processes-share-a-range-of-producer-ids.md)
 - [A broker's death can still hang a librdkafka client that asks for all topics](dead-broker-leaves-a-listing-of-all-topics.md)
 - [Deleting a topic does not free a full disk if uncommitted batches that exceed a journal file are spread over many](emergency-file-runs-out.md)
 - [Creating a huge topic, and naming very many in a Metadata request, each hold up writes for one long step](large-changes-and-listings-take-one-step.md)

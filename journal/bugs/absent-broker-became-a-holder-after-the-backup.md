@@ -1,24 +1,22 @@
-# Restored controllers use offsets again that were committed with a broker which they know nothing of
+# Restored controllers used offsets again that were committed with a broker which they knew nothing of
 
-Open. Lost data. What is left of [one absent holder](one-absent-holder-may-have-gone-on.md).
+Fixed. Lost data. What was left of [one absent holder](one-absent-holder-may-have-gone-on.md).
 
-**How it shows.** Two of a partition's three brokers are stopped, and the controllers are backed up. A new broker joins the cluster, is given a replica, and acknowledges a record with the third.
-After a blackout all the controllers are restored, and started with only the two stopped brokers. Those acknowledge another record at the same offset.
-The model check finds two more ways, each of which it now assumes away: a broker in the ISR closes its disks cleanly without any controller hearing of it, or a leader crashes just as a follower is admitted to the ISR, and that follower goes on alone.
+**How it showed.** Two of a partition's three brokers were stopped, and the controllers were backed up. A new broker joined the cluster, was given a replica, and acknowledged a record with the third.
+After a blackout all the controllers were restored, and started with only the two stopped brokers. Those acknowledged another record at the same offset.
 
-**Cause.** Every node that is present is exactly as it would be after a clean restart with one dead broker, which by the metadata at hand could have committed nothing.
+**Cause.** Every node that was present was exactly as it would be after a clean restart with one dead broker, which by the metadata at hand could have committed nothing.
+So the restored controllers cannot cure it, and the stopped brokers can record nothing. The *other* side must not acknowledge at that offset.
 
-**The restored controllers cannot cure it.** They and the two brokers have the same bytes and get the same messages in both cases, so they act alike. After a clean restart with one dead broker they must
-go on at the next offset, unaided and at once. So they do that here too, and any cure must keep the *other* side from acknowledging at that offset. The two stopped brokers can record nothing for it, since they are down.
+**Fix.** The controllers note each broker's *arrival*, its first registration, and heartbeats say which arrivals a broker's disks have fsynced (`controller/src/state_machine/arrivals.rs`).
+A partition that is under its min ISR admits no replica while min ISR of its brokers have missed an arrival that fewer than min ISR earlier brokers have stored.
+Once that many have, any backup from before the arrival lists them. If one of them starts, it shows that the controllers were restored. If none does, they are enough unheard brokers for `may_be_outrun`.
 
-**A cure on the other side, which has not been built.** Call a broker *new* from its first registration until min ISR brokers that are not new have that registration on their disks, or all of them if they are fewer.
-Let no replica on a new broker join an ISR while min ISR of the partition's brokers are down and have not been removed. Then of the brokers that a backup lacks, the first to stop being new was recorded by min ISR brokers that the backup does list.
-If one of those starts, it shows that the controllers were restored. If none does, they are enough unheard brokers for `may_be_outrun`.
-An ordinary restart and the repair after one dead broker are untouched. The price falls on a cluster in which fewer than min ISR of the old brokers still run: added brokers bring writes back only after `hawser remove-broker`.
-It takes a new note in the metadata, a count of what the heartbeats say of the disks' metadata copies, and a line in `hawser status`. It does nothing for the two ways that the model assumes away.
+**Cost.** If fewer than min ISR of a cluster's brokers run, as one of three, adding brokers no longer brings writes back by itself. The new replicas copy the records, and join the ISR once a second old broker is back,
+or `hawser remove-broker` has been run for one. `hawser status` says so. One dead broker, failed disks, and a broker that was added while two others ran cost nothing.
+At feature level 3 there is a new note in the metadata log and a new field in the heartbeat. Arrivals before that level, and those whose notes were lost with every controller's disk, hold up nothing.
 
-**What limits the harm.** Every controller must have been restored, and every broker that has seen later metadata must be absent. After restoring controllers, start all the brokers before them.
+The operator's word is believed: a broker that was removed after the backup must not be started with the restored controllers. [Other ways to the same end are open](absent-holder-went-on-with-less-than-the-backup-requires.md).
 
-**Tests.** `restored_controllers_do_not_use_offsets_again_that_a_broker_unknown_to_them_has_committed` is expected to fail.
-
-**Review.** The entry used to say that the only cure would stall an ordinary restart. That holds only for cures in the restored controllers. The cure above is reasoned, and has been neither modelled nor tested.
+**Tests.** `restored_controllers_do_not_use_offsets_again_that_a_broker_unknown_to_them_has_committed` was the expected failure. It now allows the first write to be refused.
+`a_broker_that_two_replicas_have_missed_takes_writes_once_one_is_back_or_removed` shows the cost, and `a_broker_whose_arrival_two_others_have_stored_stands_in_for_two_replicas_unaided` is the control. The model check has no arrivals.

@@ -10,7 +10,7 @@ With the default settings the partition stayed offline for 10 s, and then its of
 **Fix.** A follower has whatever was committed with it, so one that reports no further position than the new leader's does not count. A skip waits until min ISR replicas are running.
 
 **Cost.** After a restart of the controllers, a lone replica beside one absent holder and a second absent broker serves no reads until another replica is back, or the holder is removed.
-The released replica had also happened to cover some cases of [a broker that the controllers know nothing of](absent-broker-became-a-holder-after-the-backup.md), which is open.
+The released replica had also happened to cover some cases of [a broker that the controllers know nothing of](absent-broker-became-a-holder-after-the-backup.md), which has since been fixed.
 
 **Tests.** `a_clean_restart_with_one_dead_broker_goes_on_at_once_beside_a_replica_that_was_released` and `a_broker_that_starts_long_before_the_others_skips_no_offset` failed before the fix.
 The model's `restored_controllers_use_no_offset_of_an_absent_holder_again` checks the narrower rule.

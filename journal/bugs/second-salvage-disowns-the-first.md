@@ -16,5 +16,5 @@ More salvages followed, each from what some other broker had seen, until two of 
 **Review.** Two salvages from one state give out the same epochs, and are now joined. That is safe only if they have not both taken writes. They could not be made to, even with the loss accepted and `controller.comparison_wait` set:
 `salvages_that_each_have_half_of_the_holders_take_no_writes_until_they_are_joined`. One replica each with `min.insync.replicas=1` took none either.
 The rest was read, not run. Topics and replicas get their ids by structural changes, and two branches that both have one are not joined. But both may give out one broker epoch, as the branches after a restore may.
-Two processes then draw producer ids from one range of four billion, with different keys, so [two ids can be equal by chance](two-processes-share-a-range-of-producer-ids.md).
+Two processes then drew producer ids from one range of four billion, which [has since been fixed](two-processes-share-a-range-of-producer-ids.md).
 The list is empty at level 2, an older snapshot reads as having none, and it grows by one position with each salvage. Brokers' copies lack it, so it is lost with the last controller's disk.

@@ -1,29 +1,24 @@
-# A producer id can come twice, by chance, after the controllers have forgotten a broker's start
+# Two processes shared a range of producer ids after the controllers had forgotten a broker's start
 
-Open. A wrong answer (P71). Found by reading, in the review of [a second salvage](second-salvage-disowns-the-first.md).
+Fixed. A wrong answer (P71). Found by reading, in the review of [a second salvage](second-salvage-disowns-the-first.md).
 
-**How it shows.** The controllers are backed up, and then a broker restarts and issues producer ids. All the controllers are restored, and register a broker before any witness has told them that they have gone back.
-They give it the broker epoch that the forgotten process had. The salvage that follows skips the epochs still to come, but lets that process keep its own, so it shares the range until it restarts.
-By reading, two salvages from one state do the same if neither hears of the other: both skip to the same epoch. It takes the loss of committed decisions: no failover or restart causes it.
+**How it showed.** The controllers were backed up, and then a broker restarted and issued producer ids. All the controllers were restored, and registered a broker before any witness had told them that they had gone back.
+That process got the forgotten one's range of 2^32 ids. Each walks through the range in its own random order, so with 1,000 ids each they had one in common once in 4,300 times, and with 65,000 each usually.
+A partition that both producers wrote to would take them for one.
 
-**Cause.** A process's range of 2^32 ids is given by its broker epoch, so that issuing one needs no controller. Only the metadata log keeps broker epochs apart, and here it has two branches.
+**Cause.** A process's range was given by its broker epoch, and each branch of the metadata counts those up from where the branches parted.
 
-**How likely it is.** Each process walks through the range in its own random order. If one issues m ids and the other n, they have m × n / 2^32 in common, on average.
-That is one chance in 430,000 for 100 ids each, one in 4,300 for 1,000 each, and one common id for 65,000 each. Ids that count different numbers of re-created topics never match.
+**Fix.** The controller chooses the range (`model/src/metadata/cluster/producer_ranges.rs`). It takes the first of the million that is unused, counting from its Raft term. The metadata lists the used ones, so one history still never gives out a range twice.
+Every branch begins in a term that is drawn at random, so two branches use different places, whether or not they ever hear of each other. A salvage passes over the ranges of every branch that it knows.
 
-**What it costs.** This part is reasoned, and was not run. Nothing happens unless both producers write to one partition while it remembers the first. It then takes them for one producer.
-A batch may be refused for its sequence or epoch, which is fatal to some clients. It is acknowledged and dropped only if its sequence and its records both equal those of the other's batch.
-If both are transactional and write there at once, one's marker can commit or abort the other's records. At feature level 3, idempotent producers that have logged in as different users do not meet.
+**What is left to chance.** Controllers that are restored together with every broker that they hear cannot tell that from a restart, so only a clock or chance can keep their ids apart from the lost ones.
+Two given processes on different branches now share a range about once in a million times, and two given ids are equal about once in 2^52, which is all the bits that an id has free. The terms of two branches are kept apart by the same draw.
+The ranges of a branch that no disk or process has seen used to be skipped by a salvage. They are now left to that chance too.
 
-**Cures that are left to try.** None has been built.
+**Cures that were not taken.** Registering every broker again after a salvage leaves the ids that were issued before it, and the branches that never meet. Waiting for most brokers to store a registration would stop new producers in an outage.
+Ids that are counted from the wall clock would coincide by the thousand whenever a clock is wrong.
 
-1. A salvage makes every running broker register again, in an epoch beyond the skip. A range is then shared only until the branches meet.
-2. A process issues no id until most of the registered brokers have its registration on their disks, and restored controllers are contradicted by any of those. That closes the rest wherever most brokers are heard,
-   but a broker that starts while most are down could then serve no new producer.
-3. Controllers that are restored together with every broker that they hear cannot tell that from a restart. Only a clock or chance can keep their ids apart from the lost ones.
-   A range that is taken from cluster time would do it, but the id has no bits to spare, so that takes a new layout.
+**Cost.** At feature level 3 a broker's record has the range, and the cluster's snapshot a list that may grow by two numbers with each change of the active controller. A process that registered below level 3, or under an earlier build, keeps the range of its broker epoch.
 
-**What limits the harm.** After restoring controllers, start all the brokers before them, so that the salvage comes before any registration. If one was registered first, restart it once the salvage is over.
-
-**Tests.** `no_producer_id_comes_twice_after_restored_controllers_have_forgotten_a_restart` is expected to fail. It draws 150,000 ids from each process, the second time after the salvage.
-`a_broker_that_restarts_after_the_salvage_has_a_range_of_its_own` passes.
+**Tests.** `no_producer_id_comes_twice_after_restored_controllers_have_forgotten_a_restart` was the expected failure. `nor_if_the_brokers_have_gone_back_with_them` has no salvage. Each draws 150,000 ids on both branches.
+See also `a_range_that_a_broker_epoch_or_an_earlier_term_has_used_is_passed_over`, `a_salvage_passes_over_the_ranges_of_every_branch_that_it_knows` and `every_range_is_used_before_any_comes_again`.

@@ -11,8 +11,8 @@ mod terms;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use hawser_model::metadata::{Controller, Position, Witness};
-use hawser_model::{BrokerEpoch, FeatureLevels, Instant, NodeId, Nonce};
+use hawser_model::metadata::{Broker, Controller, Position, Witness};
+use hawser_model::{BrokerEpoch, FeatureLevels, Instant, NodeId, Nonce, ProducerRange};
 use hawser_protocol::peer::Message;
 use hawser_protocol::peer::admin::{Reply, Request};
 use hawser_protocol::peer::control::{AskId, FromBroker, Heartbeat, Registration, WitnessReport};
@@ -62,6 +62,7 @@ pub struct ControllerLink {
     /// The previous process, which the controller told this broker to name in its registration.
     replaces: Option<Nonce>,
     broker_epoch: Option<BrokerEpoch>,
+    producer_range: Option<ProducerRange>,
     serial: u64,
     /// The controllers' Raft term at the time of the last periodic heartbeat.
     term: u64,
@@ -76,6 +77,10 @@ pub struct ControllerLink {
 impl ControllerLink {
     pub fn broker_epoch(&self) -> Option<BrokerEpoch> {
         self.broker_epoch
+    }
+
+    pub fn producer_range(&self) -> Option<ProducerRange> {
+        self.producer_range
     }
 
     pub fn is_unreachable(&self, now: Instant) -> bool {
@@ -152,6 +157,7 @@ impl ControllerLink {
             (None, Some(broker_epoch)) => {
                 tracing::info!(%broker_epoch, "registered with the controller");
                 (self.broker_epoch, self.last_heard) = (shown, view.now());
+                self.producer_range = view.registered().map(Broker::producer_range);
                 self.request_heartbeat();
             }
             (Some(_), _) if self.broker_epoch != shown => {
@@ -228,6 +234,7 @@ impl ControllerLink {
             candidates: Vec::new(),
             replicas: Vec::new(),
             controller_disk: self.controller_disk.clone(),
+            stored_before: BrokerEpoch::default(),
         }))
     }
 

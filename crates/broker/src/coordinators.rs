@@ -117,7 +117,7 @@ impl Coordinators {
     }
 
     pub fn issue_producer_id(&mut self, env: &Env) -> Option<ProducerId> {
-        Some(self.producer_ids.issue(env.controller.broker_epoch()?, &env.view.cluster))
+        Some(self.producer_ids.issue(env.controller.producer_range()?, &env.view.cluster))
     }
 
     /// Waits for an attempt to create the internal topic, which must be missing.

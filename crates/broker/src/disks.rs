@@ -159,6 +159,7 @@ impl Disks {
             }
         }
         heartbeat.disks = self.reports(view.registered());
+        heartbeat.stored_before = self.all().map(Disk::stored_before).max().unwrap_or_default();
         heartbeat.final_commits = self.final_commits.still_due(view.cluster.broker(view.config.id));
     }
 
@@ -312,7 +313,9 @@ impl Disks {
             if env.view.cluster.keeps_history() && disk.is_serving() && !disk.is_full() {
                 disk.writes().stage_metadata(&env.view.cluster, &mut encoded_metadata);
             }
-            if let Some((ticket, changes)) = disk.writes().take_staged(env.view.now()) {
+            if let Some((ticket, changes)) =
+                disk.writes().take_staged(env.view.now(), &env.view.cluster)
+            {
                 let witness = env.view.cluster.witness().expect("only a registered broker writes");
                 env.out.push(Effect::Disk {
                     slot,

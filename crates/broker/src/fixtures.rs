@@ -80,6 +80,7 @@ pub fn shared() -> Shared {
         id: OWN,
         broker_epoch,
         boot,
+        chosen_range: None,
         state: BrokerState::Live,
         rack: None,
         kafka: address.clone(),

@@ -7,15 +7,15 @@
 //!
 //! An id's serial number is a keyed permutation of a counter. So one process never issues the same
 //! id twice, and its ids reveal nothing about the next. The key never leaves the process. Another
-//! process has another broker epoch, and so another range of ids.
+//! process is given another range of ids when it registers.
 
 use std::fmt;
 
 use hawser_model::metadata::Cluster;
-use hawser_model::{BrokerEpoch, ProducerId};
+use hawser_model::{ProducerId, ProducerRange};
 use siphasher::sip::SipHasher;
 
-/// The last ids of a broker epoch's range are reserved for transactional ids whose producer epochs
+/// The last ids of a process's range are reserved for transactional ids whose producer epochs
 /// run out, because their producers cannot be sent to another broker.
 const RESERVED_IDS: u32 = 1 << 24;
 
@@ -42,13 +42,9 @@ impl ProducerIds {
         Self { hasher: SipHasher::new_with_key(&key.0), issued: 0 }
     }
 
-    pub fn issue(&mut self, broker_epoch: BrokerEpoch, cluster: &Cluster) -> ProducerId {
+    pub fn issue(&mut self, range: ProducerRange, cluster: &Cluster) -> ProducerId {
         self.issued += 1;
-        ProducerId::issued_by(
-            broker_epoch,
-            cluster.reused_names().last(),
-            self.permute(self.issued),
-        )
+        ProducerId::issued_by(range, cluster.reused_names().last(), self.permute(self.issued))
     }
 
     pub fn has_ids_left(&self) -> bool {
@@ -77,7 +73,7 @@ mod tests {
     fn no_id_comes_twice_and_none_is_as_small_as_kafkas() {
         let (mut ids, cluster) = (ProducerIds::new(ProducerIdKey([7; 16])), Cluster::default());
         let issued: Set<_> =
-            (0..300_000).map(|_| ids.issue(BrokerEpoch::new(0), &cluster).to_wire()).collect();
+            (0..300_000).map(|_| ids.issue(ProducerRange::new(0), &cluster).to_wire()).collect();
         assert_eq!(issued.len(), 300_000);
         assert!(issued.iter().all(|id| *id >= 1 << 62));
     }

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use bytes::Bytes;
 use hawser_format::Unreadable;
 use hawser_model::metadata::{Broker, Record};
-use hawser_model::{DiskId, FeatureLevel, NodeId, Nonce, PartitionId, TopicId};
+use hawser_model::{BrokerEpoch, DiskId, FeatureLevel, NodeId, Nonce, PartitionId, TopicId};
 use hawser_protocol::peer::admin::{Place, Reply};
 use hawser_protocol::peer::control::AskId;
 
@@ -45,6 +45,16 @@ pub struct Notes {
     unheard: BTreeSet<NodeId>,
     /// The last process of each broker that a controller saw end, and has not heard since.
     ended: BTreeMap<NodeId, Nonce>,
+    arrivals: BTreeMap<NodeId, Arrival>,
+}
+
+/// When a broker joined the cluster. One that did so before this was noted has the default.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Arrival {
+    /// The broker epoch of its first registration.
+    pub epoch: BrokerEpoch,
+    /// That of the last broker whose arrival one of its disks is known to have stored, or its own.
+    pub last_stored: BrokerEpoch,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -59,6 +69,7 @@ pub enum Note {
     Answered(AskId, Bytes),
     Unheard(NodeId, bool),
     Ended(NodeId, Option<Nonce>),
+    Arrival(NodeId, Arrival),
 }
 
 impl Notes {
@@ -83,6 +94,7 @@ impl Notes {
             Note::Unheard(broker, false) => drop(self.unheard.remove(&broker)),
             Note::Ended(broker, Some(boot)) => drop(self.ended.insert(broker, boot)),
             Note::Ended(broker, None) => drop(self.ended.remove(&broker)),
+            Note::Arrival(broker, arrival) => drop(self.arrivals.insert(broker, arrival)),
             Note::Time(time) => self.steady_time = time,
             Note::Answered(id, ref reply) => {
                 self.make_room_for_an_answer();
@@ -128,6 +140,7 @@ impl Notes {
                 self.draining.retain(|&(broker, _)| broker != id);
                 self.unheard.remove(&id);
                 self.ended.remove(&id);
+                self.arrivals.remove(&id);
             }
             _ => {}
         }
@@ -162,6 +175,15 @@ impl Notes {
 
     pub fn has_ended(&self, broker: &Broker) -> bool {
         self.ended.get(&broker.id) == Some(&broker.boot)
+    }
+
+    pub fn arrival(&self, broker: NodeId) -> Arrival {
+        self.arrivals.get(&broker).copied().unwrap_or_default()
+    }
+
+    /// The broker epochs in which brokers have arrived.
+    pub fn arrivals(&self) -> impl Iterator<Item = BrokerEpoch> {
+        self.arrivals.values().map(|arrival| arrival.epoch)
     }
 
     pub fn is_growing(&self, topic: TopicId) -> bool {
@@ -203,7 +225,9 @@ hawser_format::schema! {
         12 forgotten: Forgotten [since 3, ignorable],
         13 unheard: BTreeSet<NodeId> [since 3],
         16 ended: BTreeMap<NodeId, Nonce> [since 3],
+        21 arrivals: BTreeMap<NodeId, Arrival> [since 3],
     }
+    struct Arrival { 0 epoch: BrokerEpoch, 1 last_stored: BrokerEpoch }
     enum Note {
         0 Position(place: Place, value: u64),
         1 ForgetDisk(place: Place),
@@ -215,5 +239,6 @@ hawser_format::schema! {
         7 Answered(id: AskId, value: Bytes),
         13 Unheard(broker: NodeId, value: bool) [since 3],
         16 Ended(broker: NodeId, boot: Option<Nonce>) [since 3],
+        21 Arrival(broker: NodeId, arrival: Arrival) [since 3],
     }
 }

@@ -14,6 +14,7 @@
 //! state machine, so each can be tested with a pending image alone.
 
 mod access;
+mod arrivals;
 mod balance;
 mod brokers;
 mod confirmed_times;
@@ -196,6 +197,7 @@ impl StateMachine {
         self.sessions.follow_state(pending, id, heartbeat.stopping);
         pending.set_unreachable(id, &heartbeat.unreachable);
         unheard::hear(pending, id, heartbeat);
+        arrivals::hear(pending, id, heartbeat.stored_before);
         heartbeat.proposals.iter().for_each(|it| replicas::consider_proposal(pending, id, it));
         old_disks::discredit_old_disks(pending, id, &heartbeat.candidates);
         heartbeat.candidates.iter().for_each(|it| replicas::consider_candidate(pending, id, it));

@@ -21,7 +21,8 @@ pub use id::{DiskId, MetadataLogId, NodeId, Nonce, PartitionId, ReplicaId, Topic
 pub use leader_gaps::{LeaderGap, LeaderGaps};
 pub use offset::Offset;
 pub use producer::{
-    ProducerEpoch, ProducerId, ProducerIdentity, Recreation, Sequence, TransactionSerial,
+    ProducerEpoch, ProducerId, ProducerIdentity, ProducerRange, Recreation, Sequence,
+    TransactionSerial,
 };
 pub use time::{Instant, Now, Timestamp};
 pub use topic_settings::{Cleanup, Compaction, Retention, TimestampKind, TopicSettings};

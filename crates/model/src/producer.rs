@@ -29,23 +29,35 @@ number! {
     Recreation(u32), "{}"
 }
 
+number! {
+    /// The producer ids that one run of one broker may issue.
+    ProducerRange(u32), "{}"
+}
+
+impl ProducerRange {
+    /// This is not a power of two because recovering lost metadata skips 2^20 broker epochs, and
+    /// the epochs after the skip must not map to the same ranges as those before it.
+    pub const COUNT: u32 = 1_000_000;
+
+    /// The range of a process for which the controller has chosen none.
+    pub const fn of(broker_epoch: BrokerEpoch) -> Self {
+        Self(broker_epoch.get() % Self::COUNT)
+    }
+}
+
 /// The layout of an id that Hawser issues, from the highest bit: a 0, a 1, the issuing process's
 /// range (20 bits), the last [`Recreation`] (10 bits), and a serial number (32 bits).
 impl ProducerId {
     /// Apache Kafka counts its ids up from 0, so ids in a topic copied from Kafka never have this
     /// bit.
     const ISSUED_HERE: u64 = 1 << 62;
-    /// This is not a power of two because recovering lost metadata skips 2^20 broker epochs, and
-    /// the epochs after the skip must not map to the same ranges as those before it.
-    const RANGES: u32 = 1_000_000;
     const BOUND: u64 = 1 << 61;
     const RECREATIONS: u32 = 1 << 10;
 
     /// Each run of each broker owns a range of ids, so issuing one needs no controller.
-    pub const fn issued_by(broker_epoch: BrokerEpoch, last: Recreation, serial: u32) -> Self {
-        let range = broker_epoch.get() % Self::RANGES;
+    pub const fn issued_by(range: ProducerRange, last: Recreation, serial: u32) -> Self {
         let last = if last.get() < Self::RECREATIONS { last.get() } else { Self::RECREATIONS - 1 };
-        let high = range * Self::RECREATIONS + last;
+        let high = range.0 * Self::RECREATIONS + last;
         Self(Self::ISSUED_HERE | (high as u64) << 32 | serial as u64)
     }
 

@@ -17,7 +17,7 @@ use crate::id::{DiskId, MetadataLogId, NodeId, Nonce, PartitionId, ReplicaId, To
 use crate::leader_gaps::{LeaderGap, LeaderGaps};
 use crate::metadata::*;
 use crate::offset::Offset;
-use crate::producer::{ProducerEpoch, ProducerId, ProducerIdentity, Recreation};
+use crate::producer::{ProducerEpoch, ProducerId, ProducerIdentity, ProducerRange, Recreation};
 use crate::time::Timestamp;
 use crate::topic_settings::{Cleanup, Compaction, Retention, TimestampKind, TopicSettings};
 
@@ -73,6 +73,7 @@ schema! {
         0 id: NodeId, 1 broker_epoch: BrokerEpoch, 2 boot: Nonce, 3 state: BrokerState,
         4 rack: Option<String>, 5 kafka: Address, 6 peer: Address, 7 disks: BTreeMap<DiskId, Disk>,
         8 feature_levels: FeatureLevels,
+        9 chosen_range: Option<ProducerRange> [since 3],
     }
     enum BrokerState { 0 Live, 1 Stopping, 2 Fenced }
     struct Disk {

@@ -227,13 +227,13 @@ impl<M: Kind> Shard<M> {
         let mut end = leading.expect("only a loaded shard runs, and only while it leads").log.end();
         let partition = partition_at::<M>(env.view, self.id.index).expect("it leads the partition");
         let (view, replica_id, mut out) = (env.view, self.id.replica_id, Output::default());
-        let broker_epoch = env.controller.broker_epoch().expect("only a registered broker leads");
+        let range = env.controller.producer_range().expect("only a registered broker leads");
         let mut context = Context {
             now: view.clock.cluster_now().across(&partition.leader_gaps),
             epoch: self.id.epoch,
             settings: &view.config.settings.coordinator,
             cluster: &view.cluster,
-            new_producer_id: &mut || host.producer_ids.issue(broker_epoch, &view.cluster),
+            new_producer_id: &mut || host.producer_ids.issue(range, &view.cluster),
             out: &mut out,
             workload: &mut workload,
             user: None,

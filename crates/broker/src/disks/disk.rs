@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use hawser_model::metadata::DiskState;
-use hawser_model::{DiskId, Instant, Nonce, ReplicaId};
+use hawser_model::{BrokerEpoch, DiskId, Instant, Nonce, ReplicaId};
 use hawser_protocol::peer::control::{DiskReport, FinalCommit};
 use hawser_replication::{LocalReplica, Log};
 use hawser_storage::{Completion, ReadError, Ticket};
@@ -137,6 +137,10 @@ impl Disk {
 
     pub fn is_fsynced(&self) -> bool {
         self.writes.are_fsynced()
+    }
+
+    pub fn stored_before(&self) -> BrokerEpoch {
+        self.writes.stored_before()
     }
 
     pub fn report(&self) -> Option<DiskReport> {
@@ -323,7 +327,7 @@ mod tests {
         let (mut disk, mut shared) = (Disk::new(String::new(), Nonce::default(), true), shared());
         let start = shared.view.now();
         disk.writes.stage(Change::Delete { replica_id: ReplicaId::new(1) });
-        disk.writes.take_staged(start);
+        disk.writes.take_staged(start, &shared.view.cluster);
 
         for instant in (1..=10).map(|ticks| start + TICK * ticks) {
             shared.view.clock.advance(Now { instant, wall: Timestamp::new(0) });

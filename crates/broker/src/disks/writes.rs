@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use hawser_model::metadata::Cluster;
-use hawser_model::{FeatureLevel, Instant, ReplicaId};
+use hawser_model::{BrokerEpoch, FeatureLevel, Instant, ReplicaId};
 use hawser_protocol::batch::Batch;
 use hawser_replication::LocalReplica;
 use hawser_storage::{Change, Ticket};
@@ -31,6 +31,8 @@ pub struct Writes {
     /// The feature level that the disk was last given.
     level: FeatureLevel,
     pub metadata_copy: MetadataCopy,
+    /// The next broker epoch in the metadata under which the last durable write was made.
+    stored_before: BrokerEpoch,
 }
 
 struct Write {
@@ -38,6 +40,7 @@ struct Write {
     since: Instant,
     record_bytes: usize,
     replicas: Vec<ReplicaId>,
+    next_broker_epoch: BrokerEpoch,
 }
 
 impl Writes {
@@ -61,6 +64,10 @@ impl Writes {
 
     pub fn are_fsynced(&self) -> bool {
         self.awaiting_fsync.is_empty()
+    }
+
+    pub fn stored_before(&self) -> BrokerEpoch {
+        self.stored_before
     }
 
     pub fn fsync_waits(&self) -> &WaitHistogram {
@@ -94,7 +101,11 @@ impl Writes {
     }
 
     /// Makes one write of all that is staged, if anything is.
-    pub fn take_staged(&mut self, now: Instant) -> Option<(Ticket, Vec<Change>)> {
+    pub fn take_staged(
+        &mut self,
+        now: Instant,
+        cluster: &Cluster,
+    ) -> Option<(Ticket, Vec<Change>)> {
         if self.staged.is_empty() {
             return None;
         }
@@ -102,7 +113,14 @@ impl Writes {
         let record_bytes = self.staged.iter().map(record_bytes).sum();
         self.last_ticket = ticket;
         self.unsynced_bytes += record_bytes;
-        self.awaiting_fsync.push_back(Write { ticket, since: now, record_bytes, replicas });
+        let next_broker_epoch = cluster.next_broker_epoch();
+        self.awaiting_fsync.push_back(Write {
+            ticket,
+            since: now,
+            record_bytes,
+            replicas,
+            next_broker_epoch,
+        });
         Some((ticket, std::mem::take(&mut self.staged)))
     }
 
@@ -119,6 +137,7 @@ impl Writes {
         let mut bytes = 0;
         while let Some(write) = self.awaiting_fsync.pop_front_if(|write| write.ticket <= ticket) {
             bytes += write.record_bytes;
+            self.stored_before = write.next_broker_epoch;
             write.replicas.into_iter().for_each(&mut fsynced);
         }
         self.unsynced_bytes -= bytes;

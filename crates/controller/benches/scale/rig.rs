@@ -269,6 +269,7 @@ impl Rig {
             opening: Vec::new(),
             final_commits: Vec::new(),
             controller_disk: None,
+            stored_before: Default::default(),
             rights_age: Default::default(),
             passed_over: Vec::new(),
             unreachable: Vec::new(),

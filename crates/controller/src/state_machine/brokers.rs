@@ -10,6 +10,7 @@ use hawser_model::metadata::{Broker, BrokerState, Cluster, DiskState, Position};
 use hawser_model::{FeatureLevel, Instant, Map, NodeId, Nonce};
 use hawser_protocol::peer::control::{Heartbeat, Registration};
 
+use super::arrivals::note_arrival;
 use super::features::refusal_of;
 use super::liveness::Contact;
 use super::pending::PendingImage;
@@ -96,7 +97,10 @@ impl Sessions {
         let Registration { boot, rack, kafka, peer, feature_levels, .. } = registration.clone();
         let broker_epoch = pending.cluster().next_broker_epoch();
         match known.map(|known| known.state) {
-            None => pending.count_change(ChangeKind::BrokerJoined, id),
+            None => {
+                pending.count_change(ChangeKind::BrokerJoined, id);
+                note_arrival(pending, id, broker_epoch);
+            }
             Some(BrokerState::Fenced) => pending.count_change(ChangeKind::BrokerRestarted, id),
             Some(_) => pending.open_event(EventText::broker_restarted(id)),
         }
@@ -105,6 +109,7 @@ impl Sessions {
             id,
             broker_epoch,
             boot,
+            chosen_range: pending.cluster().next_producer_range(),
             state,
             rack,
             kafka,

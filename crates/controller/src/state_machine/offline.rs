@@ -9,6 +9,7 @@
 use hawser_model::PartitionId;
 use hawser_model::metadata::{DiskState, Replica, ReplicaState, count_brokers};
 
+use super::arrivals::awaited_replicas;
 use super::pending::{PendingImage, View};
 use super::progress::ReplicaProgress;
 use super::unclean::{running_candidates, unclean_election_command};
@@ -83,6 +84,20 @@ pub fn awaited_for_election(
 /// Names the absent holders that may have gone on under metadata that the controllers have lost.
 pub fn awaited_rivals(pending: &PendingImage, id: PartitionId) -> Option<String> {
     describe_rivals(pending, &rules::possible_rivals(pending.partition(id), &pending.view(id)))
+}
+
+/// Names the brokers that keep replicas out of the ISR because they have missed another's arrival.
+pub fn awaited_for_arrival(pending: &PendingImage, id: PartitionId) -> Option<String> {
+    let awaited = awaited_replicas(pending, pending.partition(id));
+    let brokers = Vec::from_iter(awaited.iter().map(|it| it.node.to_string())).join(" or ");
+    let commands = Vec::from_iter(awaited.iter().map(|it| removal_command(pending, it)));
+    (!awaited.is_empty()).then(|| {
+        format!(
+            "broker {brokers} to learn of the brokers that were added since, before those may take \
+             writes; or, if they are gone for good, {}",
+            commands.join(" or ")
+        )
+    })
 }
 
 fn describe_rivals(pending: &PendingImage, rivals: &[Replica]) -> Option<String> {

@@ -4,6 +4,7 @@ use hawser_model::NodeId;
 use hawser_model::metadata::Replica;
 use hawser_protocol::peer::control::{Candidate, Joiner, Proposal};
 
+use super::arrivals::awaited_replicas;
 use super::index::place;
 use super::pending::PendingImage;
 use crate::rules::{self, Environment, Health};
@@ -16,7 +17,9 @@ pub fn consider_proposal(pending: &mut PendingImage, from: NodeId, proposal: &Pr
         return;
     }
     // The leader repeats its proposal, and commits nothing meanwhile.
-    if !rules::possible_rivals(partition, &pending.view(proposal.partition)).is_empty() {
+    if !rules::possible_rivals(partition, &pending.view(proposal.partition)).is_empty()
+        || !awaited_replicas(pending, partition).is_empty()
+    {
         return;
     }
     let is_unchanged = |joiner: &&Joiner| {

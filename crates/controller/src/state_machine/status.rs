@@ -13,7 +13,7 @@ use hawser_protocol::peer::control::ReplicaReport;
 use super::disks::Disks;
 use super::index::place;
 use super::mover::{describe_move, staying_brokers, target_places};
-use super::offline::{awaited_for_election, awaited_rivals};
+use super::offline::{awaited_for_arrival, awaited_for_election, awaited_rivals};
 use super::pending::PendingImage;
 use super::placement::listed_disks;
 use super::progress::{ReplicaProgress, broken_link};
@@ -124,7 +124,9 @@ impl StatusSources<'_> {
             waiting_for: match partition.leader {
                 Some(_) => {
                     let outlooks = missing.map(|replica| self.awaited_for_replica(id, replica));
-                    rivals.into_iter().chain(self.advice_on_gaps(id)).chain(outlooks).collect()
+                    let holdups =
+                        [rivals, awaited_for_arrival(self.pending, id), self.advice_on_gaps(id)];
+                    holdups.into_iter().flatten().chain(outlooks).collect()
                 }
                 None => awaited_for_election(self.pending, self.progress, id),
             },

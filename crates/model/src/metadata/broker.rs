@@ -5,7 +5,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BrokerEpoch, DiskId, FeatureLevels, NodeId, Nonce};
+use crate::{BrokerEpoch, DiskId, FeatureLevels, NodeId, Nonce, ProducerRange};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Broker {
@@ -13,6 +13,8 @@ pub struct Broker {
     pub broker_epoch: BrokerEpoch,
     /// Identifies the process that was given this broker epoch.
     pub boot: Nonce,
+    /// See [`Self::producer_range`]. `None` if the process registered below feature level 3.
+    pub chosen_range: Option<ProducerRange>,
     pub state: BrokerState,
     pub rack: Option<String>,
     /// Where clients connect.
@@ -74,6 +76,11 @@ pub struct Address {
 }
 
 impl Broker {
+    /// The producer ids that this process may issue.
+    pub fn producer_range(&self) -> ProducerRange {
+        self.chosen_range.unwrap_or(ProducerRange::of(self.broker_epoch))
+    }
+
     /// Whether the broker is running and sending heartbeats, though it may be stopping.
     pub fn is_up(&self) -> bool {
         self.state != BrokerState::Fenced

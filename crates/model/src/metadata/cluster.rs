@@ -2,6 +2,7 @@
 
 mod config_bytes;
 mod history;
+mod producer_ranges;
 mod snapshot;
 
 use std::collections::BTreeMap;
@@ -12,6 +13,7 @@ use uuid::Uuid;
 
 use self::config_bytes::config_bytes_of;
 use self::history::History;
+use self::producer_ranges::UsedRanges;
 use super::Controller;
 use super::{
     Access, Broker, BrokerState, ClusterSecret, DiskState, Partition, Position, Quotas, Record,
@@ -47,6 +49,7 @@ pub struct Cluster {
     catalog_version: u64,
     config_bytes: usize,
     history: History,
+    used_ranges: UsedRanges,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -76,6 +79,7 @@ impl Cluster {
             Record::TopicDefaults(configs) => self.topic_defaults = Some(configs.clone()),
             Record::Controllers(controllers) => self.controllers.clone_from(controllers),
             Record::Broker(broker) => {
+                broker.chosen_range.inspect(|&range| self.use_producer_range(range));
                 self.last_broker_epoch = self.last_broker_epoch.max(broker.broker_epoch);
                 self.brokers.insert_sorted(broker.id, Broker::clone(broker));
             }

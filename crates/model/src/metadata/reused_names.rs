@@ -57,10 +57,10 @@ impl ReusedNames {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{BrokerEpoch, ProducerId};
+    use crate::{ProducerId, ProducerRange};
 
     fn new_producer(names: &ReusedNames) -> ProducerId {
-        ProducerId::issued_by(BrokerEpoch::new(3), names.last(), 7)
+        ProducerId::issued_by(ProducerRange::new(3), names.last(), 7)
     }
 
     fn recreate(names: &mut ReusedNames, name: &str) -> Recreation {

@@ -250,6 +250,8 @@ pub struct Heartbeat {
     pub metadata_copy: Option<Witness>,
     /// The path of the disk on which this node's controller keeps its store, if it has one.
     pub controller_disk: Option<String>,
+    /// An attached disk has fsynced a write under metadata that had all broker epochs before this.
+    pub stored_before: BrokerEpoch,
 }
 
 /// A disk that a broker has opened and asks the controller to attach, with what recovery found.
@@ -487,6 +489,7 @@ hawser_format::schema! {
         30 controller_disk: Option<String> [since 3, ignorable],
         35 rights_age: Duration [since 3, ignorable],
         37 opening: Vec<String> [since 3, ignorable],
+        43 stored_before: BrokerEpoch [since 3, ignorable],
     }
     struct OpenedDisk {
         0 disk: DiskId, 1 path: String, 2 disk_session: Nonce, 3 position: u64,

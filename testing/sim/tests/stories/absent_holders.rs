@@ -123,45 +123,99 @@ fn restored_controllers_commit_no_batch_that_a_removed_holder_had_replaced() {
     assert!(batches.iter().all(|it| it.header.base > Offset::ZERO), "an offset was used again");
 }
 
-/// [`B`] and [`C`] have stopped when the controllers are backed up. [`A`] goes on with [`D`] and a
-/// minimum of two. Returns whether the restored controllers reuse an offset while those are absent.
-fn reuses_the_offset_of_a_later_replica(is_known: bool) -> bool {
+/// Only [`A`] runs. [`D`] has no replica, and is listed only if it `is_known`.
+fn two_of_three_replicas_stopped(is_known: bool) -> (Sim, PartitionId) {
     let mut sim = Sim::with_brokers(4);
     let scans = sim.create_partition([A, B, C]);
-    for node in [B, C, D] {
-        sim.stop(node);
-        sim.run_until(|sim| !sim.is_running(node));
-    }
+    [B, C, D].into_iter().for_each(|node| stop(&mut sim, node));
     if !is_known {
-        sim.operate(Operation::RemoveBroker(D)).unwrap();
-        Vec::from_iter(sim.bays(D)).into_iter().for_each(|bay| sim.wipe(bay));
+        forget_d(&mut sim);
     }
-    let backups = back_up_controllers(&mut sim);
+    (sim, scans)
+}
+
+fn forget_d(sim: &mut Sim) {
+    sim.operate(Operation::RemoveBroker(D)).unwrap();
+    Vec::from_iter(sim.bays(D)).into_iter().for_each(|bay| sim.wipe(bay));
+}
+
+fn move_to_d(sim: &mut Sim, scans: PartitionId) {
     sim.start(D);
     sim.run_for(seconds(3));
-    reassign(&mut sim, scans, [A, B, D]);
-    let first = sim.write(&Parcel::plain(scans, "first"));
+    reassign(sim, scans, [A, B, D]);
+    sim.run_for(seconds(20));
+}
+
+/// The controllers are backed up, [`A`] is helped to `go_on`, and they are restored with only [`B`] and
+/// [`C`]. Returns the offset that was acknowledged before that, if any, and the one after.
+fn offsets_on_both_branches(
+    (mut sim, scans): (Sim, PartitionId),
+    go_on: fn(&mut Sim, PartitionId),
+) -> (Option<u64>, u64) {
+    let backups = back_up_controllers(&mut sim);
+    go_on(&mut sim, scans);
+    let first = sim.write_at(A, &Parcel::plain(scans, "first")).ok();
     sim.kill(D, PowerLoss);
     black_out_brokers(&mut sim);
     restore_controllers(&mut sim, &backups);
 
     start(&mut sim, &CONTROLLERS);
     start(&mut sim, &[B, C]);
-    sim.checks.expect_loss_from(scans, Offset::new(first));
+    first.inspect(|&first| sim.checks.expect_loss_from(scans, Offset::new(first)));
     sim.run_for(seconds(20));
 
     let parcel = Parcel::plain(scans, "second");
-    [B, C].into_iter().find_map(|node| sim.write_at(node, &parcel).ok()).unwrap() == first
+    (first, [B, C].into_iter().find_map(|node| sim.write_at(node, &parcel).ok()).unwrap())
 }
 
 #[test]
 fn restored_controllers_do_not_use_the_offsets_of_an_absent_holder_and_its_new_replica_again() {
-    assert!(!reuses_the_offset_of_a_later_replica(true));
+    let (first, second) = offsets_on_both_branches(two_of_three_replicas_stopped(true), move_to_d);
+    assert!(second > first.unwrap());
 }
 
-// A known bug: journal/bugs/absent-broker-became-a-holder-after-the-backup.md
+#[test]
+fn restored_controllers_do_not_use_offsets_again_that_a_broker_unknown_to_them_has_committed() {
+    let (first, second) = offsets_on_both_branches(two_of_three_replicas_stopped(false), move_to_d);
+    assert!(first != Some(second), "an offset was used again");
+}
+
+// A known bug: journal/bugs/absent-holder-went-on-with-less-than-the-backup-requires.md
 #[test]
 #[should_panic(expected = "an offset was used again")]
-fn restored_controllers_do_not_use_offsets_again_that_a_broker_unknown_to_them_has_committed() {
-    assert!(!reuses_the_offset_of_a_later_replica(false), "an offset was used again");
+fn nor_those_that_were_committed_after_min_isr_was_lowered() {
+    let lower = |sim: &mut Sim, scans| configure(sim, A, scans, "min.insync.replicas", "1");
+    let (first, second) = offsets_on_both_branches(two_of_three_replicas_stopped(false), lower);
+    assert!(first != Some(second), "an offset was used again");
+}
+
+#[test]
+fn a_broker_that_two_replicas_have_missed_takes_writes_once_one_is_back_or_removed() {
+    let remove: fn(&mut Sim) = |sim| sim.operate(Operation::RemoveBroker(C)).unwrap();
+    for end_the_wait in [|sim: &mut Sim| sim.start(C), remove] {
+        let (mut sim, scans) = two_of_three_replicas_stopped(false);
+        move_to_d(&mut sim, scans);
+        let waits = status(&mut sim, A).under_replicated.into_iter().flat_map(|it| it.waiting_for);
+        assert!(String::from_iter(waits).contains("`hawser remove-broker 3`"));
+
+        end_the_wait(&mut sim);
+
+        sim.run_until(|sim| sim.state(scans, D) == Some(InSync));
+        sim.write(&Parcel::plain(scans, "first"));
+    }
+}
+
+#[test]
+fn a_broker_whose_arrival_two_others_have_stored_stands_in_for_two_replicas_unaided() {
+    let mut sim = Sim::with_brokers(4);
+    let scans = sim.create_partition([A, B, C]);
+    [C, D].into_iter().for_each(|node| stop(&mut sim, node));
+    forget_d(&mut sim);
+    sim.start(D);
+    sim.run_for(seconds(3));
+    stop(&mut sim, B);
+
+    reassign(&mut sim, scans, [A, B, D]);
+
+    sim.write(&Parcel::plain(scans, "first"));
 }

@@ -37,11 +37,29 @@ fn restart_c(sim: &mut Sim) {
     sim.run_until_settled();
 }
 
-// A known bug: journal/bugs/two-processes-share-a-range-of-producer-ids.md
 #[test]
-#[should_panic(expected = "was issued twice")]
 fn no_producer_id_comes_twice_after_restored_controllers_have_forgotten_a_restart() {
     draw_ids(&mut salvage_after_a_forgotten_restart());
+}
+
+/// No disk is left that could tell the controllers of the forgotten process, so no salvage follows.
+#[test]
+fn nor_if_the_brokers_have_gone_back_with_them() {
+    let (mut sim, ..) = three_replicas();
+    let backups = back_up_controllers(&mut sim);
+    let bays = Vec::from_iter([A, B, C].into_iter().flat_map(|node| sim.bays(node)));
+    let images = Vec::from_iter(bays.iter().map(|&bay| sim.back_up(bay)));
+    restart_c(&mut sim);
+    draw_ids(&mut sim);
+
+    black_out_brokers(&mut sim);
+    restore_controllers(&mut sim, &backups);
+    bays.into_iter().zip(&images).for_each(|(bay, image)| sim.restore_image(bay, image));
+    start(&mut sim, &CONTROLLERS);
+    sim.start(C);
+    sim.run_for(seconds(10));
+
+    draw_ids(&mut sim);
 }
 
 #[test]

@@ -144,6 +144,7 @@ impl Broker {
             opening: Vec::new(),
             final_commits: Vec::new(),
             controller_disk: None,
+            stored_before: run.cluster.next_broker_epoch(),
             standbys: run.standbys.clone(),
             rights_age: run.rights_age,
             passed_over: Vec::new(),

@@ -59,11 +59,13 @@ impl Cluster {
     }
 
     /// Skips the broker epochs, topic ids and replica ids that `others` have given out, and `count`
-    /// more that decisions may have assigned before the end of the metadata log was lost.
+    /// more that decisions may have assigned before the end of the metadata log was lost. Of the
+    /// ranges of producer ids, it skips those that `others` have given out.
     pub fn skip_ids<'a>(&mut self, others: impl Iterator<Item = &'a Self>, count: u32) {
         let first_skipped = self.next_replica();
         for other in others {
             self.last_broker_epoch = self.last_broker_epoch.max(other.last_broker_epoch);
+            self.skip_producer_ranges_of(other);
             self.last_topic = self.last_topic.max(other.last_topic);
             self.last_replica = self.last_replica.max(other.last_replica);
         }

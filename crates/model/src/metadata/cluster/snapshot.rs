@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use super::{Cluster, History, Topic};
+use super::{Cluster, History, Topic, UsedRanges};
 use crate::metadata::{
     Access, Broker, ClusterSecret, Controller, Position, Quotas, ReusedNames, Throttles,
 };
@@ -26,6 +26,7 @@ struct ClusterSnapshot {
     feature_level: FeatureLevel,
     secret: Option<ClusterSecret>,
     history: History,
+    used_ranges: UsedRanges,
     topic_defaults: Option<BTreeMap<String, String>>,
 }
 
@@ -41,6 +42,7 @@ hawser_format::schema! {
         15 secret: Option<ClusterSecret> [since 3],
         16 topic_defaults: Option<BTreeMap<String, String>> [since 3],
         20 history: History [since 3],
+        24 used_ranges: UsedRanges [since 3],
     }
 }
 
@@ -64,6 +66,7 @@ impl From<&Cluster> for ClusterSnapshot {
             feature_level: cluster.feature_level,
             secret: cluster.secret,
             history: cluster.history.clone(),
+            used_ranges: cluster.used_ranges.clone(),
             topic_defaults: cluster.topic_defaults.clone(),
         }
     }
@@ -90,6 +93,7 @@ impl From<ClusterSnapshot> for Cluster {
             feature_level: snapshot.feature_level,
             secret: snapshot.secret,
             history: snapshot.history,
+            used_ranges: snapshot.used_ranges,
             topic_defaults: snapshot.topic_defaults,
             config_bytes: 0,
         };
