@@ -62,11 +62,13 @@ fn begin_with(sim: &mut Sim, truck: &mut Truck, value: &str) {
         truck.begin(sim);
     }
     // The first write after an abort marker, or after its producer was archived, must be sent twice.
-    let sequence = truck.sequence;
-    if let Err(code) = truck.write(sim, value) {
+    // One that is refused while the archive is still being read may be refused once more.
+    let (sequence, mut refusals) = (truck.sequence, Vec::new());
+    while let Err(code) = truck.write(sim, value) {
         assert!(code.is_retriable(), "{code:?}");
+        refusals.push(code);
+        assert!(matches!(refusals[..], [_] | [ErrorCode::NotEnoughReplicas, _]), "{refusals:?}");
         truck.sequence = sequence;
-        truck.write(sim, value).unwrap();
     }
 }
 
