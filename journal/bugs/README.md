@@ -300,6 +300,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [An aborted transaction's offsets join the next one if a KafkaJS application sent them twice and both copies are late](late-copies-far-apart-pass-for-a-repeat.md)
 - [In data of feature level 2, a record can pass for the frames behind its own corrupt header](record-of-level-2-passes-for-frames-behind-damage.md)
 - [A broker's death can still hang a librdkafka client that asks for all topics](dead-broker-leaves-a-listing-of-all-topics.md)
+- [Removing a dead broker after a blackout can hang librdkafka's transactions](removed-broker-hangs-librdkafka.md)
 - [Deleting a topic does not free a full disk if uncommitted batches that exceed a journal file are spread over many](emergency-file-runs-out.md)
 - [Creating a huge topic, and naming very many in a Metadata request, each hold up writes for one long step](large-changes-and-listings-take-one-step.md)
 - [One user's long names can get everybody's listings of groups or transactions refused](huge-listing-is-refused.md)

@@ -9,7 +9,8 @@ That took 30 ms, or up to half a second more on a node whose controller had to h
 
 **Fix.** After its last step, the broker closes each connection as soon as it owes no answer there, and stops listening. aiokafka survives a connection that is closed already, or refused.
 
-**What is left** is the client's own fault: its lookup can cross the closure, or wait behind a write that the broker never answers. Three died in 42 restarts after the fix, one of them with the seed that showed the bug. They were not traced.
+**What is left** is the client's own fault: its lookup can cross the closure, or wait behind a write that the broker never answers. Three died in 42 restarts after the fix, one of them with the seed that showed the bug.
+On an overloaded machine, 32 producers later died 20 times in 55 restarts. Their debug logs show that each lookup went to the stopping broker at most 81 ms before the client saw the closure, and that none waited behind a write.
 
 **Cost.** None.
 

@@ -15,6 +15,8 @@ Open where that request never arrives, and beyond any cure there. A refusal of a
 **Why the rest is open.** The request never arrives if it went to a coordinator that has since died or moved. The coordinator then sees a commit, and an abort on a new connection. It sees the same when the abort is meant for the committed transaction.
 That was run with librdkafka 2.16: the answer to its commit was lost, and the broker's name did not resolve for a moment. It told its application to abort, and sent the abort on a new connection. Success would have been a lie, since the records were committed.
 The application must create a new producer.
+A controlled restart is enough. The stopping broker answers the request with `NOT_COORDINATOR`, and librdkafka takes half a second to find the next coordinator. If the application has aborted by then, the abort is all that it sends there.
+Sixteen producers that aborted every other transaction died seven times in 20 restarts, each time in this way.
 
 **Cost.** Where the request never arrives and the coordinator has stayed, the fatal error comes one transaction timeout later than before.
 

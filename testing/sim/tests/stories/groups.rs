@@ -492,3 +492,28 @@ fn librdkafkas_consumer_with_a_pattern_is_told_of_a_dead_broker_too() {
 
     assert_eq!(brokers.len(), 3, "the dead broker has left the answer");
 }
+
+// A known bug: journal/bugs/removed-broker-hangs-librdkafka.md
+#[test]
+#[should_panic(expected = "the removed broker has left the answer")]
+fn librdkafka_is_told_of_a_coordinator_that_was_removed_after_a_blackout() {
+    let mut setup = short_memory(4);
+    setup.broker.coordinator.partitions = 1;
+    let (mut sim, _, _) = three_replicas_in(setup);
+    let offsets = coordinate(&mut sim, Topic::GROUPS);
+    let dead = sim.leader(offsets).unwrap();
+    sim.nodes().for_each(|node| sim.kill(node, Crash));
+    sim.nodes().filter(|&node| node != dead).for_each(|node| sim.start(node));
+    sim.run_for(seconds(5));
+
+    sim.operate(admin::Operation::RemoveBroker(dead)).unwrap();
+    let live = successor(&mut sim, offsets, dead);
+
+    let connection = sim.open(live);
+    let hello = ApiVersionsRequest::default().with_client_software_name("librdkafka".into());
+    sim.request_on(&connection, &hello, 3).unwrap();
+    let scans = MetadataRequestTopic::default().with_name(Some(TopicName("scans".into())));
+    let request = MetadataRequest::default().with_topics(Some(vec![scans]));
+    let brokers = sim.request_on(&connection, &request, 9).unwrap().brokers;
+    assert_eq!(brokers.len(), 4, "the removed broker has left the answer");
+}
