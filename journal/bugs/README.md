@@ -174,6 +174,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Far over the budget for producers, open transactions kept new producers out of a small table](open-transactions-shut-out-new-producers.md)
 - [When every disk was slow, a follower that had a run of bad luck left the ISR](unlucky-follower-leaves-the-isr.md)
 - [A producer kept retrying at a leader that was cut off, and never looked for its successor](cut-off-leader-keeps-a-retrying-producer.md)
+- [A broker that had lost the controllers kept naming itself as the coordinator](left-behind-broker-keeps-its-clients.md)
 - [A controller that the brokers could not reach took over, and stayed](cut-off-standby-stays.md)
 - [A full disk with a damaged journal did not open, if its standby file was used up](damaged-full-disk-does-not-open.md)
 - [Records were kept longer if the cluster time went back twice](date-outlives-a-second-restore.md)

@@ -151,7 +151,8 @@ impl Broker {
             Message::AccessReport(report) => {
                 self.access_watch.take_report(env.view, env.out, from, *report)
             }
-            Message::Ping => env.out.send(from, Message::Pong),
+            Message::Ping => links::answer_ping(env, from),
+            Message::Fenced(position) => self.links.learn_of_fencing(position),
             Message::Pong => {
                 self.links.take_pong(env, from);
                 self.coordinators.end_ping(env.out, from)
@@ -200,6 +201,9 @@ impl Broker {
         let env = &mut self.shared.env();
         self.replicas.tick_peers(env);
         self.links.tick(env, |view| self.replicas.peers(view), self.replicas.overload_time());
+        let is_left_behind = env.controller.is_unreachable(env.view.now())
+            && (self.links.show_exclusion(env.view) || self.replicas.has_cut_off_leader());
+        self.shared.view.is_left_behind = is_left_behind;
         self.shared.view.unreachable = self.links.unreachable();
         self.shared.controller.release_answers(&self.shared.view, &mut self.shared.out);
         self.resume_waiters();

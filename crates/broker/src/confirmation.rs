@@ -30,8 +30,6 @@ pub struct Confirmations {
     last_serial: u64,
     needs_recheck: bool,
     is_asking_controller: bool,
-    /// When a request was last refused because a leader could not confirm that it leads.
-    last_failure: Option<Instant>,
 }
 
 struct Pending {
@@ -82,14 +80,6 @@ impl Confirmations {
         self.needs_recheck
     }
 
-    pub fn note_failure(&mut self, now: Instant) {
-        self.last_failure = Some(now);
-    }
-
-    pub fn last_failure(&self) -> Option<Instant> {
-        self.last_failure
-    }
-
     /// Ends the waits that can be decided. Returns false if nothing has changed since the last call.
     pub fn settle(&mut self, env: &mut Env, replicas: &Replicas, feeds: &Feeds) -> bool {
         if !std::mem::take(&mut self.needs_recheck) {
@@ -101,11 +91,7 @@ impl Confirmations {
             verdict.get().is_some()
         };
         for (_, pending) in self.waiting.extract_if(.., is_decided) {
-            let confirmed = verdict.get() == Some(true);
-            if !confirmed {
-                self.last_failure = Some(now);
-            }
-            env.out.wake(pending.waiter, Outcome::Confirmed(confirmed));
+            env.out.wake(pending.waiter, Outcome::Confirmed(verdict.get() == Some(true)));
         }
         true
     }

@@ -33,6 +33,7 @@ impl Shared {
             config,
             clock: Clock::new(now),
             cluster: Cluster::default(),
+            is_left_behind: false,
             unreachable: Vec::new(),
         };
         Self { view, out, controller: ControllerLink::default() }

@@ -2,7 +2,8 @@
 //!
 //! A broker pings each broker that it replicates with, or has sent a transaction message or a
 //! request for backfill. Its heartbeats name those that do not answer, so that the controller can
-//! choose leaders and ISRs that do without the broken links.
+//! choose leaders and ISRs that do without the broken links. The answers also show a broker without a
+//! controller whether the others go on without it.
 //!
 //! # Invariant
 //!
@@ -14,6 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use hawser_format::FeatureLevel;
+use hawser_model::metadata::Position;
 use hawser_model::{BrokerEpoch, Instant, NodeId};
 use hawser_protocol::peer::Message;
 use hawser_protocol::peer::control::FromBroker;
@@ -27,12 +29,15 @@ const PING_INTERVAL: Duration = Duration::from_millis(500);
 /// A broker that is paused or cut off altogether is fenced well before its links count as broken.
 const STALL_TIMEOUTS_UNTIL_BROKEN: u32 = 2;
 const RELAY_SINCE: FeatureLevel = FeatureLevel::new(3);
+const FENCING_IS_TOLD_SINCE: FeatureLevel = FeatureLevel::new(3);
 
 #[derive(Default)]
 pub struct Links {
     links: BTreeMap<NodeId, Link>,
     pinging: Every,
     detours: usize,
+    /// The position of another broker's metadata that has this one fenced.
+    fenced_by: Option<Position>,
 }
 
 #[derive(Default)]
@@ -45,6 +50,16 @@ struct Link {
 impl Links {
     pub fn unreachable(&self) -> Vec<NodeId> {
         self.links.iter().filter(|(_, link)| link.is_broken).map(|(&node, _)| node).collect()
+    }
+
+    /// Whether most links are broken, or later metadata than this broker's has it fenced.
+    pub fn show_exclusion(&self, view: &View) -> bool {
+        self.unreachable().len() * 2 > self.links.len()
+            || self.fenced_by > Some(view.cluster.position)
+    }
+
+    pub fn learn_of_fencing(&mut self, position: Position) {
+        self.fenced_by = self.fenced_by.max(Some(position));
     }
 
     pub fn take_pong(&mut self, env: &mut Env, from: NodeId) {
@@ -66,6 +81,12 @@ impl Links {
             return;
         }
         peers(env.view).into_iter().for_each(|node| _ = self.links.entry(node).or_default());
+        if !env.controller.is_unreachable(env.view.now()) {
+            self.fenced_by = None;
+        } else if self.links.is_empty() {
+            let others = env.view.cluster.brokers().filter(|it| it.id != env.view.config.id);
+            self.links.extend(others.map(|it| (it.id, Link::default())));
+        }
         let timeout = STALL_TIMEOUTS_UNTIL_BROKEN * env.view.config.settings.stall_timeout;
         self.links.retain(|&node, link| {
             let Some(broker) = env.view.cluster.broker(node).filter(|it| it.is_up()) else {
@@ -120,6 +141,14 @@ impl Links {
         self.detours += 1;
         self.links.entry(via).or_default();
         Some(via)
+    }
+}
+
+pub fn answer_ping(env: &mut Env, from: NodeId) {
+    let cluster = &env.view.cluster;
+    env.out.send(from, Message::Pong);
+    if !cluster.is_up(from) && cluster.feature_level() >= FENCING_IS_TOLD_SINCE {
+        env.out.send(from, Message::Fenced(cluster.position));
     }
 }
 

@@ -158,13 +158,8 @@ impl ReplicaManager {
         self.confirmations.request(env, &self.replicas, &mut self.feeds, replica_id, waiter);
     }
 
-    pub fn note_unconfirmed_leader(&mut self, now: Instant) {
-        self.confirmations.note_failure(now);
-    }
-
-    /// When a request was last refused because a leader could not confirm that it leads.
-    pub fn last_unconfirmed_leader(&self) -> Option<Instant> {
-        self.confirmations.last_failure()
+    pub fn has_cut_off_leader(&self) -> bool {
+        self.replicas.all().filter_map(|it| it.leader()).any(|it| it.is_cut_off())
     }
 
     pub fn withdraw_reads(&mut self, env: &mut Env, connection: ConnectionId) {

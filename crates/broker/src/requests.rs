@@ -51,7 +51,6 @@ use purgatory::{Purgatory, Waiting};
 /// A client whose connection is younger than this has only just chosen this broker, perhaps because
 /// it can reach no other. It is not sent elsewhere.
 const NEW_CONNECTION_AGE: Duration = Duration::from_secs(1);
-const REDIRECT_FOR: Duration = Duration::from_secs(5);
 
 pub struct Requests {
     connections: Connections,
@@ -300,9 +299,7 @@ fn handle(
 /// metadata from another broker. No error code makes a client do that, but closing its connection
 /// does.
 fn should_send_elsewhere(cx: &Context, connection: &Connection) -> bool {
-    cx.is_controller_unreachable()
-        && cx.had_unconfirmed_leader_within(REDIRECT_FOR)
-        && cx.view.now() - connection.source.opened_at > NEW_CONNECTION_AGE
+    cx.view.is_left_behind && cx.view.now() - connection.source.opened_at > NEW_CONNECTION_AGE
 }
 
 #[cfg(test)]

@@ -15,6 +15,8 @@ pub struct View {
     pub cluster: Cluster,
     /// The running brokers that do not answer this one's pings.
     pub unreachable: Vec<NodeId>,
+    /// No controller answers, and there are signs that the cluster goes on without this broker.
+    pub is_left_behind: bool,
 }
 
 /// A partition that a client has named, as found in the metadata.

@@ -20,7 +20,7 @@ pub use frame::{BadFrame, Greeting, Hello, Unsendable};
 
 use bytes::Bytes;
 use hawser_model::NodeId;
-use hawser_model::metadata::AccessVersion;
+use hawser_model::metadata::{AccessVersion, Position};
 
 #[derive(Clone, Debug)]
 pub enum Message {
@@ -47,6 +47,8 @@ pub enum Message {
     /// Asks a broker for a [`Pong`](Self::Pong), to learn whether it is running.
     Ping,
     Pong,
+    /// Follows a `Pong` if the sender's metadata, which is at this position, has the receiver down.
+    Fenced(Position),
     /// The version of the sender's users and ACLs. It answers a report of an earlier one.
     AccessVersion(AccessVersion),
     AccessReport(Box<control::AccessReport>),
@@ -69,7 +71,7 @@ impl Message {
             Self::Pull(_) | Self::Feed(_) | Self::BacklogReport(_) | Self::Transaction(_) => {
                 Channel::Live
             }
-            Self::Ping | Self::Pong | Self::Detour { .. } => Channel::Live,
+            Self::Ping | Self::Pong | Self::Fenced(_) | Self::Detour { .. } => Channel::Live,
             Self::AccessVersion(_) | Self::AccessReport(_) => Channel::Live,
             Self::RangeRequest(_) | Self::RangeReply(_) | Self::RangeDelayed(_) => Channel::Bulk,
         }
@@ -99,6 +101,7 @@ hawser_format::schema! {
         16 AccessReport(report: Box<control::AccessReport>) [since 3],
         25 RangeDelayed(request: backfill::RangeRequest) [since 3],
         29 Detour { 0 from: NodeId, 1 to: NodeId, 2 message: Box<transaction::Message> } [since 3],
+        30 Fenced(position: Position) [since 3],
     }
     enum Channel { 0 Control, 1 Live, 2 Bulk }
 }

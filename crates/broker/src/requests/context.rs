@@ -174,14 +174,6 @@ impl Context<'_> {
         self.replicas.confirm_leader(&mut self.env, replica_id, waiter);
     }
 
-    pub fn note_unconfirmed_leader(&mut self) {
-        self.replicas.note_unconfirmed_leader(self.view.now());
-    }
-
-    pub fn had_unconfirmed_leader_within(&self, time: Duration) -> bool {
-        self.replicas.last_unconfirmed_leader().is_some_and(|at| self.view.now() - at < time)
-    }
-
     pub fn read(
         &mut self,
         place: usize,

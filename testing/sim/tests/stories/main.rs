@@ -20,6 +20,7 @@ mod last_holder;
 mod last_replica;
 mod late_metadata;
 mod late_requests;
+mod left_behind;
 mod links;
 mod mending;
 mod moves;

@@ -181,10 +181,9 @@ fn decide_on_new(
 }
 
 /// Fails unless the partition's leader is here, and can take new records.
-fn check_writable(cx: &mut Context, named: Named) -> Result<(), ErrorCode> {
+fn check_writable(cx: &Context, named: Named) -> Result<(), ErrorCode> {
     let leading = cx.leading(named.partition)?;
     if leading.leader.is_cut_off() {
-        cx.note_unconfirmed_leader();
         Err(ErrorCode::NotLeaderOrFollower)
     } else if !leading.leader.meets_min_isr() {
         Err(ErrorCode::NotEnoughReplicas)

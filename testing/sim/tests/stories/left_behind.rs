@@ -1,0 +1,67 @@
+//! A broker that hears no controller names the leaders of the past. A stock client asks the same
+//! broker again and again, until its connection closes.
+
+use hawser_model::metadata::Topic;
+use hawser_protocol::kafka::messages::{FindCoordinatorRequest, MetadataRequest};
+
+use crate::groups::{GROUP, coordinate, setup};
+use crate::stage::*;
+
+fn cut_off_from_controllers(sim: &mut Sim, node: NodeId) -> ObstacleId {
+    let is_controller = |it| setup().controllers().any(|controller| controller == it);
+    sim.lose(move |packet| {
+        let ends = [packet.from, packet.to];
+        ends.contains(&node) && ends.into_iter().any(is_controller)
+    })
+}
+
+/// Whether it closes the old connections of clients that ask for leaders or for a coordinator.
+fn sends_clients_elsewhere(sim: &mut Sim, node: NodeId) -> bool {
+    let [for_leaders, for_coordinator] = [node; 2].map(|it| sim.open(it));
+    sim.run_for(seconds(5));
+    let metadata = MetadataRequest::default();
+    let lookup = FindCoordinatorRequest::default().with_key(GROUP);
+    let is_closed = sim.request_on(&for_leaders, &metadata, 9).is_err();
+    assert_eq!(sim.request_on(&for_coordinator, &lookup, 3).is_err(), is_closed);
+    assert!(sim.request(node, &metadata, 9).is_ok(), "a client may reach no other broker");
+    is_closed
+}
+
+#[test]
+fn a_coordinator_that_has_lost_the_controllers_sends_its_clients_elsewhere() {
+    let mut sim = Sim::with(setup());
+    let offsets = coordinate(&mut sim, Topic::GROUPS);
+    let old = sim.leader(offsets).unwrap();
+    let cut = cut_off_from_controllers(&mut sim, old);
+    sim.run_until_led_by_another_than(offsets, old);
+    assert!(sends_clients_elsewhere(&mut sim, old));
+
+    sim.clear(cut);
+    assert!(!sends_clients_elsewhere(&mut sim, old));
+}
+
+#[test]
+fn so_does_a_broker_that_leads_nothing() {
+    for cut in [cut_off, cut_off_from_controllers] {
+        let mut sim = Sim::with(Setup { brokers: 4, ..Setup::default() });
+        sim.create_partition([A, B, C]);
+        for follower_or_empty in [C, D] {
+            let cut = cut(&mut sim, follower_or_empty);
+            sim.run_for(seconds(3));
+            assert!(sends_clients_elsewhere(&mut sim, follower_or_empty));
+            sim.clear(cut);
+            sim.run_until_settled();
+        }
+    }
+}
+
+#[test]
+fn no_client_is_sent_elsewhere_because_the_controllers_are_down() {
+    let (mut sim, _, mut truck) = three_replicas();
+    setup().controllers().for_each(|it| sim.kill(it, Crash));
+    sim.write(&truck.pack("without controllers"));
+    assert!([A, B, C].into_iter().all(|it| !sends_clients_elsewhere(&mut sim, it)));
+
+    sim.kill(C, Crash);
+    assert!(!sends_clients_elsewhere(&mut sim, B));
+}
