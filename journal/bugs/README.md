@@ -26,6 +26,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A disk that was mounted after its broker had started was erased](late-mount-erased-the-disk.md)
 - [A late request of transactions v1 acted on the producer's next transaction](late-request-acts-on-next-transaction.md)
 - [The loss of controllers' disks deleted or stranded records that were intact on three brokers](lost-controller-disks.md)
+- [A lower replication factor dropped the replica from which a corrupt batch was being repaired](lower-replication-factor-drops-a-repairs-source.md)
 - [`hawser trust-clocks` deleted records that were seconds old by their timestamps and by right clocks](made-up-outage-overrules-timestamps.md)
 - [The copy of the metadata kept a full disk from freeing its journal](metadata-copy-jams-a-full-disk.md)
 - [`hawser remove-broker` removed the last intact replica, if the others were severed](last-intact-replica-removed-beside-severed-ones.md)
@@ -55,6 +56,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [What a broker wrote on waking from a suspension expired early](suspended-broker-stamps-early.md)
 - [A follower that woke from a suspension and died purged tombstones early](suspended-follower-purges-tombstones-early.md)
 - [One flipped bit in each checkpoint lost a whole disk](two-flipped-bits-lost-a-disk.md)
+- [An unclean election chose a log that corruption had cut short over one that had the acknowledged record](unclean-election-prefers-a-cut-log.md)
 - [One sector that could not be read failed its whole disk at every opening](unreadable-sector-failed-its-disk.md)
 - [Writes were acknowledged in a journal file that had been deleted](writes-to-a-deleted-journal-file.md)
 
@@ -105,6 +107,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [An aborted transaction was committed with the next, if its marker was lost and its producer used many partitions](lost-marker-of-a-forgotten-partition.md)
 - [A committed transaction was hidden in a partition that lost its marker, if the coordinator had forgotten that partition](forgotten-commit-counts-as-aborted.md)
 - [Restored controllers used offsets again once an absent holder was removed](removed-rival-leaves-no-skip.md)
+- [An unclean election exposed an aborted record that had been repaired while the producer state was rebuilt](repair-behind-the-scan-exposes-aborted-records.md)
 - [After two skips in a coordinator's log, the next transaction decided one whose record the second had lost](second-skip-reuses-a-serial.md)
 - [A lost commit marker counted as an abort, if its producer had since used many partitions and its coordinator had skipped offsets too](commit-counts-as-aborted-after-two-skips.md)
 - [A lost commit marker counted as an abort, if its producer had since used many partitions and got a new producer id](former-ids-commit-counts-as-aborted.md)
@@ -166,6 +169,8 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A DeleteGroups of 130,000 names helped to get a flooded broker fenced](deleting-many-groups-makes-a-long-step.md)
 - [A new partition was led by a broker that reached no follower, and took no writes](new-partition-led-by-a-cut-off-broker.md)
 - [Writes stopped for want of a broker that reached every controller but the active one](active-controller-misses-a-needed-broker.md)
+- [A replica that a skip had passed over crashed its broker once its offsets were deleted](passed-over-follower-crashes-after-a-deletion.md)
+- [A partition stayed under min ISR for good if its leader was a replica that an earlier skip had passed over](passed-over-leader-serves-no-backfill.md)
 - [The controllers passed the lead round for a broker that heard none of them, and then gave up on it for good](pleas-for-a-broker-that-hears-no-standby.md)
 - [A broker that stopped hearing the active controller just as it registered stayed out](deaf-broker-keeps-registering.md)
 - [The controllers passed the lead round while a broker received its first snapshot](slow-snapshot-passes-the-lead-round.md)

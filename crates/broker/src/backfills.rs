@@ -58,6 +58,10 @@ impl Backfills {
         is_new
     }
 
+    pub fn has_chunk_under_way(&self, replica_id: ReplicaId) -> bool {
+        self.jobs.get(&replica_id).is_some_and(Job::has_chunk_under_way)
+    }
+
     pub fn forget(&mut self, replica_id: ReplicaId) {
         self.jobs.remove(&replica_id);
     }

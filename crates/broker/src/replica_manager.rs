@@ -263,6 +263,7 @@ impl ReplicaManager {
             (Scan { replica_id, from }, outcome) => {
                 scanning::resume(env, &mut self.replicas, replica_id, from, outcome);
             }
+            (Lead(id, replica_id), _) => self.take_metadata(env, vec![(id, replica_id)]),
             (ReadPage { replica_id, epoch, number }, outcome) => {
                 paging::resume(env, &mut self.replicas, replica_id, (epoch, number), outcome);
             }

@@ -10,7 +10,7 @@
 
 use bytes::Bytes;
 use hawser_coordinator::{Granted, Reply};
-use hawser_model::{Compaction, LeaderEpoch, NodeId, Offset, ReplicaId};
+use hawser_model::{Compaction, LeaderEpoch, NodeId, Offset, PartitionId, ReplicaId};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::admin;
 use hawser_protocol::peer::backfill::Chunk;
@@ -65,6 +65,8 @@ pub enum ReplicaTask {
         replica_id: ReplicaId,
         from: Offset,
     },
+    /// Lets a replica lead that was elected while its producer state was being rebuilt again.
+    Lead(PartitionId, ReplicaId),
     /// Takes a page of the archive that was read in this leader epoch, or retries a failed read.
     ReadPage {
         replica_id: ReplicaId,

@@ -22,7 +22,7 @@ use crate::{Log, commit};
 use lag::Lag;
 use newcomer::Newcomer;
 pub use subscription::Pending;
-use subscription::{Subscription, common_end};
+use subscription::Subscription;
 
 #[derive(Debug)]
 pub struct Leader {
@@ -275,11 +275,10 @@ impl Leader {
         follow: &Follow,
     ) -> bool {
         assert_eq!(follow.epoch, self.epoch());
-        let (epoch_start, keep) =
-            (self.epoch_start, common_end(log, &self.confirmed.skips, follow));
-        let Some(peer) = self.peer_mut(replica_id) else { return false };
         let identity = Joiner { replica_id, broker_epoch: by, disk_session: follow.disk_session };
-        let subscription = Subscription::new(keep, epoch_start, identity, follow);
+        let subscription =
+            Subscription::new(log, &self.confirmed.skips, self.epoch_start, identity, follow);
+        let Some(peer) = self.peer_mut(replica_id) else { return false };
         if subscription.is_accepted() {
             // An earlier leader may have committed more than this replica knows. The follower may
             // need those records, or the producer state as of them, before it can help to commit

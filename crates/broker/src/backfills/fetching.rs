@@ -163,8 +163,9 @@ impl Job {
     /// on, since it may have written them off before, and kept markers that only they still have.
     fn write_off_gap(&self, view: &View, replicas: &mut Replicas, asked: Offset) -> Option<Chunk> {
         let replica_id = self.replica_id;
-        let partition = view.cluster.partition(replicas.get(replica_id)?.replica.partition)?;
-        let may_write_off = partition.leader == Some(replica_id) && self.storing.is_none();
+        let replica = &replicas.get(replica_id)?.replica;
+        let partition = view.cluster.partition(replica.partition)?;
+        let may_write_off = replica.leader().is_some() && self.storing.is_none();
         let given_up = partition.written_off.as_ref().filter(|_| may_write_off)?;
         let unserved = given_up.gaps.iter().find(|gap| gap.contains(&asked)).cloned();
         let gaps = Vec::from_iter(unserved.into_iter().chain(given_up.gaps.iter().cloned()));

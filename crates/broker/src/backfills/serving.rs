@@ -156,11 +156,13 @@ impl Server {
     }
 }
 
-/// Whether the replica has committed records that are no part of its partition's log.
+/// Whether the replica has committed records that are no part of its partition's log. Those of a
+/// leader are, even if an earlier election had passed over them.
 fn is_passed_over(view: &View, replica: &LocalReplica) -> bool {
     let mut skips =
         view.cluster.partition(replica.partition).into_iter().flat_map(|it| it.retained_skips());
-    skips.any(|skip| skip.passes_over(replica.log.committed_position()))
+    replica.leader().is_none()
+        && skips.any(|skip| skip.passes_over(replica.log.committed_position()))
 }
 
 impl Asked {

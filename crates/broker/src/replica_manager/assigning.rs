@@ -7,6 +7,7 @@
 //! the metadata comes to list it.
 
 use std::collections::btree_map::Entry;
+use std::time::Duration;
 
 use hawser_model::metadata::Topic;
 use hawser_model::{NodeId, Offset, PartitionId, ReplicaId};
@@ -18,6 +19,10 @@ use super::passed_over::set_skipped_tail_aside;
 use crate::env::Env;
 use crate::event::DiskSlot;
 use crate::replicas::Hosted;
+use crate::waiter::ReplicaTask;
+
+/// How soon a replica that was elected during a scan looks again whether it may lead.
+const LEAD_AFTER: Duration = Duration::from_millis(100);
 
 impl ReplicaManager {
     /// Acts on new metadata, which may have changed these replicas.
@@ -112,6 +117,10 @@ impl ReplicaManager {
     ) {
         let (view, partition) = (env.view, &topic.partitions[id.index as usize]);
         self.has_assigned_internal_topic |= topic.is_internal();
+        if partition.leader == Some(replica_id) && self.is_rebuilding(replica_id) {
+            env.out.set_timer(view.now() + LEAD_AFTER, ReplicaTask::Lead(id, replica_id));
+            return;
+        }
         self.reports.set_offline(env, replica_id, partition.leader.is_none());
         if !partition.skips.is_empty() {
             self.replicas.note_skips(replica_id);
@@ -159,6 +168,14 @@ impl ReplicaManager {
             }
             self.pulls.follow(env, &mut self.replicas, replica_id);
         }
+    }
+
+    /// Whether the replica's producer state is lost, and the scan has yet to see some of its batches.
+    fn is_rebuilding(&self, replica_id: ReplicaId) -> bool {
+        self.replicas.log(replica_id).is_some_and(|log| {
+            log.producer_state_is_lost()
+                && (!log.unscanned().is_empty() || self.backfills.has_chunk_under_way(replica_id))
+        })
     }
 
     /// Stops hosting a replica, without deleting its files.

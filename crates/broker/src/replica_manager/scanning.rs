@@ -4,7 +4,8 @@
 //! # Invariant
 //!
 //! A replica is scanned only if it is not a holder, only while its partition has no leader, and
-//! with one read at a time. So only an unclean election ever waits for a scan.
+//! with one read at a time. So only an unclean election ever waits for a scan. If a repair has
+//! crossed with that election, the elected replica finishes its scan before it leads.
 
 use std::time::Duration;
 
@@ -23,7 +24,8 @@ pub fn scan_if_due(env: &mut Env, disks: &mut Disks, hosted: &mut Hosted) {
     let partition = env.view.cluster.partition(hosted.replica.partition);
     let is_holder =
         partition.and_then(|it| it.replica(replica_id)).is_none_or(|it| it.state.is_holder());
-    if !hosted.is_scanning && !range.is_empty() && !is_holder {
+    let is_needed = !is_holder || hosted.replica.log.producer_state_is_lost();
+    if !hosted.is_scanning && !range.is_empty() && is_needed {
         hosted.is_scanning = true;
         let task = ReplicaTask::Scan { replica_id, from: range.start };
         disks.read(env, Some(hosted), range, Query::Headers, task.into());

@@ -248,7 +248,11 @@ fn choose_survivor(
         count_records(&[Offset::ZERO..end], skips).saturating_sub(count_records(&it.gaps, skips))
     };
     let (complete, others): (Vec<&_>, Vec<&_>) = candidates.iter().partition(|(it, _)| it.complete);
-    let furthest = complete.into_iter().max_by_key(|(it, _)| it.position);
+    // A log that corruption has cut short keeps its epoch, and may end before another's commits.
+    let committed = complete.iter().map(|(it, _)| it.committed.end).max();
+    let furthest = complete
+        .into_iter()
+        .max_by_key(|(it, _)| (Some(it.position.end) >= committed, it.position));
     others.into_iter().chain(furthest).max_by_key(|(it, _)| held(it)).cloned()
 }
 

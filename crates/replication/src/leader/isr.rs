@@ -54,8 +54,10 @@ impl Leader {
         let has_late = self.peers.iter().any(|peer| peer.is_in_sync() && !peer.stays(timeout, now));
         let releases =
             has_late || (self.needs_release(id, log, cluster) && self.have_all_answered());
-        let ends_move =
-            self.confirmed.is_ready_to_shrink() && !has_late && self.have_all_answered();
+        let ends_move = self.confirmed.is_ready_to_shrink()
+            && !has_late
+            && self.have_all_answered()
+            && self.keeps_a_complete_replica(log);
         let join: Vec<_> = self.peers.iter().filter_map(|peer| peer.as_joiner(log)).collect();
         let (keep, join) = if self.leader_is_likely_at_fault(timeout, now)
             || log.has_missing_page() && self.can_hand_over()
@@ -147,6 +149,16 @@ impl Leader {
                 && peer.subscription.as_ref().is_some_and(|it| it.has_answered())
         };
         self.peers.iter().filter(|peer| peer.is_in_sync()).all(has_answered)
+    }
+
+    /// Whether an in-sync replica that the move keeps lacks nothing. Otherwise one that it drops may
+    /// have the only intact copy of a batch.
+    fn keeps_a_complete_replica(&self, log: &Log) -> bool {
+        let is_complete =
+            |it: &&Peer| it.is_in_sync() && it.progress().is_some_and(|it| it.complete);
+        let followers = self.peers.iter().filter(is_complete).map(|peer| peer.replica.id);
+        let mut complete = followers.chain(log.is_complete().then_some(self.replica_id));
+        complete.any(|id| self.confirmed.moving.as_ref().is_some_and(|it| it.target.contains(&id)))
     }
 
     fn bar_late_followers(&mut self, timeout: Duration, now: Instant) {

@@ -76,17 +76,20 @@ pub enum Pending {
 }
 
 impl Subscription {
-    /// `keep` is the follower's [`common_end`].
     pub fn new(
-        keep: Option<Offset>,
+        log: &Log,
+        skips: &[OffsetSkip],
         epoch_start: Offset,
         identity: Joiner,
         follow: &Follow,
     ) -> Self {
+        let keep = common_end(log, skips, follow);
         let stage = match keep {
             None => Stage::Refusing,
-            Some(_) => {
-                let needs_snapshot = follow.needs_snapshot || follow.has_missing_page;
+            Some(keep) => {
+                // Its deleted records may be others than the leader's, and end amid one of our batches.
+                let may_differ = agreement(log, follow) < keep;
+                let needs_snapshot = follow.needs_snapshot || follow.has_missing_page || may_differ;
                 Stage::Accepting { needs_snapshot: needs_snapshot && follow.has_free_space }
             }
         };
@@ -269,15 +272,20 @@ impl Subscription {
 }
 
 /// The offset to which a follower must truncate. `None` if that would drop committed records.
-pub fn common_end(log: &Log, skips: &[OffsetSkip], follow: &Follow) -> Option<Offset> {
+fn common_end(log: &Log, skips: &[OffsetSkip], follow: &Follow) -> Option<Offset> {
     if follow.needs_snapshot {
         // It has no epochs to compare. But a commit amid skipped offsets is of other records.
         let is_skipped = |skip: &OffsetSkip| skip.lies_amid(follow.committed);
         let agrees = follow.committed <= log.start() || !skips.iter().any(is_skipped);
         return (agrees && follow.committed <= log.end()).then_some(follow.committed);
     }
-    let agreed = log.epochs().agreement(log.end(), &Epochs(follow.epochs.clone()), follow.end);
+    let agreed = agreement(log, follow);
     // Records before the leader's log start offset cannot be compared, and no longer matter.
     (agreed >= follow.committed || follow.committed <= log.start())
         .then_some(agreed.max(follow.committed))
+}
+
+/// The offset before which the follower's log is known to be the leader's.
+fn agreement(log: &Log, follow: &Follow) -> Offset {
+    log.epochs().agreement(log.end(), &Epochs(follow.epochs.clone()), follow.end)
 }

@@ -68,6 +68,7 @@ impl Log {
     pub fn reread(&mut self, range: Range<Offset>) {
         if range.start >= self.forgotten {
             self.gaps.remove(range);
+            self.outdate_rebuild();
         }
     }
 
@@ -79,6 +80,7 @@ impl Log {
             self.forgotten = Offset::ZERO;
         }
         self.drop_needless_spares();
+        self.outdate_rebuild();
     }
 
     /// Makes a gap of the records that may belong to forgotten transactions. They stay on disk until

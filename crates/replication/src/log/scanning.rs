@@ -6,7 +6,8 @@
 //! # Invariant
 //!
 //! The rebuilt state is used only once an operator has elected this replica. A leader's state is
-//! more accurate, so a replica that finds a leader takes that instead.
+//! more accurate, so a replica that finds a leader takes that instead. A batch that is repaired
+//! behind the scan may be an aborted one, so the log is then scanned again.
 
 use std::ops::Range;
 
@@ -15,7 +16,7 @@ use hawser_protocol::peer::control::ProducerStateCondition;
 use hawser_storage::Headers;
 
 use super::Log;
-use crate::producer_state::FORGETS_SINCE;
+use crate::producer_state::{FORGETS_SINCE, Rebuild};
 
 impl Log {
     pub fn unscanned(&self) -> Range<Offset> {
@@ -30,6 +31,21 @@ impl Log {
             rebuild.apply(self.scanned..found.end, &found.headers, self.gaps.ranges());
         }
         self.scanned = found.end;
+        self.scan_again_if_outdated();
+    }
+
+    pub(super) fn outdate_rebuild(&mut self) {
+        self.rebuild.iter_mut().for_each(|it| it.is_outdated = true);
+        self.scan_again_if_outdated();
+    }
+
+    /// A scan first runs to its end, so that one more makes up for any number of repairs, and no
+    /// read from before them is still under way.
+    fn scan_again_if_outdated(&mut self) {
+        if self.rebuild.as_ref().is_some_and(|it| it.is_outdated) && self.unscanned().is_empty() {
+            self.rebuild = Some(Rebuild::new(self.committed, self.compaction.marks).into());
+            self.scanned = self.start;
+        }
     }
 
     pub fn producer_state_condition(&self) -> ProducerStateCondition {
@@ -46,12 +62,12 @@ impl Log {
     /// leader of a replica that has lost its producer state.
     pub(crate) fn use_rebuilt_producer_state(&mut self) {
         let Some(rebuild) = self.rebuild.take() else { return };
-        assert!(self.unscanned().is_empty(), "an unclean election waits for the rebuild");
+        assert!(self.unscanned().is_empty(), "a leader waits for the rebuild");
         let level = rebuild.level;
         self.producer_state = rebuild.finish(self.start..self.committed);
         // The scan saw no aborted record that compaction had removed, but a follower may have one.
         if level >= FORGETS_SINCE {
-            let clean = self.marks().clean;
+            let clean = self.compaction.marks.clean;
             self.producer_state.transactions.set_listed_from(clean);
         }
         self.refold_uncommitted();

@@ -28,6 +28,8 @@ pub struct Rebuild {
     hidden: u64,
     /// The cluster's, when the latest headers were read.
     pub level: FeatureLevel,
+    /// Whether the log has gained batches since this rebuild began.
+    pub is_outdated: bool,
 }
 
 impl Rebuild {
@@ -40,6 +42,7 @@ impl Rebuild {
             open_until,
             hidden: 0,
             level: FeatureLevel::OLDEST,
+            is_outdated: false,
         }
     }
 

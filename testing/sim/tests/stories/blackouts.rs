@@ -3,6 +3,7 @@
 use hawser_model::Offset;
 use hawser_protocol::batch::Batch;
 use hawser_protocol::peer::admin::Place;
+use hawser_sim::clients::requests;
 use hawser_storage::fs::FileSystem;
 
 use crate::stage::*;
@@ -192,8 +193,8 @@ fn a_producer_whose_last_batches_were_skipped_goes_on_but_one_that_skips_a_seque
     assert_eq!(sim.consume(scans), ["first", "next", "next too"]);
 }
 
-/// A and B have lost three records, and go on without C, as the operator has agreed that they may.
-fn with_records_only_on_c(setup: Setup) -> (Sim, PartitionId) {
+/// After a blackout only [`C`] has the records, and an election need not wait for it.
+fn restore_all_but_c(setup: Setup) -> (Sim, PartitionId) {
     let (mut sim, scans, _) = three_replicas_in(setup);
     let backups = [A, B].map(|node| back_up_unnoticed(&mut sim, scans, node));
     // A follower's disk notes each commit with a later batch.
@@ -206,6 +207,12 @@ fn with_records_only_on_c(setup: Setup) -> (Sim, PartitionId) {
     for (node, backup) in [A, B].into_iter().zip(&backups) {
         sim.restore_image(sim.disk_holding(scans, node), backup);
     }
+    (sim, scans)
+}
+
+/// A and B have lost three records, and go on without C, as the operator has agreed that they may.
+fn with_records_only_on_c(setup: Setup) -> (Sim, PartitionId) {
+    let (mut sim, scans) = restore_all_but_c(setup);
     sim.checks.expect_loss_from(scans, Offset::ZERO);
     start_all_but(&mut sim, C);
     sim.write(&Parcel::plain(scans, "after the skip"));
@@ -282,6 +289,41 @@ fn no_replica_is_backfilled_with_the_records_of_one_that_was_passed_over() {
     [A, B].into_iter().for_each(|node| sim.stop(node));
     sim.run_until(|sim| sim.leader(scans) == Some(D));
     assert_eq!(sim.consume(scans), ["after the skip"]);
+}
+
+#[test]
+fn a_replica_that_was_passed_over_follows_again_once_its_offsets_are_deleted() {
+    let (mut sim, scans) = with_records_only_on_c(Setup::default());
+    let request =
+        requests::delete_records(&sim.target(scans), Offset::new(resumed_at(&sim, scans)));
+    sim.request(sim.leader(scans).unwrap(), &request.with_timeout_ms(10_000), 2).unwrap();
+
+    sim.start(C);
+    sim.run_until_settled();
+
+    assert_eq!(sim.consume(scans), ["after the skip"]);
+    sim.audit();
+}
+
+#[test]
+fn a_replica_that_was_passed_over_is_copied_once_it_leads() {
+    let (mut sim, scans) = restore_all_but_c(Setup::default());
+    let uncommitted = sim.lose(is_feed);
+    start_all_but(&mut sim, C);
+    sim.run_until(|sim| !sim.partition(scans).skips.is_empty());
+    for node in [A, B] {
+        let disk = sim.disk_holding(scans, node);
+        sim.kill(node, PowerLoss);
+        sim.wipe(disk);
+    }
+    sim.clear(uncommitted);
+
+    start_all(&mut sim);
+    sim.run_for(seconds(5));
+    sim.run_until_settled();
+
+    assert_eq!(sim.consume(scans), ["only", "on", "C"]);
+    sim.audit();
 }
 
 #[test]

@@ -3,6 +3,7 @@
 
 use crate::stage::*;
 use crate::witnesses::back_up_unnoticed;
+use crate::write_offs::find;
 
 /// All brokers die at once. The controllers notice `first` before the others, whose disks are lost.
 fn outlive_the_others(sim: &mut Sim, id: PartitionId, first: NodeId, lost: [NodeId; 2]) {
@@ -60,6 +61,32 @@ fn a_lower_replication_factor_drops_no_replica_in_favour_of_brokers_that_have_ju
 
         sim.audit();
         assert_eq!((brokers_of(&sim, scans).len(), sim.consume(scans)), (2, vec!["kept".into()]));
+    }
+}
+
+#[test]
+fn a_lower_replication_factor_drops_no_replica_that_another_is_being_repaired_from() {
+    for staying in [A, B] {
+        let mut sim = Sim::with(crate::groups::setup());
+        let scans = sim.create_partition([A, B]);
+        let mut truck = sim.sender(scans);
+        let history = write_history(&mut sim, &mut truck, 10);
+        sim.run_for(seconds(5));
+        let slow = sim.hold(is_backfill);
+        let disk = sim.disk_holding(scans, staying);
+        let (name, position) = find(&mut sim, disk, ".segment", history[3].as_bytes());
+        sim.corrupt_byte(disk, &name, position);
+        sim.run_until(|sim| !sim.held(slow).is_empty());
+
+        let (partition, brokers, may_change_replication_factor) = (scans, vec![staying], true);
+        sim.operate(Operation::Reassign { partition, brokers, may_change_replication_factor })
+            .unwrap();
+        sim.run_for(seconds(2));
+        sim.clear(slow);
+
+        sim.run_until_settled();
+        assert_eq!((brokers_of(&sim, scans), sim.consume(scans)), (vec![staying], history));
+        sim.audit();
     }
 }
 

@@ -3,6 +3,7 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::time::Duration;
 
 use hawser_model::Offset;
 use hawser_protocol::batch::Outcome::{Abort, Commit};
@@ -425,4 +426,64 @@ fn a_transaction_that_is_open_when_the_producer_state_is_lost_can_still_be_commi
 
     story.committed.insert(open);
     story.check_what_readers_see();
+}
+
+/// [`C`] has lost its producer state and one batch, and has scanned its log. [`B`] lacks the last
+/// record but has that batch, and the obstacle holds its answers back.
+fn scanned_before_a_repair(place: usize) -> (Story, ObstacleId) {
+    let (role, discovery) = (Role::Leader, Discovery::CleanRestart);
+    let case = Case { role, flips: vec![], discovery, has_state_file: true, is_sorted: true };
+    let mut story = Story::new(&case, 0);
+    let scans = story.scans;
+    story.write_from_many_producers();
+    story.write_transactions();
+    let batches = story.sim.consume_batches(scans);
+    story.sim.run_for(seconds(5));
+    lose_follower(&mut story.sim, scans, B);
+    for value in ["without B", "and so is this"] {
+        story.committed.insert(story.sim.write(&Parcel::plain(scans, value)));
+    }
+    story.sim.run_for(seconds(5));
+    let lost = story.sim.disk_holding(scans, A);
+    story.stop(A, false);
+    story.sim.wipe(lost);
+    story.stop(C, true);
+    story.flip(Flip::State, &[]);
+    story.flip(Flip::BeyondRecognition(place), &batches[batches.len() - BATCHES..]);
+    let unanswered = story.sim.hold(|packet| packet.from == B && is_backfill(packet));
+    start_all(&mut story.sim);
+    story.sim.run_for(seconds(3));
+    (story, unanswered)
+}
+
+#[test]
+fn a_batch_that_is_repaired_behind_the_scan_counts_in_the_rebuilt_producer_state() {
+    for place in 0..BATCHES {
+        let (mut story, unanswered) = scanned_before_a_repair(place);
+        story.sim.clear(unanswered);
+        story.sim.run_for(seconds(3));
+
+        story.do_as_the_status_says();
+
+        story.check_what_readers_see();
+        assert!(story.given_up.is_empty() && !story.hides_transactions, "{}", story.told);
+    }
+}
+
+#[test]
+fn so_does_one_whose_repair_crosses_with_the_unclean_election() {
+    for micros in (0..6000).step_by(250).chain([50_000, 1_000_000]) {
+        let (mut story, unanswered) = scanned_before_a_repair(0);
+        story.sim.after(Duration::from_micros(micros), move |sim| sim.clear(unanswered));
+
+        let operation = Operation::ElectUnclean(story.scans);
+        let is_elected = story.sim.operate(operation).is_ok();
+        story.sim.run_for(seconds(3));
+        if !is_elected {
+            story.do_as_the_status_says();
+        }
+
+        story.sim.run_until_settled();
+        story.check_what_readers_see();
+    }
 }

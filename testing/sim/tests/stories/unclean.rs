@@ -4,6 +4,7 @@ use hawser_model::Offset;
 use hawser_protocol::peer::admin::{Reply, Request};
 
 use crate::stage::*;
+use crate::write_offs::{PARCELS, corrupt_in_journal};
 
 /// [`C`] comes back, jumps over what it has missed, and gets one more record before the others go.
 fn leave_only_a_replica_with_a_gap(sim: &mut Sim, partition: PartitionId) {
@@ -59,4 +60,35 @@ fn an_unclean_election_names_the_gap_that_it_gives_up_and_the_partition_carries_
         sim.kill(C, Crash);
         assert_eq!(sim.consume(scans), ["before the gap", "after the gap", "new"]);
     }
+}
+
+#[test]
+fn an_unclean_election_prefers_known_commits_to_a_later_epoch_whose_log_was_cut() {
+    let (mut sim, scans, mut truck) = three_replicas();
+    sim.run_until_settled();
+    let unfed = sim.hold(|packet| packet.to == B && is_feed(packet));
+    let pending = sim.send(A, &truck.pack(PARCELS[0]));
+    sim.run_until(|sim| sim.on_disk(scans, C) == 1);
+    let unheard = sim.hold(|packet| packet.to == A && is_pull(packet));
+    sim.clear(unfed);
+    sim.run_until(|sim| sim.on_disk(scans, B) == 1);
+    sim.lose(|packet| packet.from == A && (is_feed(packet) || is_pull(packet)));
+    sim.clear(unheard);
+    sim.receipt(&pending).unwrap();
+
+    // The others adopt the next epoch and release A, and crash before they have noted the commit.
+    sim.stop(A);
+    sim.run_until(|sim| sim.state(scans, A) == Some(Behind));
+    let disks = [B, C].map(|node| sim.disk_holding(scans, node));
+    [B, C].into_iter().for_each(|node| sim.kill(node, Crash));
+    sim.run_until(|sim| !sim.is_running(A));
+    sim.wipe(disks[0]);
+    corrupt_in_journal(&mut sim, scans, C, &[0]);
+    sim.clear_all();
+    start_all(&mut sim);
+    sim.run_for(seconds(15));
+
+    let told = elect_unclean(&mut sim, scans);
+
+    assert_eq!(sim.consume(scans), [PARCELS[0]], "{told}");
 }
