@@ -28,6 +28,7 @@ use crate::metrics::BrokerMetrics;
 use crate::operator;
 use crate::replica_manager::ReplicaManager;
 use crate::requests::{Context, Requests};
+use crate::view::Standing;
 use crate::waiter::{Outcome, Waiter};
 
 pub struct Broker {
@@ -201,9 +202,11 @@ impl Broker {
         let env = &mut self.shared.env();
         self.replicas.tick_peers(env);
         self.links.tick(env, |view| self.replicas.peers(view), self.replicas.overload_time());
-        let is_left_behind = env.controller.is_unreachable(env.view.now())
-            && (self.links.show_exclusion(env.view) || self.replicas.has_cut_off_leader());
-        self.shared.view.is_left_behind = is_left_behind;
+        self.shared.view.standing = match env.controller.is_unreachable(env.view.now()) {
+            true if self.links.show_exclusion(env.view) => Standing::LeftBehind,
+            true if self.replicas.has_cut_off_leader() => Standing::Doubtful,
+            _ => Standing::InTouch,
+        };
         self.shared.view.unreachable = self.links.unreachable();
         self.shared.controller.release_answers(&self.shared.view, &mut self.shared.out);
         self.resume_waiters();

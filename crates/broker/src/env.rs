@@ -10,7 +10,7 @@ use crate::clock::Clock;
 use crate::config::Config;
 use crate::controller_link::ControllerLink;
 use crate::outbox::Outbox;
-use crate::view::View;
+use crate::view::{Standing, View};
 use crate::waiter::Waiter;
 
 pub struct Env<'a> {
@@ -33,7 +33,7 @@ impl Shared {
             config,
             clock: Clock::new(now),
             cluster: Cluster::default(),
-            is_left_behind: false,
+            standing: Standing::InTouch,
             unreachable: Vec::new(),
         };
         Self { view, out, controller: ControllerLink::default() }

@@ -40,7 +40,7 @@ use self::admin::{delete_records, describe_cluster, describe_log_dirs};
 use crate::event::{ConnectionId, RequestId};
 use crate::metrics::{Counters, WaitingRequests};
 use crate::outbox::Outbox;
-use crate::view::View;
+use crate::view::{Standing, View};
 use crate::waiter::{Outcome, RequestItem, SessionKey};
 use connections::{Connection, Connections};
 pub use context::Context;
@@ -51,6 +51,10 @@ use purgatory::{Purgatory, Waiting};
 /// A client whose connection is younger than this has only just chosen this broker, perhaps because
 /// it can reach no other. It is not sent elsewhere.
 const NEW_CONNECTION_AGE: Duration = Duration::from_secs(1);
+
+/// Unless its client asks for metadata, a connection is closed to make it do so only once it is
+/// this old. That bounds the harm to its other work, and librdkafka then reconnects without waiting.
+const OLD_CONNECTION_AGE: Duration = Duration::from_secs(10);
 
 pub struct Requests {
     connections: Connections,
@@ -103,7 +107,7 @@ impl Requests {
         }
         self.connections.note_use(cx, id.connection, &request);
         let reviewed = self.connections.review(id.connection, cx.view.cluster.access());
-        let Some((sender, rights)) = reviewed else {
+        let Some((sender, rights)) = reviewed.filter(|(it, _)| !has_stayed_too_long(cx, it)) else {
             return self.purgatory.begin(cx, id, |_| respond(Response::HangUp));
         };
         let version = request.header.version;
@@ -299,7 +303,14 @@ fn handle(
 /// metadata from another broker. No error code makes a client do that, but closing its connection
 /// does.
 fn should_send_elsewhere(cx: &Context, connection: &Connection) -> bool {
-    cx.view.is_left_behind && cx.view.now() - connection.source.opened_at > NEW_CONNECTION_AGE
+    cx.view.standing != Standing::InTouch
+        && cx.view.now() - connection.source.opened_at > NEW_CONNECTION_AGE
+}
+
+/// After many retriable errors a client tries the same broker again, and asks no other for metadata.
+fn has_stayed_too_long(cx: &Context, connection: &Connection) -> bool {
+    cx.view.standing == Standing::LeftBehind
+        && cx.view.now() - connection.source.opened_at >= OLD_CONNECTION_AGE
 }
 
 #[cfg(test)]

@@ -15,8 +15,18 @@ pub struct View {
     pub cluster: Cluster,
     /// The running brokers that do not answer this one's pings.
     pub unreachable: Vec<NodeId>,
-    /// No controller answers, and there are signs that the cluster goes on without this broker.
-    pub is_left_behind: bool,
+    pub standing: Standing,
+}
+
+/// Whether the cluster goes on without this broker.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Standing {
+    /// A controller answers, or nothing shows that one could.
+    InTouch,
+    /// No controller answers, and one of the broker's leaders is deposed or stuck.
+    Doubtful,
+    /// No controller answers, and the other brokers are out of reach or say that it is fenced.
+    LeftBehind,
 }
 
 /// A partition that a client has named, as found in the metadata.

@@ -38,10 +38,6 @@ use crate::waiter::Outcome;
 /// Some clients send a timeout of zero with `acks=0` or `acks=1`, expecting no wait at all.
 const MIN_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// A connection is closed to make its client look for a new leader only once it is this old. That
-/// bounds the harm to its other partitions, and librdkafka reconnects after so long without waiting.
-const OLD_CONNECTION: Duration = Duration::from_secs(10);
-
 /// The first version that knows TRANSACTION_ABORTABLE, and the first that leaves it to the leader
 /// to add its partition to the transaction.
 const ABORTABLE_VERSION: i16 = 11;
@@ -190,7 +186,7 @@ impl Producers {
             (Stage::Committing { replica_id, is_retry, .. }, Outcome::Committed(Err(doubt))) => {
                 // Neither code for "in doubt" makes Java or librdkafka refresh its metadata, so it
                 // would retry for minutes at a leader that has been replaced without knowing it.
-                let is_old = cx.view.now() - request.source.opened_at >= OLD_CONNECTION;
+                let is_old = cx.view.now() - request.source.opened_at >= super::OLD_CONNECTION_AGE;
                 let leading = cx.replicas().as_leading(replica_id);
                 request.hangs_up |=
                     is_retry && is_old && leading.is_some_and(|it| it.leader.is_cut_off());

@@ -2,7 +2,9 @@
 //! broker again and again, until its connection closes.
 
 use hawser_model::metadata::Topic;
-use hawser_protocol::kafka::messages::{FindCoordinatorRequest, MetadataRequest};
+use hawser_protocol::kafka::messages::{
+    ApiVersionsRequest, FindCoordinatorRequest, MetadataRequest,
+};
 
 use crate::groups::{GROUP, coordinate, setup};
 use crate::stage::*;
@@ -52,6 +54,20 @@ fn so_does_a_broker_that_leads_nothing() {
             sim.clear(cut);
             sim.run_until_settled();
         }
+    }
+}
+
+/// A transaction's write, for one, is refused with a code that makes no client look for a leader.
+#[test]
+fn a_client_that_asks_for_no_leaders_is_sent_away_too_after_ten_seconds() {
+    for cut in [cut_off, cut_off_from_controllers] {
+        let (mut sim, _, _) = three_replicas();
+        let connection = sim.open(A);
+        cut(&mut sim, A);
+        sim.run_for(seconds(9));
+        assert!(sim.request_on(&connection, &ApiVersionsRequest::default(), 0).is_ok());
+        sim.run_for(seconds(1));
+        assert!(sim.request_on(&connection, &ApiVersionsRequest::default(), 0).is_err());
     }
 }
 
