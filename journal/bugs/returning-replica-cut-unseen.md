@@ -10,9 +10,9 @@ and was truncated to follow them. If it had been replaced meanwhile, it was dele
 **Fix.** Such a replica first copies its uncommitted batches to a `*.log.aside` file on its disk, and says so in its log. Keeping the replica instead would need an operator for most busy partitions,
 since after any crash one replica has batches that were never acknowledged.
 
-**Cost.** An operator has to remove those files. The records are not served again, `hawser status` does not show them, and a disk with no free space drops them.
+**Cost.** An operator has to remove those files. The records are not served again, and `hawser status` does not show them.
 
 **Tests.** `skipped_records_that_a_returning_replica_did_not_know_to_be_committed_are_set_aside`, which failed before the fix.
 
 **Review.** The record was in the file in each of 240 stories. The replica was cut or replaced, or its broker had been removed. In the first 120 ms after its return it
-lost its power again, or ran out of file descriptors. A full disk was not tried.
+lost its power again, or ran out of file descriptors. A full disk [dropped the batches](full-disk-drops-what-it-should-set-aside.md), which is fixed.

@@ -203,6 +203,9 @@ impl Commits {
         let emergency_bytes = match kind {
             _ if is_rewrite => 0,
             Kind::Reserve(_) | Kind::Seal { .. } => self.emergency_bytes(catalog),
+            Kind::Commit(ref group) if !group.asides.is_empty() => {
+                emergency::sorting_share(emergency::whole_bytes(catalog, head.byte))
+            }
             Kind::Commit(_) | Kind::Raise(_) => 0,
         };
         let layout = Layout::default();
@@ -382,7 +385,8 @@ impl Job {
             }
             Kind::Commit(group) => {
                 for (replica_id, batches) in &group.asides {
-                    aside::set_aside(&files.folder, *replica_id, batches)?;
+                    let copy = || aside::set_aside(&files.folder, *replica_id, batches);
+                    emergency::spend_on(&files.folder, *emergency_bytes, copy)?;
                 }
                 group.arrange();
                 *layout = write(open, &group.records)?;

@@ -7,7 +7,8 @@
 //! # Invariant
 //!
 //! The journal grows only while the file is whole, except to reach a change that frees space. Even
-//! then it leaves enough to sort one journal file. The file has no contents, so it is never fsynced.
+//! then it leaves enough to sort one journal file, and so do batches that are set aside. The file has
+//! no contents, so it is never fsynced.
 
 use std::io;
 

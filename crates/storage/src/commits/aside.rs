@@ -1,4 +1,7 @@
 //! Copies batches that are about to be dropped to a file that only an operator removes.
+//!
+//! They may be the last copy of acknowledged records. So a disk with no space for the file keeps them,
+//! and its group commit waits like any other that finds none.
 
 use std::io;
 
@@ -20,10 +23,8 @@ pub fn set_aside(folder: &Folder, replica_id: ReplicaId, batches: &[Batch]) -> i
         file.sync().and_then(|()| folder.fs.sync_folder())
     };
     match write() {
-        Err(error) if is_full(&error) => {
-            tracing::error!(disk = %folder.label.disk, name, "no space to set batches aside");
-            if_found(folder.fs.remove(&name)).map(drop)
-        }
+        // A part of the file would hold the space that sorting needs to free more.
+        Err(error) if is_full(&error) => if_found(folder.fs.remove(&name)).and(Err(error)),
         written => written,
     }
 }

@@ -1,6 +1,7 @@
 //! Deletions and retention free a full disk, whatever has filled it, and a busy disk does not fill
 //! with what they have deleted.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use hawser_model::{LeaderEpoch, Offset, ReplicaId, Retention};
@@ -108,6 +109,39 @@ fn a_new_leader_can_adopt_its_epoch_although_a_write_is_stuck() {
     rig.pass(A_WHILE);
 
     assert!(rig.is_all_durable());
+}
+
+/// A disk with no free space is asked to set these batches aside, and then to drop its uncommitted ones.
+fn setting_aside_on_a_full_disk(kept: Range<u64>) -> Rig {
+    let mut rig = shared_disk(32 * MIB);
+    (0..20).for_each(|n| rig.append(1000 * n..1000 * n + 1000));
+    let (replica_id, committed) = (REPLICA, Offset::new(20_000));
+    rig.write(Change::Append { replica_id, batches: batches(20_000..20_100), committed });
+    rig.take_all_free_space();
+
+    rig.submit(Command::SetAside { replica_id, batches: batches(kept) });
+    rig.write(Change::Truncate { replica_id, end: committed });
+    rig.pass(A_WHILE);
+    rig
+}
+
+#[test]
+fn a_full_disk_still_sets_batches_aside() {
+    let rig = setting_aside_on_a_full_disk(20_000..20_100);
+
+    assert!(rig.is_all_durable());
+    assert!(rig.try_find(".aside", 20_099).is_some(), "the batches were dropped");
+}
+
+#[test]
+fn batches_that_cannot_be_set_aside_are_kept_until_a_deletion_has_made_space() {
+    let mut rig = setting_aside_on_a_full_disk(8_000..20_100);
+    assert!(!rig.is_all_durable(), "the batches were dropped");
+
+    rig.write(Change::Delete { replica_id: REPLICA });
+    rig.pass(6 * A_WHILE);
+
+    assert!(rig.is_all_durable() && rig.try_find(".aside", 20_099).is_some());
 }
 
 #[test]
