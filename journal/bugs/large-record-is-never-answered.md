@@ -13,4 +13,4 @@ Fixed. A stall. The review's clients 4.
 **Tests.** `a_batch_that_is_larger_than_a_request_may_be_is_refused_and_the_next_is_served` fails without it. The review's script holds, and so does its control.
 
 **Review.** A frame whose length was too small for any request was also taken for one that is too large, and a request was made of the bytes after it.
-It closes its connection again. `a_frame_that_is_too_short_is_not_taken_for_one_that_is_too_large` was seen to fail before that. The discarded bytes count toward no quota.
+It closes its connection again. `a_frame_that_is_too_short_is_not_taken_for_one_that_is_too_large` was seen to fail before that. The discarded bytes [counted toward no quota](discarded-batches-escape-the-quota.md), which is fixed.

@@ -198,7 +198,7 @@ impl Connection<'_> {
         let max_in_flight = self.clients.limits.max_requests_in_flight as usize;
         frames.begun().await?;
         if frames.is_too_large() {
-            let frame = Box::pin(frames.shed()).await?;
+            let frame = Box::pin(self.shed(frames, meter)).await?;
             frames.unless_closed(self.pipeline.room_for(frame.key(), max_in_flight)).await?;
             return Ok((frame, Some(Screen::TooLarge)));
         }
@@ -209,6 +209,21 @@ impl Connection<'_> {
         let (key, _) = frames.heading().await?;
         frames.unless_closed(self.pipeline.room_for(key, max_in_flight)).await?;
         Ok((frames.next().await?, None))
+    }
+
+    /// The bytes that are discarded have crossed the link, so they count toward the quota.
+    async fn shed(
+        &self,
+        frames: &mut Frames<'_, impl AsyncRead + Unpin>,
+        meter: &Meter<'_>,
+    ) -> Result<Frame, End> {
+        let frame = frames.without_batch().await?;
+        while let Some(delay) = meter.delay(frame.key(), frame.client_id()) {
+            self.clients.metrics.client_requests_throttled.inc();
+            frames.unless_closed(delay).await?;
+        }
+        meter.charge_discarded(frames.discard().await?.saturating_sub(frame.bytes.len()));
+        Ok(frame)
     }
 
     /// Waits until the client's quotas allow its next request to be read.

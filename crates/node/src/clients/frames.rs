@@ -81,6 +81,14 @@ impl Frame {
     pub fn key(&self) -> Option<ApiKey> {
         i16::from_be_bytes(*self.bytes.first_chunk()?).try_into().ok()
     }
+
+    /// Empty if it has none.
+    pub fn client_id(&self) -> &[u8] {
+        const LENGTH_AT: usize = 8;
+        let field = self.bytes.get(LENGTH_AT..).and_then(<[u8]>::split_first_chunk);
+        let id = field.and_then(|(length, rest)| rest.get(..i16::from_be_bytes(*length) as usize));
+        id.unwrap_or_default()
+    }
 }
 
 impl<'a, R: AsyncRead + Unpin> Frames<'a, R> {
@@ -105,22 +113,28 @@ impl<'a, R: AsyncRead + Unpin> Frames<'a, R> {
         self.next_size().is_err()
     }
 
-    /// Discards a frame that is too large. If it is a Produce of a single batch, returns it without
-    /// that batch, so that its client can be told. Otherwise the client would send it again for ever.
-    pub async fn shed(&mut self) -> Result<Frame, End> {
+    /// If the next frame, which is too large, is a Produce of a single batch, returns it without that
+    /// batch, so that its client can be told. Otherwise the client would send it again for ever.
+    pub async fn without_batch(&mut self) -> Result<Frame, End> {
         let too_large = self.next_size().expect_err("only such a frame is shed");
         let heading = timeout(LINGER, self.fill(WRITE_HEADING_BYTES)).await;
         let rest = heading.ok().and_then(|_| kafka::without_only_batch(&self.unread));
-        let mut left = self.unread.get_u32() as usize;
-        let is_large = (WRITE_HEADING_BYTES..=i32::MAX as usize).contains(&left);
-        let rest = rest.filter(|_| is_large).ok_or(too_large)?;
+        let size = (&self.unread[..]).get_u32() as usize;
+        let is_large = (WRITE_HEADING_BYTES..=i32::MAX as usize).contains(&size);
+        rest.filter(|_| is_large).map(Frame::uncharged).ok_or(too_large)
+    }
+
+    /// Reads the next frame without keeping it, and returns its size.
+    pub async fn discard(&mut self) -> io::Result<usize> {
+        let size = self.unread.get_u32() as usize;
+        let mut left = size;
         while left > self.unread.len() {
             left -= self.unread.len();
             self.unread.clear();
             self.fill(1).await?;
         }
         self.unread = BytesMut::from(&self.unread[left..]);
-        Ok(Frame::uncharged(rest))
+        Ok(size)
     }
 
     /// Reads until this many bytes are unread.

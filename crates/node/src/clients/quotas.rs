@@ -5,7 +5,7 @@
 //! A request that exceeds a quota is served, and its response carries the throttle time. Whether or
 //! not the client honours that, its connection is muted: the next request of that kind stays in the
 //! socket until the time has passed, so a throttled client holds none of the memory that others
-//! need. While no quota is set, none of this code runs.
+//! need. While no quota is set, none of this code runs for a request that is served.
 
 use std::hash::{BuildHasher, RandomState};
 use std::num::NonZeroU64;
@@ -148,6 +148,11 @@ impl Meter<'_> {
             }
             _ => {}
         }
+    }
+
+    /// For the batch of a Produce that was too large to keep.
+    pub fn charge_discarded(&self, bytes: usize) {
+        self.spend(QuotaKind::ProducedBytes, bytes);
     }
 
     pub fn charge_answer(&self, response: &mut Response) {

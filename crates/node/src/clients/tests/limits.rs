@@ -69,6 +69,20 @@ async fn a_producer_over_its_quota_is_told_to_wait_and_not_heard_until_the_quota
 }
 
 #[tokio::test]
+async fn a_batch_that_is_discarded_as_too_large_counts_toward_the_quota() {
+    let mut rig = Rig::cramped().await;
+    rig.limit(QuotaKind::ProducedBytes, 1000);
+    let batch = Builder::new().record(Timestamp::new(1), None, Some(&vec![7; 3 * MIB])).finish();
+    rig.send_meanwhile(frame(&client::produce_request("scans", [(0, &batch)]), 9, 0).repeat(2));
+    let (id, _) = rig.request().await;
+    rig.answer(id);
+    rig.expect_no_request().await;
+
+    rig.limit(QuotaKind::ProducedBytes, 0);
+    assert_eq!(rig.request().await.0.connection, id.connection);
+}
+
+#[tokio::test]
 async fn muted_producers_hold_no_memory_that_others_need() {
     let mut rig = Rig::cramped().await;
     rig.limit(QuotaKind::ProducedBytes, 1);
