@@ -17,4 +17,4 @@ Read only: on such a topic it does not report a marker that only some replicas l
 
 **Second review.** Three brokers compacted at different paces, so that their disks held 61, 82 and 182 MB, under compression, headers, both kinds of timestamp and transactions. 406 runs raised no alarm, the last two after a broker was rebuilt.
 But [a slow run did](verify-blames-compaction.md). And replicas were compared only with the first, so two could differ in a record that the first had dropped. Every pair is now compared, and
-`two_replicas_differ_even_if_the_first_has_dropped_the_record` fails without that. Read only: on such a topic, batches that differ only in their producer or epoch still agree.
+`two_replicas_differ_even_if_the_first_has_dropped_the_record` fails without that. Read only: on such a topic, batches that differ only in their producer or epoch still agreed. That and the markers [have been fixed](verify-misses-a-lost-marker.md).

@@ -48,6 +48,14 @@ pub fn compare(
     let range = brokers.bounds(topic, index)?;
     let finding = compare_range(brokers, topic, partition, range.clone(), latest.as_mut())?;
     let (Finding::Agree { .. }, Some(mut latest)) = (&finding, latest) else { return Ok(finding) };
+    for (marker, replica, record) in latest.unmarked() {
+        if has_record(brokers.connection(replicas[replica])?, topic, index, record)? {
+            let broker = replicas[replica].0;
+            return Ok(Finding::Differ(format!(
+                "at offset {marker}, broker {broker} lacks the marker of a transaction that it has"
+            )));
+        }
+    }
     latest.keep_suspects();
     if latest.first_missing().is_none() {
         return Ok(finding);
@@ -133,9 +141,13 @@ fn difference(
 }
 
 fn agree_where_both_kept(one: &Batch, other: &Batch) -> Result<bool> {
+    let origin = |Batch { header, .. }: &Batch| {
+        (header.epoch, header.contents.producer, header.contents.kind)
+    };
+    let is_same_origin = origin(one) == origin(other);
     let (one, other) = (one.records()?, other.records()?);
     let kept: BTreeMap<_, _> = one.iter().map(|it| (it.offset, it)).collect();
-    Ok(other.iter().all(|it| kept.get(&it.offset).is_none_or(|same| *same == it)))
+    Ok(other.iter().all(|it| kept.get(&it.offset).is_none_or(|same| is_same_origin && *same == it)))
 }
 
 fn has_record(broker: &mut Connection, topic: &str, index: i32, offset: Offset) -> Result<bool> {
@@ -171,8 +183,8 @@ fn fetch(
 
 #[cfg(test)]
 mod tests {
-    use hawser_model::{LeaderEpoch, Timestamp};
-    use hawser_protocol::batch::Builder;
+    use hawser_model::{LeaderEpoch, ProducerEpoch, ProducerId, Timestamp};
+    use hawser_protocol::batch::{Builder, Stamp};
 
     use super::*;
 
@@ -200,6 +212,19 @@ mod tests {
         };
         for other in [with(0, "b"), with(1, "a")] {
             assert!(difference(&[with(0, "a"), other], 2, true).unwrap().is_some());
+        }
+    }
+
+    #[test]
+    fn another_producer_or_epoch_is_a_difference_even_on_a_compacted_topic() {
+        let with = |producer, leader_epoch| {
+            let (id, epoch) = (ProducerId::new(producer), ProducerEpoch::new(0));
+            let (stamp, time) = (Stamp { id, epoch, sequence: None }, Timestamp::new(0));
+            let batch = Builder::new().transactional(stamp).record(time, None, None).finish();
+            (BrokerId(1), batch.place(Offset::ZERO, LeaderEpoch::new(leader_epoch), time))
+        };
+        for other in [with(8, 1), with(7, 2)] {
+            assert!(difference(&[with(7, 1), other], 2, true).unwrap().is_some());
         }
     }
 

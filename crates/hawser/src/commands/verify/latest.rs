@@ -2,8 +2,9 @@
 //!
 //! Compaction removes only records that were aborted or replaced, and tombstones that hide nothing
 //! any more. So the replicas must agree on every key's latest value, and on each record without a key.
+//! A marker goes only after all the records of its transaction.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::hash::{BuildHasher, RandomState};
 
 use anyhow::Result;
@@ -34,6 +35,9 @@ pub struct LatestRecords {
     keys: HashMap<Digest, Box<[Option<Version>]>>,
     /// The records of the transactions whose outcome has not been read yet.
     undecided: HashMap<ProducerId, Vec<Sighting>>,
+    /// The last record of a transaction on a replica that has not shown its marker, by the offset of
+    /// that marker and the replica.
+    unmarked: BTreeMap<(Offset, usize), Offset>,
     /// Once set, a key is dropped when a further record of it is read.
     only_suspects: bool,
 }
@@ -48,9 +52,14 @@ impl LatestRecords {
         let contents = batch.header.contents;
         let producer = contents.producer.map(|stamp| stamp.id);
         if let Kind::Marker { outcome, .. } = contents.kind {
-            let ended = producer.and_then(|id| self.undecided.remove(&id));
-            let committed = ended.filter(|_| outcome == Outcome::Commit);
-            committed.into_iter().flatten().for_each(|sighting| self.note(sighting));
+            let marker = batch.header.base;
+            for sighting in producer.and_then(|id| self.undecided.remove(&id)).unwrap_or_default() {
+                self.unmarked.insert((marker, sighting.replica), sighting.version.offset);
+                if outcome == Outcome::Commit {
+                    self.note(sighting);
+                }
+            }
+            self.unmarked.remove(&(marker, replica));
             return Ok(());
         }
         for record in batch.records()?.iter() {
@@ -65,6 +74,12 @@ impl LatestRecords {
             }
         }
         Ok(())
+    }
+
+    /// Each marker that a replica lacks, that replica, and a record of the marker's transaction that it
+    /// had. Only the removal of that record since it was read excuses this.
+    pub fn unmarked(&self) -> impl Iterator<Item = (Offset, usize, Offset)> {
+        self.unmarked.iter().map(|(&(marker, replica), &record)| (marker, replica, record))
     }
 
     /// Keeps only the keys on which the replicas differ. What is read from here on can only excuse
@@ -171,6 +186,22 @@ mod tests {
             let written = builder.record(TIME, Some(b"key"), Some(b"value")).finish();
             let marker = Submitted::marker(id, epoch, outcome, Default::default(), TIME);
             assert_eq!(missing(vec![(written, &[0]), (marker, BOTH)]), expected);
+        }
+    }
+
+    #[test]
+    fn a_replica_that_has_a_record_of_a_transaction_and_lacks_the_marker_is_suspect() {
+        let (id, epoch) = (ProducerId::new(7), ProducerEpoch::new(0));
+        let unmarked = |outcome, with_record, with_marker| {
+            let builder = Builder::new().transactional(Stamp { id, epoch, sequence: None });
+            let written = builder.record(TIME, Some(b"key"), Some(b"value")).finish();
+            let marker = Submitted::marker(id, epoch, outcome, Default::default(), TIME);
+            Vec::from_iter(suspects(vec![(written, with_record), (marker, with_marker)]).unmarked())
+        };
+        for outcome in [Outcome::Abort, Outcome::Commit] {
+            assert_eq!(unmarked(outcome, BOTH, BOTH), []);
+            assert_eq!(unmarked(outcome, &[0], &[0]), []);
+            assert_eq!(unmarked(outcome, BOTH, &[0]), [(Offset::new(1), 1, Offset::ZERO)]);
         }
     }
 
