@@ -155,17 +155,22 @@ impl TopicSettings {
         defaults: &Self,
     ) -> Result<Self, String> {
         let dropped = self.overrides.keys().filter(|name| !overrides.contains_key(*name));
-        let restored = dropped.filter_map(|name| TopicSetting::named(name));
-        let restored = restored.map(|it| (it.name.to_owned(), it.value_in(defaults)));
-        self.overridden(restored.collect())?.overridden(overrides)
+        let mut settings = self.clone();
+        for restored in dropped.filter_map(|name| TopicSetting::named(name)) {
+            settings.set(restored.name, restored.value_in(defaults).trim())?;
+        }
+        settings.overridden(overrides)
     }
 
     fn set(&mut self, name: &str, given: &str) -> Result<(), String> {
         let setting =
             TopicSetting::named(name).ok_or_else(|| format!("unknown topic setting {name}"))?;
         let refusal = |wanted| format!("{name} must be {wanted}, not '{given}'");
+        let is_unchanged = self.overrides.get(name).is_some_and(|it| it.trim() == given);
         match setting.value {
             SettingValue::Honoured { set, .. } => set(self, given).map_err(refusal),
+            // An earlier release took any text.
+            SettingValue::Needless { .. } if is_unchanged => Ok(()),
             SettingValue::Needless { default, .. } => same_type(default, given).map_err(refusal),
             SettingValue::Fixed { value, because } if !given.eq_ignore_ascii_case(value) => {
                 Err(format!("{name} can only be {value}: {because}"))
@@ -295,6 +300,18 @@ mod tests {
         assert!(with("flush.ms", "banana").unwrap_err().contains("whole number"));
         assert!(with("preallocate", "7").unwrap_err().contains("true or false"));
         assert!(with("flush.ms", NEVER_MS).is_ok() && with("preallocate", "TRUE").is_ok());
+    }
+
+    #[test]
+    fn such_a_value_from_an_earlier_release_holds_up_no_other_change() {
+        let defaults = TopicSettings::default();
+        let flush = |value: &str| ("flush.ms".to_owned(), value.to_owned());
+        let old = TopicSettings { overrides: [flush("-1")].into(), ..defaults.clone() };
+
+        let retention = ("retention.ms".to_owned(), "-1".to_owned());
+        let new = old.altered([flush("-1"), retention].into(), &defaults).unwrap();
+        assert_eq!(new.retention.age, None);
+        assert!(old.altered([flush("-2")].into(), &defaults).is_err());
     }
 
     #[test]
