@@ -4,6 +4,7 @@
 //! # Invariant
 //!
 //! Only replicas whose stats have changed are reported, so an idle broker reports none.
+//! A heartbeat has all the candidates or none, since one can discredit the others on its disk.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -21,6 +22,9 @@ use crate::env::Env;
 use crate::view::View;
 
 const STATS_PERIOD: Duration = Duration::from_secs(1);
+/// All brokers together repeat 100,000 to 200,000 candidates a second at most. The controller takes
+/// about 2 µs for each.
+const TIME_PER_CANDIDATE: Duration = Duration::from_micros(10);
 
 #[derive(Default)]
 pub struct Reports {
@@ -28,6 +32,9 @@ pub struct Reports {
     proposing: BTreeSet<ReplicaId>,
     /// The replicas whose partition has no leader.
     offline: BTreeSet<ReplicaId>,
+    /// The controllers' term in which the candidates were last sent, and until when they need not be
+    /// repeated in it. `None` if the controller has yet to hear of some.
+    candidates_sent: Option<(u64, Instant)>,
     changed: BTreeSet<ReplicaId>,
     stats_taken_at: Instant,
 }
@@ -54,16 +61,31 @@ impl Reports {
     pub fn set_offline(&mut self, env: &mut Env, replica_id: ReplicaId, is_offline: bool) {
         if is_offline {
             self.offline.insert(replica_id);
+            self.candidates_sent = None;
             env.controller.request_heartbeat();
         } else {
             self.offline.remove(&replica_id);
         }
     }
+
+    /// Every heartbeat repeats the candidates, unless there are thousands.
+    fn take_turn_of_candidates(&mut self, view: &View) -> bool {
+        let (term, now) = (view.cluster.position.term, view.now());
+        if self.candidates_sent.is_some_and(|(sent_in, until)| sent_in == term && now < until) {
+            return false;
+        }
+        let in_cluster = self.offline.len() * view.cluster.brokers().len();
+        let period = TIME_PER_CANDIDATE * u32::try_from(in_cluster).unwrap_or(u32::MAX);
+        let pause = period.saturating_sub(view.config.settings.heartbeat_interval);
+        self.candidates_sent = Some((term, now + pause));
+        true
+    }
 }
 
 impl ReplicaManager {
-    /// Has every replica's stats reported again, since a new controller has none.
+    /// Has every replica's stats and candidate reported again, since a new controller has none.
     pub fn report_everything(&mut self) {
+        self.reports.candidates_sent = None;
         self.reports.changed.extend(self.replicas.all().map(|replica| replica.id));
     }
 
@@ -75,8 +97,10 @@ impl ReplicaManager {
             self.reports.proposing.retain(|replica_id| open(replica_id).is_some());
             heartbeat.proposals = self.reports.proposing.iter().filter_map(open).cloned().collect();
         }
-        let offline = self.reports.offline.iter();
-        heartbeat.candidates = offline.filter_map(|&it| self.candidate(view, it)).collect();
+        if self.reports.take_turn_of_candidates(view) {
+            let offline = self.reports.offline.iter();
+            heartbeat.candidates = offline.filter_map(|&it| self.candidate(view, it)).collect();
+        }
         heartbeat.passed_over = self.passed_over.partitions();
         let elapsed = view.now() - self.reports.stats_taken_at;
         if elapsed >= STATS_PERIOD {

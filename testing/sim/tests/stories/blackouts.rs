@@ -1,9 +1,13 @@
 //! Every holder of a partition crashes, and some come back late, old, empty or not at all.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use hawser_model::Offset;
 use hawser_protocol::batch::Batch;
 use hawser_protocol::peer::admin::Place;
-use hawser_sim::clients::requests;
+use hawser_protocol::peer::control::FromBroker;
+use hawser_sim::clients::{TopicPlan, requests};
 use hawser_storage::fs::FileSystem;
 
 use crate::stage::*;
@@ -362,4 +366,35 @@ fn the_only_replica_skips_offsets_if_the_end_of_its_journal_is_damaged() {
 
     assert!(sim.write(&Parcel::plain(scans, "new")) > 1 << 32);
     assert_eq!(sim.consume(scans), ["kept", "new"]);
+}
+
+#[test]
+fn very_many_offline_partitions_are_not_reported_in_every_heartbeat_and_still_get_leaders() {
+    let mut sim = Sim::with_brokers(12);
+    let mut request = TopicPlan { name: "scans".into(), brokers: vec![A, B], ..Default::default() }
+        .request()
+        .with_timeout_ms(20_000);
+    let assignments = &mut request.topics[0].assignments;
+    *assignments = (0..4000).map(|it| assignments[0].clone().with_partition_index(it)).collect();
+    assert_eq!(sim.request(A, &request, 7).unwrap().topics[0].error_code, 0);
+    sim.run_for(seconds(3));
+    [A, B].into_iter().for_each(|node| sim.kill(node, PowerLoss));
+    sim.start(A);
+    sim.run_for(seconds(5));
+    assert_eq!(status(&mut sim, A).totals.offline, 4000);
+
+    let reported = Rc::new(Cell::new(0));
+    let count = Rc::clone(&reported);
+    sim.lose(move |packet| {
+        if let Some(Message::ToController(FromBroker::Heartbeat(it))) = &packet.message {
+            count.set(count.get() + it.candidates.len());
+        }
+        false
+    });
+    sim.run_for(seconds(4));
+    assert!((4000..=12 * 4000).contains(&reported.get()), "{}", reported.get());
+
+    sim.start(B);
+    sim.run_for(seconds(5));
+    assert_eq!(status(&mut sim, A).totals.offline, 0);
 }
