@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use hawser_model::metadata::Topic;
 use hawser_model::{NodeId, PartitionId};
+use hawser_protocol::batch::Kind;
 use hawser_protocol::kafka::StrBytes;
 use hawser_protocol::kafka::messages::describe_producers_request::TopicRequest;
 use hawser_protocol::kafka::messages::{DescribeProducersRequest, ListTransactionsRequest};
@@ -149,13 +150,21 @@ fn hurry_compaction(sim: &mut Sim, id: PartitionId) {
     sim.run_for(seconds(1));
 }
 
-/// A delayed write may still come after the one of [`hurry_compaction`], and end with a tombstone.
-fn has_tombstones(sim: &mut Sim, id: PartitionId) -> bool {
-    let mut are_tombstones = Vec::new();
+/// A delayed write or marker may still come after the last record of [`hurry_compaction`], and rightly
+/// keep a tombstone. Another record is then written behind it, so that every tombstone must go.
+pub fn has_tombstones(sim: &mut Sim, id: PartitionId) -> bool {
+    let (mut has_any, mut ends_with_a_value) = (false, false);
     for batch in sim.consume_batches(id) {
-        let records = batch.records().expect("well-formed records");
-        are_tombstones.extend(records.iter().map(|it| it.key.is_some() && it.value.is_none()));
+        let is_marker = matches!(batch.header.contents.kind, Kind::Marker { .. });
+        for record in batch.records().expect("well-formed records").iter() {
+            let is_tombstone = record.key.is_some() && record.value.is_none();
+            has_any |= is_tombstone;
+            ends_with_a_value = !is_tombstone && !is_marker;
+        }
     }
-    are_tombstones.pop();
-    are_tombstones.contains(&true)
+    if has_any && !ends_with_a_value {
+        let last = sim.sender(id).pack_keyed("last", Some("after the late ones"));
+        sim.write(&last);
+    }
+    has_any
 }

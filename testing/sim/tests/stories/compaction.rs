@@ -1,6 +1,11 @@
 //! Compaction keeps each key's last value on every replica, and never lets a deleted key come back.
 
+use hawser_protocol::batch::Outcome::Commit;
+use hawser_protocol::peer::transaction::Protocol;
+use hawser_sim::overdue;
+
 use crate::stage::*;
+use crate::transactions::truck_with;
 
 pub const EAGER: [(&str, &str); 4] = [
     ("cleanup.policy", "compact"),
@@ -66,6 +71,21 @@ fn a_final_tombstone_stays_on_old_and_new_replicas_until_another_record_follows_
     sim.run_for(seconds(10));
     assert_eq!(contents(&mut sim, parcels), ["a=1", "d=1"]);
     sim.audit();
+}
+
+#[test]
+fn a_final_tombstone_that_only_a_marker_follows_stays_and_is_not_overdue() {
+    let (mut sim, mut truck) = truck_with(Protocol::V2, &EAGER);
+    truck.write(&mut sim, "scan").unwrap();
+    let tombstone = sim.sender(truck.scans).pack_keyed("doomed", None);
+    sim.write(&tombstone);
+    truck.end(&mut sim, Commit).unwrap();
+    sim.run_for(seconds(20));
+    assert!(overdue::has_tombstones(&mut sim, truck.scans));
+
+    sim.run_for(seconds(20));
+
+    assert!(!overdue::has_tombstones(&mut sim, truck.scans), "the check raises a false alarm");
 }
 
 #[test]

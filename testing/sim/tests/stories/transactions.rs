@@ -40,7 +40,7 @@ pub fn truck(protocol: Protocol) -> (Sim, Truck) {
     truck_with(protocol, &[])
 }
 
-fn truck_with(protocol: Protocol, settings: &[(&'static str, &str)]) -> (Sim, Truck) {
+pub fn truck_with(protocol: Protocol, settings: &[(&'static str, &str)]) -> (Sim, Truck) {
     truck_in(setup(), protocol, settings)
 }
 
