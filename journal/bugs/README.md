@@ -19,6 +19,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [New records were acknowledged and dropped after a client restarted its sequence](equal-records-dropped-after-purge.md)
 - [A change of active controller changed every topic's retention](failover-changes-retention.md)
 - [Of five controllers, a wait of 0.8 s stood in for a proof](five-controllers-wait-for-a-proof.md)
+- [A full disk dropped the batches that it should have set aside](full-disk-drops-what-it-should-set-aside.md)
 - [A group's deletion whose last batch was given up erased the offsets that were committed later](given-up-deletion-erased-later-offsets.md)
 - [A bad sector lost the rest of the journal, if the disk's new key was in no checkpoint yet](journal-not-mended-just-after-an-upgrade.md)
 - [A bad sector cost the rest of a journal that had no outline](journal-without-an-outline-is-not-mended.md)
@@ -131,6 +132,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [`hawser verify` said that all agree although a replica of a compacted topic lacked a key's latest record](verify-misses-a-lost-latest-record.md)
 - [A replica could serve an aborted record that its leader's list of aborted transactions left out](unlisted-abort-is-served.md)
 - [Two processes shared a range of producer ids after the controllers had forgotten a broker's start](two-processes-share-a-range-of-producer-ids.md)
+- [`hawser verify` overlooked a lost marker, or another producer or leader epoch, on a compacted topic](verify-misses-a-lost-marker.md)
 
 ## Fixed: stalls, crashes and other broken promises
 
@@ -159,6 +161,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Repeated changes of large configs grew a controller by gigabytes](config-changes-fill-controller.md)
 - [Consumers that replayed history almost stopped a repair](consumers-starve-a-repair.md)
 - [A clean restart of the cluster skipped offsets, if one replica had been released while it stopped](clean-restart-skips-beside-a-released-replica.md)
+- [Batches that were too large to keep escaped every quota](discarded-batches-escape-the-quota.md)
 - [After a clean restart with one dead broker, a partition stayed offline for 10 s more than it had to](election-waits-after-the-last-other-broker.md)
 - [`hawser controller add` with a broker's id cut that broker off, even after it was called off](controller-with-a-brokers-id.md)
 - [One heartbeat converted a classic group into gigabytes](converting-a-group-takes-gigabytes.md)
@@ -171,6 +174,8 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Writes stopped for want of a broker that reached every controller but the active one](active-controller-misses-a-needed-broker.md)
 - [A replica that a skip had passed over crashed its broker once its offsets were deleted](passed-over-follower-crashes-after-a-deletion.md)
 - [A partition stayed under min ISR for good if its leader was a replica that an earlier skip had passed over](passed-over-leader-serves-no-backfill.md)
+- [The controller's work grew with the number of offline replicas, until it could not keep up](offline-replicas-saturate-the-controller.md)
+- [A value that an earlier release had accepted kept a topic's other configs from being changed](old-config-value-blocks-other-changes.md)
 - [The controllers passed the lead round for a broker that heard none of them, and then gave up on it for good](pleas-for-a-broker-that-hears-no-standby.md)
 - [A broker that stopped hearing the active controller just as it registered stayed out](deaf-broker-keeps-registering.md)
 - [The controllers passed the lead round while a broker received its first snapshot](slow-snapshot-passes-the-lead-round.md)

@@ -13,4 +13,4 @@ Fixed. A stop. The review's R24, which was only read.
 **Tests.** `limits_that_would_let_the_metadata_outgrow_a_message_are_refused`.
 It fails with the fix taken out.
 
-**Review.** Read only. Users and ACLs are not in the sum, and must fit in the margin. The sizes for a topic and a replica were not checked.
+**Review.** Read only. Users and ACLs are in the sum, since `controller.max_config_bytes` counts them. The sizes for a topic and a replica were not checked.

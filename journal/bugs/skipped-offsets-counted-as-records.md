@@ -10,6 +10,6 @@ Fixed. A wrong answer. Found by a reviewer of the fix for [refilled offsets](off
 
 **Cost.** None.
 
-**Tests.** `a_gap_that_spans_a_skip_is_given_up_and_counted_by_its_records`, which failed with that number without the fix. The choice of survivor has no test of its own.
+**Tests.** `a_gap_that_spans_a_skip_is_given_up_and_counted_by_its_records`, which failed with that number without the fix. `the_survivor_is_the_replica_with_most_records_and_skipped_offsets_are_none` was added later, and was not run without the fix.
 
-**Review.** Read only. Nothing was found. The choice of survivor still has no test.
+**Review.** Read only. Nothing was found.

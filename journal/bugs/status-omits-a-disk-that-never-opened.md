@@ -14,4 +14,4 @@ Fixed. A broken promise, found by the check of the promises (P48).
 
 **Review.** With real processes, the status stayed degraded in every answer while the active controller was killed and restarted, and was healthy once the disk was taken out of `disks`. But `hawser drain --disk`, which the runbook gives for a failed disk,
 and `hawser remove-disk` answered "broker 2 has no disk 0000000000000000". They now say what to do, and a further assertion in that test failed before that.
-Read only: a new disk that fails at the path of one that was drained and is gone counts as that one, and is not shown.
+Read only: a new disk that fails at the path of one that was drained and is gone counts as that one, and is not shown. That cannot be helped: a disk that does not open has no id, so it looks just like the drained one, left in `disks`. Neither holds a replica.

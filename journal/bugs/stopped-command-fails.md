@@ -6,7 +6,7 @@ Fixed. A stop. Found by pausing `hawser verify`.
 
 **Cause.** Linux fails a read with a timeout when its process is continued, and the command took that for the broker's fault.
 
-**Fix.** A read from a broker's Kafka port is made again. Requests to a node's HTTP port go through a library, and were not tried.
+**Fix.** A read from a broker's Kafka port is made again. Requests to a node's HTTP port go through a library, which by reading does the same.
 
 **Cost.** None.
 

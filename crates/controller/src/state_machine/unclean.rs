@@ -392,3 +392,59 @@ fn start_again(
     partition.moving = None;
     rules::set_leader(partition, Some(partition.replicas[slot].id));
 }
+
+#[cfg(test)]
+mod tests {
+    use hawser_model::{DiskId, LeaderEpoch, NodeId, TopicId};
+
+    use super::*;
+
+    const RESUMED_AT: u64 = 10_000_000_000;
+
+    fn position(epoch: u32, end: u64) -> LogPosition {
+        LogPosition { epoch: LeaderEpoch::new(epoch), end: Offset::new(end) }
+    }
+
+    /// A replica that lacks these offsets, and whose records are all committed.
+    fn lacking(number: u32, gap: Range<u64>, position: LogPosition) -> (Candidate, Replica) {
+        let (id, node) = (ReplicaId::new(number.into()), NodeId::new(number));
+        let candidate = Candidate {
+            partition: PartitionId { topic: TopicId::default(), index: 0 },
+            replica_id: id,
+            epoch: position.epoch,
+            position,
+            committed: position,
+            complete: false,
+            gaps: vec![Offset::new(gap.start)..Offset::new(gap.end)],
+            producer_state_condition: Default::default(),
+            reaches_commit_bound: false,
+            is_fsynced: true,
+            last_batch: None,
+            commit_bound: None,
+            severed: None,
+            epoch_ends: Vec::new(),
+            has_had_leader: false,
+            torn: Vec::new(),
+        };
+        (candidate, Replica { id, node, disk: DiskId::new(1), state: ReplicaState::Behind })
+    }
+
+    #[test]
+    fn the_survivor_is_the_replica_with_most_records_and_skipped_offsets_are_none() {
+        let (epoch, to) = (LeaderEpoch::new(2), Offset::new(RESUMED_AT));
+        let skip = OffsetSkip { epoch, from: position(1, 100), to, is_written_off: false };
+        let end = position(2, RESUMED_AT + 100);
+        let candidates = [lacking(1, 99..RESUMED_AT + 1, end), lacking(2, 0..50, end)];
+
+        assert_eq!(choose_survivor(&candidates, &[skip]).unwrap().1.node, NodeId::new(1));
+    }
+
+    #[test]
+    fn the_uncommitted_records_of_an_earlier_epoch_do_not_make_a_survivor() {
+        let mut deposed = lacking(1, 0..1, position(1, 500));
+        deposed.0.committed = position(1, 10);
+        let candidates = [deposed, lacking(2, 0..1, position(2, 100))];
+
+        assert_eq!(choose_survivor(&candidates, &[]).unwrap().1.node, NodeId::new(2));
+    }
+}
