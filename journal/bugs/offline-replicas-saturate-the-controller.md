@@ -10,6 +10,6 @@ So about 100,000 would take all of it, just when an operator's command is needed
 **Fix.** A broker repeats them less often the more it has, so that all brokers together repeat at most 200,000 a second. It still sends them at once after a change to an offline partition, and to a new controller.
 It never sends only a part, since one candidate can show that its disk is old, and must do so before the others on that disk are elected.
 
-**Cost.** None while a broker's offline replicas, times the number of brokers, are under 40,000. Beyond that an election that waits for time to pass, or for a lost heartbeat, is late by up to 1 s for each 100,000.
+**Cost.** None while a broker's offline replicas, times the number of brokers, are under 20,000. Beyond that an election that waits for time to pass, or for a lost heartbeat, is late by up to 1 s for each 100,000.
 
 **Tests.** `very_many_offline_partitions_are_not_reported_in_every_heartbeat_and_still_get_leaders` counted 80,000 without the fix, where it allows 48,000.

@@ -3,7 +3,8 @@
 //! # Invariant
 //!
 //! Everything that the controller must learn is repeated in every periodic heartbeat until the
-//! metadata reflects it. So nothing depends on any one message arriving.
+//! metadata reflects it, or in some of them if it is thousands of candidates. So nothing depends on
+//! any one message arriving.
 
 mod asks;
 mod terms;
