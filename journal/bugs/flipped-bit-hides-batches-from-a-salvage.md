@@ -6,12 +6,14 @@ Fixed. Lost data, on a disk that only `hawser disk dump --salvage` can read. Fou
 
 **Cause.** A salvage has no key, so it checks only bodies. Of two batches that overlapped, it kept the one that it found later, unless the other had a later leader epoch.
 
-**Fix.** Within one epoch, a batch displaces another only if it spans no more offsets, and follows the batch or the truncation that was found before it, or is followed by the next batch.
+**Fix.** A salvage gives both. It leaves a batch out only if it is a copy, or if the journal has both its truncation and a batch in its place.
 
-**Cost.** A salvage may give a batch as it was before compaction, where the disk has both. It still cannot check a header, so the damaged batch itself may be given with a wrong one,
-and in place of the next batch if no other follows that.
+**Cost.** A salvage may give a batch both as it was before compaction and after, or beside its replacement if the truncation is lost. `hawser disk dump` says where two claim one offset. The damaged batch itself may still be given with a wrong header.
 
 **Tests.** `no_flipped_bit_in_one_header_hides_other_batches_from_a_salvage` fails without the fix.
 
-**Review.** The fix had a bug, which its test missed because the journal had a second copy. The intact batch behind a corrupt header seemed out of sequence too, so it was left out where that header claimed its offsets.
+**Review.** The first fix kept the batch that was in sequence. It had a bug, which its test missed because the journal had a second copy. The intact batch behind a corrupt header seemed out of sequence too, so it was left out where that header claimed its offsets.
 Being followed by the next batch now counts as well. `nor_does_it_hide_the_next_batch_where_the_disk_has_only_one_copy` failed until then.
+
+**Second review.** Both rules guessed which of two batches to keep, and a corrupt header still displaced the last batch of a log, or any of an earlier leader epoch. The guess is gone.
+`nor_the_last_batch_or_one_of_an_earlier_epoch` failed until then. `no_flipped_bit_in_a_truncation_or_beside_it_hides_a_batch_from_a_salvage` checks the rule that is left.

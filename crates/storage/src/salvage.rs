@@ -6,7 +6,8 @@
 //!
 //! # Invariant
 //!
-//! It changes no file. The batches that it gives have intact bodies, and ascend without overlap.
+//! It changes no file. It gives each batch whose body is intact, once, in the order of their offsets. It
+//! cannot check a header, so of two batches that claim an offset it gives both, unless one was truncated.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -17,6 +18,7 @@ use std::sync::Arc;
 use hawser_model::{Offset, ReplicaId};
 use hawser_protocol::batch::{Batch, BatchHeader};
 
+use crate::checksum::long_checksum;
 use crate::fs::{Access, BadSectorFileSystem, Claim, FileSystem, RealFileSystem};
 use crate::name::Name;
 use crate::opening::OpenError;
@@ -33,9 +35,16 @@ pub struct Salvage {
 /// Where a batch's body is: the index of its file, and its bytes there.
 type Place = (usize, Range<usize>);
 
-/// The batches of one replica that have been found so far, by their first offset.
-#[derive(Default)]
-struct Found(BTreeMap<Offset, (BatchHeader, Place)>);
+enum Find {
+    Batch(Found),
+    Truncation(Offset),
+}
+
+struct Found {
+    header: BatchHeader,
+    body_checksum: u64,
+    place: Place,
+}
 
 impl Salvage {
     pub fn of(folder: &Path) -> Result<Self, OpenError> {
@@ -62,7 +71,8 @@ impl Salvage {
     /// Each replica, with the ranges of offsets that its batches cover.
     pub fn replicas(&self) -> io::Result<BTreeMap<ReplicaId, Vec<Range<Offset>>>> {
         let mut all = BTreeMap::<_, BTreeMap<Offset, Offset>>::new();
-        self.search(|replica_id, header, _, _| {
+        self.search(|replica_id, find| {
+            let Find::Batch(Found { header, .. }) = find else { return };
             let ranges = all.entry(replica_id).or_default();
             let before = ranges.range(..=header.base).next_back().filter(|it| *it.1 >= header.base);
             let start = before.map_or(header.base, |(&start, _)| start);
@@ -75,16 +85,9 @@ impl Salvage {
     }
 
     pub fn read(&self, replica_id: ReplicaId, mut visit: impl FnMut(&Batch)) -> io::Result<()> {
-        let (mut all, mut found) = (Vec::new(), Found::default());
-        self.search(|owner, header, place, follows| {
-            all.extend((owner == replica_id).then_some((header, place, follows)));
-        })?;
-        let mut all = all.into_iter().peekable();
-        while let Some((header, place, follows)) = all.next() {
-            let is_followed = all.peek().is_some_and(|(next, ..)| next.base == header.end());
-            found.add(header, place, follows || is_followed);
-        }
-        for (header, (file, bytes)) in found.0.into_values() {
+        let mut finds = Vec::new();
+        self.search(|owner, find| finds.extend((owner == replica_id).then_some(find)))?;
+        for Found { header, place: (file, bytes), .. } in sift(finds) {
             let mut body = vec![0; bytes.len()];
             let file = self.fs.open(&self.files[file].1, Access::Buffered)?;
             file.read_at(bytes.start as u64, &mut body)?;
@@ -93,9 +96,7 @@ impl Salvage {
         Ok(())
     }
 
-    /// Also tells `visit` whether each batch begins where its replica's last entry left the log.
-    fn search(&self, mut visit: impl FnMut(ReplicaId, BatchHeader, Place, bool)) -> io::Result<()> {
-        let mut ends = BTreeMap::new();
+    fn search(&self, mut visit: impl FnMut(ReplicaId, Find)) -> io::Result<()> {
         for (index, (name, file)) in self.files.iter().enumerate() {
             let (bytes, mut position) = (self.fs.read(file)?, 0);
             while position < bytes.len() {
@@ -107,10 +108,13 @@ impl Salvage {
                 match (*name, entry) {
                     (_, Entry::Appended(id, header, _))
                     | (Name::Segment(id, _), Entry::Sorted(header, _)) => {
-                        let follows = ends.insert(id, header.end()) == Some(header.base);
-                        visit(id, header, (index, position - body.len()..position), follows);
+                        let place = (index, position - body.len()..position);
+                        let body_checksum = long_checksum(body);
+                        visit(id, Find::Batch(Found { header, body_checksum, place }));
                     }
-                    (_, Entry::Replica(id, LogEntry::Truncate(end))) => _ = ends.insert(id, end),
+                    (_, Entry::Replica(id, LogEntry::Truncate(end))) => {
+                        visit(id, Find::Truncation(end));
+                    }
                     _ => {}
                 }
             }
@@ -119,22 +123,24 @@ impl Salvage {
     }
 }
 
-impl Found {
-    /// A batch displaces those that it overlaps, unless one of them is from a later leader. A file
-    /// that has been reused still holds older frames after its own.
-    ///
-    /// Within one epoch, a batch that is in sequence with neither neighbour, or spans more than its
-    /// rival, is taken to have a corrupt header, and displaces nothing.
-    fn add(&mut self, header: BatchHeader, place: Place, is_in_sequence: bool) {
-        let displaces = |rival: &BatchHeader| match header.epoch == rival.epoch {
-            true => is_in_sequence && header.contents.span <= rival.contents.span,
-            false => header.epoch > rival.epoch,
-        };
-        let earlier = self.0.range(..header.end()).rev().map(|(_, (it, _))| *it);
-        let rivals = Vec::from_iter(earlier.take_while(|it| it.end() > header.base));
-        if rivals.iter().all(displaces) {
-            rivals.iter().for_each(|rival| _ = self.0.remove(&rival.base));
-            self.0.insert(header.base, (header, place));
+/// Sorts one replica's batches, and leaves out copies and those that were replaced. That takes both a
+/// truncation and a batch in their place, so no one corrupt header can bring it about.
+fn sift(finds: Vec<Find>) -> Vec<Found> {
+    let (mut kept, mut truncated) = (BTreeMap::<_, Vec<Found>>::new(), Vec::new());
+    for find in finds {
+        match find {
+            Find::Batch(it) => kept.entry(it.header.base).or_default().push(it),
+            Find::Truncation(end) => truncated.extend(kept.split_off(&end).into_values().flatten()),
         }
     }
+    let mut all = Vec::from_iter(kept.into_values().flatten());
+    let headers = BTreeMap::from_iter(all.iter().map(|it| (it.header.base, it.header)));
+    truncated.retain(|Found { header, .. }| {
+        let rival = headers.range(..header.end()).next_back();
+        rival.is_none_or(|(_, it)| it.end() <= header.base || it.epoch < header.epoch)
+    });
+    all.extend(truncated);
+    all.sort_by_key(|it| (it.header.base, it.header.epoch, it.body_checksum));
+    all.dedup_by_key(|it| (it.header, it.body_checksum));
+    all
 }

@@ -6,16 +6,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hawser_format::FeatureLevel;
-use hawser_model::Offset;
+use hawser_model::{LeaderEpoch, Offset};
 use hawser_protocol::batch::Batch;
-use hawser_storage::fs::Damage;
+use hawser_storage::fs::{BLOCK_BYTES, Damage};
 use hawser_storage::{Change, Inspection, Options, Salvage, SavedState};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
 use crate::model::for_each_seed;
-use crate::rig::{REPLICA, Rig, batches, quiet, value};
+use crate::rig::{PLACES, REPLICA, Rig, batch, batches, quiet, value};
 
 const MOST_BATCHES_AT_ONCE: u64 = 39;
 /// No frame has more bytes than this before its record's value, or after it.
@@ -252,5 +252,57 @@ fn nor_does_it_hide_the_next_batch_where_the_disk_has_only_one_copy() {
             assert!(others.all(|it| found.contains(&it)), "bit {bit} of batch {hit}");
             rig.memory.flip_bit(&name, bit);
         }
+    }
+}
+
+#[test]
+fn nor_the_last_batch_or_one_of_an_earlier_epoch() {
+    for place in PLACES {
+        let mut all = batches(0..8);
+        all[4..].iter_mut().for_each(|it| it.header.epoch = LeaderEpoch::new(2));
+        let mut rig = Rig::keeping_in(place, quiet());
+        let committed = Offset::new(8);
+        rig.write(Change::Append { replica_id: REPLICA, batches: all.clone(), committed });
+        rig.checkpoint();
+        let others = PLACES.into_iter().filter(|&it| it != place);
+        others.flat_map(|kind| rig.files(kind)).for_each(|name| rig.remove(&name));
+        for hit in 1..8 {
+            let (name, before) = rig.find(place, hit - 1);
+            let header = before + value(hit - 1).len() as u64 + 1..rig.find(place, hit).1;
+            for bit in 8 * header.start..8 * header.end {
+                rig.memory.flip_bit(&name, bit);
+
+                let found = salvage(&rig);
+
+                let lost =
+                    all.iter().filter(|it| !found.contains(it)).map(|it| it.header.base.get());
+                let lost = Vec::from_iter(lost.filter(|&it| it != hit));
+                assert!(lost.is_empty(), "bit {bit} of batch {hit} in {name} hides {lost:?}");
+                rig.memory.flip_bit(&name, bit);
+            }
+        }
+    }
+}
+
+#[test]
+fn no_flipped_bit_in_a_truncation_or_beside_it_hides_a_batch_from_a_salvage() {
+    let mut rig = Rig::keeping_in(".journal", quiet());
+    let (replica_id, committed) = (REPLICA, Offset::new(6));
+    rig.append(0..6);
+    rig.write(Change::Append { replica_id, batches: batches(6..8), committed });
+    let mut last = batch(Offset::new(7), &[7], value(70).as_bytes());
+    last.header.epoch = LeaderEpoch::new(2);
+    let replace = Change::Append { replica_id, batches: vec![last.clone()], committed };
+    rig.queue(vec![Change::Truncate { replica_id, end: Offset::new(7) }, replace]);
+    rig.run();
+    assert_eq!(salvage(&rig), [batches(0..7), vec![last]].concat());
+    let (name, end) = rig.find(".journal", 70);
+    for bit in 8 * (end - end % BLOCK_BYTES as u64)..8 * end {
+        rig.memory.flip_bit(&name, bit);
+
+        let found = salvage(&rig);
+
+        assert!(batches(0..7).iter().all(|it| found.contains(it)), "bit {bit}");
+        rig.memory.flip_bit(&name, bit);
     }
 }

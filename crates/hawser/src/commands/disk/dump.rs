@@ -105,9 +105,16 @@ fn salvage(arguments: &Arguments) -> Result<ExitCode> {
     let disk = Salvage::of(&arguments.path)?;
     eprintln!("Some of these batches may never have been committed, or have been deleted since.");
     if let Some(replica_id) = arguments.replica.map(ReplicaId::new) {
-        let mut outcome = Ok(());
+        let (mut outcome, mut end) = (Ok(()), Offset::ZERO);
         disk.read(replica_id, |batch| {
+            let base = batch.header.base;
             if batch.header.end().get() > arguments.from {
+                if base < std::mem::replace(&mut end, batch.header.end()) {
+                    eprintln!(
+                        "Two batches claim offset {base}. One has a corrupt header, or was replaced \
+                         or compacted."
+                    );
+                }
                 print_batch(batch, UNKNOWN_PARTITION, arguments, &mut outcome);
             }
         })?;
