@@ -9,7 +9,9 @@ The same happens at level 2 if the outline is damaged too. What follows the sect
 
 **Fix.** In part. Recovery follows each later file from its start, where no client's bytes can lie, so the logs go on behind a gap. It used to give up those files too.
 
-The rest of the damaged file cannot be had safely. A disk that wrote those group commits, and one whose record only holds them, have the same bytes once the header before them is lost. Reading on was built, and
+No fix is possible for the rest of the damaged file. A disk that wrote those group commits and lost a sector, and one that lost power while it wrote a record which only holds them, have the same bytes in every file.
+`at_level_2_a_bad_sector_and_a_forgers_torn_write_leave_the_same_disk` builds both. Asking another replica gains nothing: one that has the batches repairs the disk already, and one that lacks them cannot vouch for them.
+Rewriting the file with a key comes too late, since it is damaged before this release first reads it. Reading on was built, and
 [took a record for the journal](record-passes-for-the-journal-behind-damage.md), which lets a client write to any replica of the disk. An upgrade that waits for a healthy cluster before each broker avoids the loss, since the other replicas then repair the disk.
 
 **Tests.** `a_bad_sector_in_a_journal_of_the_previous_release_costs_only_the_batch_in_it` is expected to fail. `a_bad_sector_in_such_a_journal_costs_nothing_in_any_other_file` and

@@ -301,3 +301,40 @@ fn no_damage_to_its_file_lets_a_record_replace_another() {
         }
     });
 }
+
+/// This is why recovery cannot read on at level 2: journal/bugs/journal-of-level-2-is-not-read-past-damage.md
+#[test]
+fn at_level_2_a_bad_sector_and_a_forgers_torn_write_leave_the_same_disk() {
+    let level = FeatureLevel::OLDEST;
+    let mut honest = disk(level);
+    honest.append(0..10);
+    let (name, at) = honest.find(".journal", 9);
+    let damage = at.next_multiple_of(BLOCK_BYTES as u64);
+    for batch in batches(10..15) {
+        honest.queue(vec![append(vec![batch])]);
+        while honest.work(WorkQueue::Journal) {}
+    }
+    assert!(honest.is_all_durable());
+    let value = forged_value(level, ".journal", &honest.contents(&name));
+    let mut forger = disk(level);
+    forger.append(0..10);
+    forger.queue(vec![append(vec![batch(Offset::new(10), &[10], &value)])]);
+    while forger.work(WorkQueue::Journal) {}
+
+    // The power fails before the first block of the forger's write, and its last ones, have arrived.
+    let unwritten = damage + VALUE_BYTES as u64 / BLOCK_BYTES as u64 * BLOCK_BYTES as u64;
+    forger.overwrite(&name, unwritten, &[0; BLOCK_BYTES]);
+    let [honest, forger] = [honest, forger].map(|rig| {
+        rig.overwrite(&name, damage, &[0; BLOCK_BYTES]);
+        rig.lose_outlines();
+        // How much space is reserved depends on earlier writes too, and so shows nothing.
+        let written = |name: String| {
+            let mut bytes = rig.contents(&name);
+            while bytes.pop_if(|byte| *byte == 0).is_some() {}
+            (name, bytes)
+        };
+        Vec::from_iter(rig.files("").into_iter().map(written))
+    });
+
+    assert!(honest == forger);
+}
