@@ -94,6 +94,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A deleted offset came back after a change of coordinator](deleted-offset-returns-after-failover.md)
 - [After a producer's expiry its retry was stored twice, and its fenced epoch wrote](expired-producer-forgotten.md)
 - [A member committed an offset for a partition that it had handed over](former-owner-commits-after-handover.md)
+- [A reader saw the rest of a committed transaction of which a batch was given up](given-up-batch-tears-a-transaction.md)
 - [After a batch of `__transaction_state` was given up, the next transaction could decide a forgotten one](given-up-batch-let-a-transaction-decide-another.md)
 - [`hawser move` said "Done" of a move that was given up](given-up-move-called-done.md)
 - [One record without a key got its whole batch called invalid](good-records-called-invalid.md)
@@ -306,7 +307,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Restored controllers use offsets again that one absent broker committed after min ISR was lowered](absent-holder-went-on-with-less-than-the-backup-requires.md)
 - [Restored controllers commit batches that a removed holder had replaced](removed-rival-replaced-uncommitted-batches.md)
 - [Equal records are acknowledged and dropped if a client of Produce version 7 restarts its sequence after one batch](equal-first-batch-dropped-in-old-versions.md)
-- [A reader sees the rest of a committed transaction of which a batch was given up](given-up-batch-tears-a-transaction.md)
+- [A transaction of which a batch was given up is still shown in its other partitions](torn-transaction-shows-in-other-partitions.md)
 - [A late EndTxn of transactions v1 can end the next transaction, if it is its connection's first request](late-end-passes-for-a-timely-one.md)
 - [An aborted transaction's offsets join the next one if a KafkaJS application sent them twice and both copies are late](late-copies-far-apart-pass-for-a-repeat.md)
 - [In data of feature level 2, a record can pass for the frames behind its own corrupt header](record-of-level-2-passes-for-frames-behind-damage.md)

@@ -1,21 +1,21 @@
-# A reader sees the rest of a committed transaction of which a batch was given up
+# A reader saw the rest of a committed transaction of which a batch was given up
 
-Open. A wrong answer. What is left of the review's K9.
+Fixed, within the partition. A wrong answer. What was left of the review's K9. [Its other partitions](torn-transaction-shows-in-other-partitions.md) are an open bug.
 
-**How it shows.** Two disks are lost, and a batch of a committed transaction is damaged in more than one bit on the third. Once an operator has given it up,
-a `read_committed` consumer gets the transaction's other records. One flipped bit no longer does this, since it is corrected.
+**How it showed.** Two disks were lost, and a batch of a committed transaction was damaged in more than one bit on the third. Once an operator had given it up,
+a `read_committed` consumer got the transaction's other records.
 
-**Cause.** Readers pass over a range that was given up, and nothing records which transaction it belonged to.
+**Cause.** Readers pass over a range that was given up, and nothing recorded which transaction it belonged to.
 
-**Fix.** No broker can make such a transaction whole or absent. The lost batch is on no disk, so it cannot be whole. Its other records were committed and may have been read, here and in other partitions, so it cannot be absent.
-What could be built, and has not been, is to hide the rest from later readers of this partition. The survivor would read its headers back before the election, and report the producer and the first and last offset of each transaction that
-has a batch in a gap. The write-off would keep those, and `read_committed` fetches would leave the batches out.
-That withholds intact, acknowledged records, which `a_corrupt_batch_at_any_position_costs_only_itself` demands, so the operator should be the one to choose.
-It would also leave the transaction torn for every reader of its other partitions.
+**Fix.** Before an unclean election, the replica reads its headers back and reports each transaction that may have a batch in a gap (`replication/log/torn.rs`). `hawser elect-unclean` names them, also before `--accept-loss`,
+and the write-off keeps them. A `read_committed` fetch gets empty batches in their place. Nothing is deleted, so `read_uncommitted` still reads them. One that is still open is given an abort marker in this partition when it ends.
 
-`hawser elect-unclean` now says, also before `--accept-loss`, that readers are still shown the rest of such a transaction. It names the producer id and the offset of up to 20 corrupt batches for each replica, if their headers survive
-and their transactions did not abort, so that the application's owner can make up for them. It cannot name a batch that the replica never had, nor any below feature level 3. That is a warning, and no cure.
+**Cost.** The metadata and the heartbeats have a new field at feature level 3, and nothing is hidden below that. An unclean election of a replica with gaps waits for a read of its log, and for a second if the first finds more corruption.
 
-**Tests.** `given_up_batch_tears_a_transaction` is expected to fail. `a_corrupt_batch_at_any_position_costs_only_itself` and its neighbours check that exactly the torn transactions are named.
+Where a batch's header is lost too, a transaction that was open there is hidden unless its next batch has the sequence number that was due. So is a producer's first transaction after that place, if its sequence has skipped.
+These may have been whole, and are then shown only in their other partitions. A producer whose open transaction is hidden is not told so, even if it has sent the lost batch again.
 
-**Review.** The naming of torn transactions was read, and no fault found. Only the warning uses it, and the stories of the last replica only gained a check.
+Only the first 1,000 of a replica are hidden. None is in a topic that has been compacted, since a hidden record would still replace its key's earlier value.
+
+**Tests.** The stories in `torn_transactions.rs` fail without the fix. `a_corrupt_batch_at_any_position_costs_only_itself` and its neighbours used to demand that the rest is shown. They now demand that exactly the torn transactions are named,
+that those are hidden and still stored, and that all else is shown. `a_corrupt_batch_found_at_a_restart_costs_only_its_transaction` has seven stock consumers read past a hidden batch. The script that first showed the bug passes, and has been removed.

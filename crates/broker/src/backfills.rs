@@ -66,6 +66,11 @@ impl Backfills {
         self.jobs.remove(&replica_id);
     }
 
+    /// Whether no other replica could serve the last range that this one asked for.
+    pub fn lacks_source(&self, replica_id: ReplicaId) -> bool {
+        self.jobs.get(&replica_id).is_some_and(|job| job.lacks_source)
+    }
+
     /// Records how long a live write waited for its fsync or its commit, which sets the pace.
     pub fn observe_write(&mut self, wait: Duration) {
         self.rates.pacer.observe(wait);

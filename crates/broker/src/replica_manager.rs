@@ -260,8 +260,8 @@ impl ReplicaManager {
                     hosted.replica.log.raise_compaction_goal(before);
                 }
             }
-            (Scan { replica_id, from }, outcome) => {
-                scanning::resume(env, &mut self.replicas, replica_id, from, outcome);
+            (Scan { replica_id, from, is_for_scan }, outcome) => {
+                scanning::resume(env, &mut self.replicas, replica_id, from, is_for_scan, outcome);
             }
             (Lead(id, replica_id), _) => self.take_metadata(env, vec![(id, replica_id)]),
             (ReadPage { replica_id, epoch, number }, outcome) => {

@@ -64,6 +64,8 @@ pub enum ReplicaTask {
     Scan {
         replica_id: ReplicaId,
         from: Offset,
+        /// Otherwise only the search for torn transactions takes them.
+        is_for_scan: bool,
     },
     /// Lets a replica lead that was elected while its producer state was being rebuilt again.
     Lead(PartitionId, ReplicaId),

@@ -27,8 +27,8 @@ pub use cluster::{Cluster, Topic};
 pub use controller::{Controller, ControllerState};
 pub use evidence::{CommitBound, EVIDENCE_LEVEL, Evidence, OffsetSkip, SeveredLog};
 pub use partition::{
-    LogStart, Move, MoveReason, Partition, Replica, ReplicaState, Truncation, WriteOff,
-    count_brokers,
+    LogStart, Move, MoveReason, Partition, Replica, ReplicaState, TornTransaction, Truncation,
+    WriteOff, count_brokers,
 };
 pub use quotas::{Entity, EntityName, Quota, QuotaKind, Quotas, Rates};
 pub use record::{Change, Position, Record, Witness};

@@ -123,7 +123,11 @@ schema! {
     struct OffsetSkip { 0 epoch: LeaderEpoch, 1 from: LogPosition, 2 to: Offset, 3 is_written_off: bool }
     struct Replica { 0 id: ReplicaId, 1 node: NodeId, 2 disk: DiskId, 3 state: ReplicaState }
     enum ReplicaState { 0 InSync, 1 Eligible, 2 Doubtful, 3 Behind }
-    struct WriteOff { 0 gaps: Vec<Range<Offset>>, 1 truncation: Option<Truncation> }
+    struct WriteOff {
+        0 gaps: Vec<Range<Offset>>, 1 truncation: Option<Truncation>,
+        2 hidden: Vec<TornTransaction> [since 3],
+    }
+    struct TornTransaction { 0 producer: ProducerId, 1 offsets: Range<Offset> }
     struct Truncation { 0 at: Offset, 1 epoch: LeaderEpoch }
     struct Move { 0 original: Vec<ReplicaId>, 1 target: Vec<ReplicaId>, 2 reason: MoveReason }
     enum MoveReason { 0 Requested, 1 Repair, 2 Drain, 3 Balance, 4 Spread }

@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use hawser_model::Offset;
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Gaps(Vec<Range<Offset>>);
 
 impl Gaps {

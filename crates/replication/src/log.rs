@@ -19,18 +19,18 @@ mod severed;
 mod start;
 mod torn;
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
 use hawser_format::Unreadable;
-use hawser_model::{LeaderEpoch, LogPosition, Offset, PartitionId, ProducerId, ReplicaId};
+use hawser_model::{LeaderEpoch, LogPosition, Offset, PartitionId, ReplicaId};
 use hawser_protocol::batch::Batch;
 use hawser_protocol::kafka::fetch::Bounds;
 use hawser_storage::{Change, RecoveredReplica, SeveredBatch};
 
 use self::archiving::Lookups;
 pub use self::retry_search::RetrySearch;
+use self::torn::TornSearch;
 use crate::compaction::Compaction;
 use crate::durability::{Durability, Extent};
 use crate::gaps::Gaps;
@@ -77,8 +77,7 @@ pub struct Log {
     /// The batches that were severed until a leader accepted this replica.
     spares: Vec<SeveredBatch>,
     gaps: Gaps,
-    /// The producers of the transactional batches that were found corrupt, by offset.
-    corrupt_transactional: BTreeMap<Offset, ProducerId>,
+    torn_search: Option<Box<TornSearch>>,
     /// The disk has been told to discard the records before this offset, and they are not all back.
     forgotten: Offset,
     pub(crate) compaction: Compaction,
@@ -153,7 +152,7 @@ impl Log {
             severed: found.severed,
             spares: Vec::new(),
             gaps,
-            corrupt_transactional: BTreeMap::new(),
+            torn_search: None,
             forgotten: Offset::ZERO,
             compaction: Compaction::new(found.marks),
             epochs: Epochs::default(),
@@ -173,7 +172,6 @@ impl Log {
             noted: committed,
             changes: Vec::new(),
         };
-        log.note_corrupt_headers(&found.corrupt_headers);
         log.withhold_unlisted();
         log.refold_uncommitted();
         Ok(log)
@@ -344,6 +342,7 @@ impl Log {
         if end >= self.end() {
             return;
         }
+        self.torn_search = None;
         self.gaps.remove(end..self.end());
         self.tail.truncate(end);
         self.durability.truncate(end);

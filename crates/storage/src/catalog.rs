@@ -27,7 +27,7 @@ use self::lost::LOST_SINCE;
 pub use self::lost::Lost;
 pub use self::pages::Page;
 pub use self::sequel::Sequel;
-use crate::command::{Completion, METADATA_COPY};
+use crate::command::METADATA_COPY;
 use crate::disk_format::DiskFormat;
 use crate::journal::BLOCK;
 use crate::journal::group_commit::Layout;
@@ -348,13 +348,6 @@ impl Catalog {
         let lost =
             self.update(replica_id, |log| log.lose(corruption, remembers)).unwrap_or_default();
         self.unreported.extend(lost.into_iter().map(|range| (replica_id, range)));
-    }
-
-    /// What tells the broker of a gap that corruption has made.
-    pub fn report_corrupt(&self, replica_id: ReplicaId, range: Range<Offset>) -> Completion {
-        let log = self.logs().get(&replica_id).into_iter();
-        let headers = log.flat_map(|log| log.corrupt_headers(range.clone())).collect();
-        Completion::Corrupt { replica_id, range, headers }
     }
 
     /// Goes through every segment of every replica, so it is not for each write or read.

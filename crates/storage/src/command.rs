@@ -241,8 +241,6 @@ pub enum Completion {
     Corrupt {
         replica_id: ReplicaId,
         range: Range<Offset>,
-        /// The headers of its batches, as far as they could be read.
-        headers: Vec<BatchHeader>,
     },
     /// A range that was corrupt could be read after all, and has been stored anew. That was before
     /// any [`Change::Forget`] that is not durable yet.

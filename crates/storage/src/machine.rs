@@ -150,7 +150,9 @@ impl Machine {
             WorkQueue::Journal => {
                 // This queue also answers fills, so it alone can report corruption in their order.
                 let corrupt = std::mem::take(&mut self.catalog.unreported).into_iter();
-                out.extend(corrupt.map(|(id, range)| self.catalog.report_corrupt(id, range)));
+                out.extend(
+                    corrupt.map(|(replica_id, range)| Completion::Corrupt { replica_id, range }),
+                );
                 self.commits.next_job(&mut self.catalog, &self.pacer, now.instant).map(Job::Journal)
             }
             WorkQueue::Maintenance => {

@@ -62,8 +62,6 @@ pub struct RecoveredReplica {
     pub bytes: u64,
     /// The gaps: ascending, disjoint, and all within `start..committed`.
     pub missing: Vec<Range<Offset>>,
-    /// The headers of the corrupt batches, as far as they could be read. Some may be repaired since.
-    pub corrupt_headers: Vec<BatchHeader>,
     /// The producer state. `None` if it is corrupt, or the header of a batch that it needs is.
     pub state: Option<RecoveredState>,
     /// The log from `committed` to its end.
@@ -108,7 +106,6 @@ impl RecoveredReplica {
             marks: CompactionMarks::default(),
             bytes: 0,
             missing: Vec::new(),
-            corrupt_headers: Vec::new(),
             state: Some(RecoveredState::default()),
             uncommitted: Vec::new(),
             lost_tail: false,

@@ -35,6 +35,8 @@ def produce(bootstrap, topic, codec, transactional_id=None):
             producer.begin_transaction()
         elif line == "commit":
             producer.commit_transaction()
+        elif line == "flush":
+            producer.flush()
         elif line == "abort":
             producer.flush()
             producer.abort_transaction()

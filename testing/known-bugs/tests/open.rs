@@ -13,5 +13,4 @@ macro_rules! expected_failures {
 
 expected_failures! { expect_failure:
     lossy_link_fences_a_broker
-    given_up_batch_tears_a_transaction
 }

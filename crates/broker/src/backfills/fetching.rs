@@ -34,7 +34,7 @@ pub struct Job {
     stage: Stage,
     /// When the previous chunk was handed to the disk, if it is not yet stored.
     storing: Option<Instant>,
-    lacks_source: bool,
+    pub lacks_source: bool,
     reported_bytes: u64,
 }
 
@@ -148,7 +148,11 @@ impl Job {
             self.store(disks, chunk, now);
             return Turn::ChunkUnderWay;
         }
-        self.lacks_source |= source.is_none();
+        if source.is_none() {
+            self.lacks_source = true;
+            // A leader then prepares for an unclean election.
+            replicas.touch(self.replica_id);
+        }
         let Some(source) = source.filter(|_| !disks.get(self.slot).is_full()) else {
             self.stage = Stage::Paused { until: now + RETRY_AFTER };
             return Turn::Waiting;

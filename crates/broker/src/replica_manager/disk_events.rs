@@ -57,11 +57,10 @@ impl ReplicaManager {
                 let (replicas, stored) = (&mut self.replicas, stored.then_some(range));
                 self.backfills.finish_fill(replicas, &mut self.disks, replica_id, stored, now);
             }
-            Completion::Corrupt { replica_id, range, headers } => {
+            Completion::Corrupt { replica_id, range } => {
                 tracing::warn!(path, %replica_id, ?range, "found corruption; repairing from a peer");
                 if let Some(log) = self.log_on(slot, replica_id) {
                     log.corrupt(range);
-                    log.note_corrupt_headers(&headers);
                 }
             }
             Completion::Reread { replica_id, range } => {

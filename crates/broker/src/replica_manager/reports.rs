@@ -12,11 +12,12 @@ use std::time::Duration;
 
 use hawser_model::{Instant, Offset, ReplicaId};
 use hawser_protocol::peer::control::{
-    Candidate, Heartbeat, MOST_REPORTED_GAPS, Proposal, ReplicaReport,
+    Candidate, Heartbeat, MOST_REPORTED_GAPS, MOST_REPORTED_TORN, Proposal, ReplicaReport, Torn,
 };
-use hawser_replication::{Follower, Log};
+use hawser_replication::{Follower, LocalReplica, Log};
 
 use super::ReplicaManager;
+use super::scanning::hides_torn_transactions;
 use crate::controller_link::Occasion;
 use crate::env::Env;
 use crate::view::View;
@@ -129,7 +130,7 @@ impl ReplicaManager {
             severed: replica.log.severed_tail(),
             epoch_ends: replica.log.recent_epoch_ends(),
             has_had_leader: replica.log.has_had_leader(),
-            torn: replica.log.torn_transactions(),
+            torn: reported_torn(view, replica),
             is_fsynced: replica.log.on_disk().end == replica.log.end(),
         })
     }
@@ -153,9 +154,21 @@ impl ReplicaManager {
             bytes_per_second: (traffic as f64 / elapsed.as_secs_f64()) as u64,
             backfill,
             gaps: reported_gaps(&hosted.replica.log),
-            torn: hosted.replica.log.torn_transactions(),
+            torn: reported_torn(view, &hosted.replica),
             in_conflict: hosted.replica.follower().is_some_and(Follower::is_in_conflict),
         })
+    }
+}
+
+fn reported_torn(view: &View, replica: &LocalReplica) -> Torn {
+    if !hides_torn_transactions(view, replica) {
+        return Torn::default();
+    }
+    let found = replica.log.torn_transactions();
+    let is_unknown = found.is_none();
+    Torn {
+        is_unknown,
+        transactions: found.into_iter().flatten().take(MOST_REPORTED_TORN).collect(),
     }
 }
 

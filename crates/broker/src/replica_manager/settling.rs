@@ -89,6 +89,10 @@ impl ReplicaManager {
     /// followers. A follower reports its progress. Returns true if the replica must be watched.
     fn settle_role(&mut self, env: &mut Env, hosted: &mut Hosted) -> bool {
         let (view, replica_id, partition) = (env.view, hosted.replica.id, hosted.replica.partition);
+        let is_stuck = hosted.replica.leader().is_some() && self.backfills.lacks_source(replica_id);
+        if is_stuck {
+            scanning::scan_if_due(env, &mut self.disks, hosted);
+        }
         let Some((leader, log)) = hosted.replica.as_leader() else {
             if let Some((follower, log)) = hosted.replica.as_follower()
                 && let Some(progress) = follower.unreported_progress(log)

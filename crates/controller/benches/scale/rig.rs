@@ -106,7 +106,7 @@ impl Rig {
             for &Replica { id: replica_id, node, .. } in &state.replicas {
                 let (bytes, bytes_per_second, in_conflict) = (REPLICA_BYTES, 75_000, false);
                 let report = ReplicaReport {
-                    torn: Vec::new(),
+                    torn: Default::default(),
                     partition,
                     replica_id,
                     bytes,

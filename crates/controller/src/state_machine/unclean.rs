@@ -7,13 +7,13 @@
 //! replica is replaced by a fresh one. The offsets that no remaining replica has are written off,
 //! or none could ever become complete, and they are exactly those that the operator is told of.
 
-use std::collections::BTreeSet;
 use std::ops::Range;
 
 use hawser_model::metadata::{
-    EVIDENCE_LEVEL, OffsetSkip, Partition, Replica, ReplicaState, Truncation, WriteOff,
+    EVIDENCE_LEVEL, OffsetSkip, Partition, Replica, ReplicaState, TornTransaction, Truncation,
+    WriteOff,
 };
-use hawser_model::{LogPosition, Offset, PartitionId, ProducerId, ReplicaId};
+use hawser_model::{LogPosition, Offset, PartitionId, ReplicaId};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::admin::Place;
 use hawser_protocol::peer::control::{Candidate, ProducerStateCondition};
@@ -67,13 +67,14 @@ pub fn elect_unclean(
             let written_off = WriteOff {
                 gaps: with_earlier_gaps(&candidate.gaps, earlier, candidate.position.end),
                 truncation: truncation.or(pending.partition(id).truncation()),
+                hidden: with_earlier_hidden(&candidate.torn.transactions, pending.partition(id)),
             };
             (place(replica), written_off, describe_loss(candidate, truncation, &earlier_skips))
         }
         None => {
             let loss = "ALL of its records are lost".to_owned();
             let truncation = Truncation { at: Offset::ZERO, epoch: pending.partition(id).epoch };
-            let written_off = WriteOff { gaps: Vec::new(), truncation: Some(truncation) };
+            let written_off = WriteOff { truncation: Some(truncation), ..WriteOff::default() };
             (home_for_empty_replica(pending, id)?, written_off, loss)
         }
     };
@@ -116,7 +117,14 @@ pub fn running_candidates(
         }
         Some(it) => Ok((with_severed_tail(it.clone()), *replica)),
     };
-    replicas.filter(|it| view.health(it) >= Health::Degraded).map(candidate).collect()
+    let running = replicas.filter(|it| view.health(it) >= Health::Degraded);
+    let candidates = running.map(candidate).collect::<Result<Vec<_>, _>>()?;
+    match choose_survivor(&candidates, &pending.partition(id).skips) {
+        Some((it, replica)) if it.torn.is_unknown => {
+            Err(format!("broker {} to find the transactions that its gaps tear", replica.node))
+        }
+        _ => Ok(candidates),
+    }
 }
 
 /// The replica as it will be once its corrupt uncommitted batches are written off.
@@ -155,6 +163,7 @@ pub fn gaps_that_no_replica_can_fill(
 ) -> Vec<Range<Offset>> {
     let partition = pending.partition(id);
     let of_leader = partition.leader.and_then(|leader| progress.report(leader));
+    let of_leader = of_leader.filter(|it| !it.torn.is_unknown);
     let Some(report) = of_leader.filter(|it| it.backfill.is_some_and(|it| it.lacks_source)) else {
         return Vec::new();
     };
@@ -177,8 +186,11 @@ fn write_off_leaders_gaps(
     if gaps.is_empty() {
         return write_off_skipped_records(pending, progress, id);
     }
-    let reports = pending.partition(id).replicas.iter().filter_map(|it| progress.report(it.id));
-    let tearing = describe_tearing(&gaps, reports.flat_map(|it| &it.torn));
+    let of_leader = pending.partition(id).leader.and_then(|leader| progress.report(leader));
+    let torn = of_leader.iter().flat_map(|it| &it.torn.transactions);
+    let torn = Vec::from_iter(torn.filter(|it| gaps.iter().any(|gap| it.overlaps(gap))).cloned());
+    let (tearing, hidden) =
+        (describe_tearing(&torn), with_earlier_hidden(&torn, pending.partition(id)));
     let loss = format!("{}; {tearing}", describe_gaps(&gaps, &pending.partition(id).skips));
     let away = pending.partition(id).replicas.iter().filter(|it| !pending.is_running(it));
     let fresh = (pending.cluster().next_replica().get()..).map(ReplicaId::new);
@@ -187,6 +199,7 @@ fn write_off_leaders_gaps(
         replacements.iter().for_each(|&(old, fresh)| replace(partition, old, fresh));
         let written_off = partition.written_off.get_or_insert_default();
         written_off.gaps = with_earlier_gaps(&gaps, Some(written_off), Offset::MAX);
+        written_off.hidden = hidden;
     });
     Ok(format!("{} keeps its leader, and {loss}", pending.name(id)))
 }
@@ -264,7 +277,7 @@ fn describe_loss(
     let (mut losses, skips) = (Vec::new(), skips_in_log_of(survivor, skips));
     if !survivor.gaps.is_empty() {
         losses.push(describe_gaps(&survivor.gaps, skips));
-        losses.push(describe_tearing(&survivor.gaps, &survivor.torn));
+        losses.push(describe_tearing(&survivor.torn.transactions));
     }
     // Even a holder's disk may have gone back to before a later leader replaced its last batches.
     let (committed, end) = (survivor.committed.end, survivor.position.end);
@@ -303,19 +316,28 @@ pub(super) fn describe_gaps(gaps: &[Range<Offset>], skips: &[OffsetSkip]) -> Str
     format!("{} records {places} are lost", count_records(gaps, skips))
 }
 
-/// Warns that lost records leave their transactions incomplete, and names those that are known.
-fn describe_tearing<'a>(
-    gaps: &[Range<Offset>],
-    torn: impl IntoIterator<Item = &'a (Offset, ProducerId)>,
-) -> String {
-    let lost = torn.into_iter().filter(|(base, _)| gaps.iter().any(|gap| gap.contains(base)));
-    let name = |(base, id): &(Offset, ProducerId)| format!("producer id {id} at offset {base}");
-    let names = Vec::from_iter(BTreeSet::from_iter(lost).into_iter().map(name)).join(", ");
-    let known = if names.is_empty() { names } else { format!(", as those of {names} are") };
+/// Names the transactions that are hidden, and warns of what hiding cannot do.
+fn describe_tearing(hidden: &[TornTransaction]) -> String {
+    let warning = "if any of them are part of a transaction, read_committed consumers are still shown \
+                   the rest of it once it has committed";
+    if hidden.is_empty() {
+        return warning.to_owned();
+    }
+    let name = |TornTransaction { producer, offsets }: &_| {
+        format!("producer id {producer} from offset {} up to {}", offsets.start, offsets.end)
+    };
     format!(
-        "if any of them are part of a transaction{known}, read_committed consumers are still \
-         shown the rest of it once it has committed"
+        "{warning}, except for what these transactions have in this partition, which only \
+         read_uncommitted consumers can read from now on: {}",
+        Vec::from_iter(hidden.iter().map(name)).join(", ")
     )
+}
+
+/// Adds the transactions that were hidden earlier, and that retention has not deleted since.
+fn with_earlier_hidden(torn: &[TornTransaction], partition: &Partition) -> Vec<TornTransaction> {
+    let earlier = partition.written_off.iter().flat_map(|it| &it.hidden);
+    let retained = |it: &&TornTransaction| it.offsets.end > partition.start.offset;
+    earlier.filter(retained).filter(|it| !torn.contains(it)).chain(torn).cloned().collect()
 }
 
 /// A replica of an earlier epoch than a skip's may have records at the skipped offsets.
@@ -424,7 +446,7 @@ mod tests {
             severed: None,
             epoch_ends: Vec::new(),
             has_had_leader: false,
-            torn: Vec::new(),
+            torn: Default::default(),
         };
         (candidate, Replica { id, node, disk: DiskId::new(1), state: ReplicaState::Behind })
     }

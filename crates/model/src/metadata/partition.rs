@@ -14,7 +14,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{Evidence, OffsetSkip};
 use crate::{
-    DiskId, LeaderEpoch, LeaderGaps, LogPosition, NodeId, Offset, PartitionEpoch, ReplicaId,
+    DiskId, LeaderEpoch, LeaderGaps, LogPosition, NodeId, Offset, PartitionEpoch, ProducerId,
+    ReplicaId,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -66,6 +67,17 @@ pub struct WriteOff {
     pub gaps: Vec<Range<Offset>>,
     /// The latest election of a replica that may have lacked the log's last batches.
     pub truncation: Option<Truncation>,
+    /// The transactions that may have lost a batch in the gaps. Their other records stay in the
+    /// log, but `read_committed` consumers are not shown them.
+    pub hidden: Vec<TornTransaction>,
+}
+
+/// A transaction that may have a batch in a gap.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct TornTransaction {
+    pub producer: ProducerId,
+    /// These cover its batches that have survived, and overlap the gap.
+    pub offsets: Range<Offset>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -134,6 +146,12 @@ impl ReplicaState {
     }
 }
 
+impl TornTransaction {
+    pub fn overlaps(&self, offsets: &Range<Offset>) -> bool {
+        self.offsets.start < offsets.end && offsets.start < self.offsets.end
+    }
+}
+
 impl Partition {
     pub fn replica(&self, replica_id: ReplicaId) -> Option<&Replica> {
         self.replicas.iter().find(|replica| replica.id == replica_id)
@@ -153,6 +171,12 @@ impl Partition {
     pub fn has_written_off(&self, offset: Offset) -> bool {
         let gaps = self.written_off.as_ref().map_or(&[][..], |it| &it.gaps);
         gaps.get(gaps.partition_point(|gap| gap.end <= offset)).is_some_and(|it| it.start <= offset)
+    }
+
+    /// Whether an unclean election has hidden a transaction of this producer within these offsets.
+    pub fn hides(&self, producer: ProducerId, offsets: Range<Offset>) -> bool {
+        let mut hidden = self.written_off.iter().flat_map(|it| &it.hidden);
+        hidden.any(|it| it.producer == producer && it.overlaps(&offsets))
     }
 
     pub fn truncation(&self) -> Option<Truncation> {

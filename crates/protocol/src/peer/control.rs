@@ -8,12 +8,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hawser_model::metadata::{
-    AccessVersion, Address, Change, Cluster, Controller, DiskState, Position, SeveredLog, Witness,
+    AccessVersion, Address, Change, Cluster, Controller, DiskState, Position, SeveredLog,
+    TornTransaction, Witness,
 };
 use hawser_model::{
     AgeAdjustments, BrokerEpoch, DiskId, FeatureLevels, Instant, Interruption, LeaderEpoch,
-    LogPosition, MetadataLogId, NodeId, Nonce, Now, Offset, PartitionEpoch, PartitionId,
-    ProducerId, ReplicaId, Timestamp,
+    LogPosition, MetadataLogId, NodeId, Nonce, Now, Offset, PartitionEpoch, PartitionId, ReplicaId,
+    Timestamp,
 };
 
 pub use super::ask_id::AskId;
@@ -362,8 +363,7 @@ pub struct Candidate {
     pub epoch_ends: Vec<LogPosition>,
     /// The replica has led or followed since its disk was opened.
     pub has_had_leader: bool,
-    /// See [`ReplicaReport::torn`].
-    pub torn: Vec<(Offset, ProducerId)>,
+    pub torn: Torn,
 }
 
 /// The batches that a replica has beyond its log's end, the first of which is corrupt. They become a
@@ -377,6 +377,17 @@ pub struct SeveredTail {
 }
 
 pub const MOST_REPORTED_GAPS: usize = 1000;
+
+/// The transactions that giving up a replica's gaps would tear. It searches for them only while its
+/// partition has no leader, or while it leads and no other replica can fill a gap.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Torn {
+    pub is_unknown: bool,
+    /// Up to [`MOST_REPORTED_TORN`].
+    pub transactions: Vec<TornTransaction>,
+}
+
+pub const MOST_REPORTED_TORN: usize = 1000;
 
 /// Whether a replica knows its producers and the outcomes of their transactions.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -401,8 +412,7 @@ pub struct ReplicaReport {
     pub gaps: Vec<Range<Offset>>,
     /// The replica has committed records that its leader lacks, and has stopped following.
     pub in_conflict: bool,
-    /// The offsets and producers of some corrupt batches whose transactions have not aborted.
-    pub torn: Vec<(Offset, ProducerId)>,
+    pub torn: Torn,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -522,14 +532,15 @@ hawser_format::schema! {
         22 severed: Option<SeveredTail> [since 3, ignorable],
         23 epoch_ends: Vec<LogPosition> [since 3, ignorable],
         24 has_had_leader: bool [since 3, ignorable],
-        37 torn: Vec<(Offset, ProducerId)> [since 3, ignorable],
+        38 torn: Torn [since 3, ignorable],
     }
+    struct Torn { 0 is_unknown: bool, 1 transactions: Vec<TornTransaction> }
     struct SeveredTail { 0 position: LogPosition, 1 gaps: Vec<Range<Offset>> }
     enum ProducerStateCondition { 0 Intact, 1 Rebuilding, 2 Rebuilt { 0 hidden_transactions: u64 } }
     struct ReplicaReport {
         0 partition: PartitionId, 1 replica_id: ReplicaId, 2 bytes: u64, 3 bytes_per_second: u64,
         4 backfill: Option<BackfillReport>, 5 gaps: Vec<Range<Offset>>, 6 in_conflict: bool,
-        37 torn: Vec<(Offset, ProducerId)> [since 3, ignorable],
+        38 torn: Torn [since 3, ignorable],
     }
     struct BackfillReport {
         0 done_bytes: u64, 1 remaining_bytes: u64, 2 bytes_per_second: u64, 3 lacks_source: bool,

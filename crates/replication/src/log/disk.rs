@@ -77,7 +77,7 @@ impl Log {
         // The chunk may have been admitted before a jump.
         self.withhold_unlisted();
         if self.gaps().is_empty() {
-            self.forgotten = Offset::ZERO;
+            (self.forgotten, self.torn_search) = (Offset::ZERO, None);
         }
         self.drop_needless_spares();
         self.outdate_rebuild();

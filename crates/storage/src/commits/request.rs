@@ -107,6 +107,6 @@ fn report_missing(
 ) {
     let missing = catalog.logs().get(&replica_id).map(|log| log.missing(range));
     out.extend(
-        missing.into_iter().flatten().map(|range| catalog.report_corrupt(replica_id, range)),
+        missing.into_iter().flatten().map(|range| Completion::Corrupt { replica_id, range }),
     );
 }

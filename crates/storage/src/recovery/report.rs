@@ -38,7 +38,6 @@ pub fn report(
             marks: log.marks,
             bytes: log.history.bytes(),
             missing: log.missing(log.start..log.committed),
-            corrupt_headers: log.corrupt_headers(log.start..log.committed).collect(),
             state,
             uncommitted: log.tail().collect(),
             lost_tail: contents.lost_tails.contains(&replica_id)

@@ -13,8 +13,8 @@ use hawser_harness::{Cluster, retry_for, wait_for};
 
 const SURVIVOR: u32 = 3;
 const OTHERS: [u32; 2] = [1, 2];
-const SCRIPT: &str = "begin committed-1 commit begin aborted-1 abort begin committed-2 commit \
-                      begin aborted-2 abort begin committed-3 commit";
+const SCRIPT: &str = "begin committed-1 commit begin aborted-1 abort begin committed-2 flush \
+                      with-2 commit begin aborted-2 abort begin committed-3 commit";
 const READERS: [Client; 7] = [
     Client::Java,
     Client::Kcat,
@@ -33,14 +33,14 @@ enum Place {
 }
 
 #[test]
-fn a_corrupt_batch_found_at_a_restart_costs_only_itself() -> Result<()> {
+fn a_corrupt_batch_found_at_a_restart_costs_only_its_transaction() -> Result<()> {
     let surviving = ["committed-1", "committed-3"];
     corrupt_the_last_replica(b"committed-2", true, &surviving)
 }
 
 #[test]
 fn a_corrupt_batch_found_by_the_leader_costs_only_itself() -> Result<()> {
-    let surviving = ["committed-1", "committed-2", "committed-3"];
+    let surviving = ["committed-1", "committed-2", "with-2", "committed-3"];
     corrupt_the_last_replica(b"aborted-2", false, &surviving)
 }
 
@@ -48,7 +48,11 @@ fn a_corrupt_batch_found_by_the_leader_costs_only_itself() -> Result<()> {
 fn corrupt_abort_markers_expose_nothing() -> Result<()> {
     // The record's key, which is version 0 and type 0, and the length of its value.
     let abort_marker = [8, 0, 0, 0, 0, 12];
-    corrupt_the_last_replica(&abort_marker, true, &["committed-1", "committed-2", "committed-3"])
+    corrupt_the_last_replica(
+        &abort_marker,
+        true,
+        &["committed-1", "committed-2", "with-2", "committed-3"],
+    )
 }
 
 #[test]

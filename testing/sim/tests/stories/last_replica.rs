@@ -71,7 +71,9 @@ struct Story {
     committed: BTreeSet<u64>,
     /// The offsets that the operator has been told are lost.
     given_up: BTreeSet<u64>,
-    /// Whether the operator has been told that some transactions are hidden.
+    /// The offsets of the committed records of transactions that the operator has been told are torn.
+    torn: BTreeSet<u64>,
+    /// Whether the operator has been told that some transactions of unknown outcome are hidden.
     hides_transactions: bool,
     /// All that the operator has been told.
     told: String,
@@ -91,8 +93,8 @@ impl Story {
         let scans =
             sim.create_partition(if case.role == Role::Leader { [C, A, B] } else { [A, B, C] });
         let trucks = start_trucks(&mut sim, scans);
-        let (committed, given_up, hides_transactions, told) = Default::default();
-        Self { sim, scans, trucks, committed, given_up, hides_transactions, told }
+        let (committed, given_up, torn, hides_transactions, told) = Default::default();
+        Self { sim, scans, trucks, committed, given_up, torn, hides_transactions, told }
     }
 
     /// Enough producers that their state does not fit into the checkpoint.
@@ -217,61 +219,52 @@ impl Story {
         self.told += &told;
     }
 
-    /// The operator must have been told if giving up this batch has torn a committed transaction.
-    fn check_naming_of(&self, Batch { header, .. }: &Batch) {
-        let (base, contents) = (header.base.get(), header.contents);
-        let Some(stamp) = contents.producer.filter(|_| self.given_up.contains(&base)) else {
-            return;
-        };
-        let is_named = self.told.contains(&format!("producer id {} at offset {base}", stamp.id));
-        let is_torn = contents.kind == Kind::Transactional && self.committed.contains(&base);
-        // Without its producer state, a replica does not know which transactions aborted.
-        let may_be_wrong = is_named && self.told.contains("rebuilt");
-        assert!(is_named == is_torn || may_be_wrong, "offset {base}: {}", self.told);
-    }
-
-    /// The offsets that Java's consumer would hand over with `isolation.level=read_committed`.
-    fn read_committed(&mut self, max_bytes: i32) -> BTreeSet<u64> {
-        let [stable, end] = self.trucks[0].bounds(&mut self.sim);
-        assert_eq!(stable, end, "the last stable offset hangs");
-        let start = self.sim.start_offset(self.scans);
-        let (mut shown, mut offset) = (BTreeSet::new(), Offset::new(start));
-        while offset.to_wire() < end {
-            let want = Want { offset, leader_epoch: NO_EPOCH, max_bytes };
-            let request = requests::fetch(&[(&self.sim.target(self.scans), want)], millis(100));
-            let leader = self.sim.leader(self.scans).unwrap();
-            let response = self.sim.request(leader, &request.with_isolation_level(1), 16);
-            let data = response.unwrap().responses.remove(0).partitions.remove(0);
-            let (mut ahead, mut aborting) = (data.aborted_transactions.unwrap(), BTreeSet::new());
-            let batches = Batch::parse_all(data.records.unwrap()).unwrap();
-            offset = batches.last().unwrap_or_else(|| panic!("stuck at {offset}")).header.end();
-            for batch in batches {
-                let (header, producer) = (batch.header, batch.header.contents.producer);
-                let begun = ahead.extract_if(.., |it| it.first_offset < header.end().to_wire());
-                aborting.extend(begun.map(|it| *it.producer_id));
-                let producer = producer.map_or(-1, |stamp| stamp.id.to_wire());
-                match header.contents.kind {
-                    Kind::Marker { outcome: Abort, .. } => drop(aborting.remove(&producer)),
-                    Kind::Marker { .. } => {}
-                    Kind::Transactional if aborting.contains(&producer) => {}
-                    _ => shown.extend(batch.records().unwrap().iter().map(|it| it.offset.get())),
+    /// The operator must have been told of each committed transaction that has lost a batch. Another
+    /// is named only if it was open at a batch of which nothing is known.
+    fn check_naming(&mut self, batches: &[Batch], is_header_lost: bool) {
+        let by = |batch: &Batch| batch.header.contents.producer.map(|stamp| stamp.id);
+        let is_marker = |batch: &&Batch| matches!(batch.header.contents.kind, Kind::Marker { .. });
+        for batch in batches.iter().filter(|it| it.header.contents.kind == Kind::Transactional) {
+            let base = batch.header.base.get();
+            let own = || batches.iter().filter(|it| by(it) == by(batch));
+            let markers = || own().filter(is_marker).map(|it| it.header.base.get());
+            let begun = markers().rfind(|&it| it < base).unwrap_or(0);
+            let span = begun..markers().find(|&it| it > base).unwrap();
+            let records = own().filter(|it| !is_marker(it)).map(|it| it.header.base.get());
+            let records = BTreeSet::from_iter(records.filter(|it| span.contains(it)));
+            let name = format!("producer id {} from offset ", by(batch).unwrap());
+            let mut named = self.told.split(&name).skip(1).map(range_at_start_of);
+            let is_named = named.any(|it| it.contains(&base));
+            let is_torn = self.committed.contains(&base) && !records.is_disjoint(&self.given_up);
+            let is_right = match is_header_lost {
+                true if is_named => {
+                    self.given_up.iter().any(|it| span.contains(it) || *it == span.end)
                 }
-            }
+                true => !is_torn || records.is_subset(&self.given_up),
+                false => is_named == is_torn,
+            };
+            assert!(is_right, "offset {base}: {}", self.told);
+            self.torn.extend((is_named && !self.given_up.contains(&base)).then_some(base));
         }
-        shown
     }
 
     fn check_what_readers_see(&mut self) {
         for max_bytes in [1, 1 << 20] {
-            let shown = self.read_committed(max_bytes);
+            let shown = read_committed(&mut self.sim, &self.trucks[0], max_bytes);
             let aborted: Vec<_> = shown.difference(&self.committed).collect();
             assert!(aborted.is_empty(), "the aborted records at {aborted:?} were served");
-            let surviving: BTreeSet<_> = &self.committed - &self.given_up;
+            let surviving: BTreeSet<_> = &(&self.committed - &self.given_up) - &self.torn;
             let lacking: Vec<_> = surviving.difference(&shown).collect();
             // Each producer's transaction has at most two records.
             let most = if self.hides_transactions { 2 } else { 0 };
             assert!(lacking.len() <= most, "{lacking:?} are gone, besides {:?}", self.given_up);
             assert!(shown.is_disjoint(&self.given_up), "the loss was overstated");
+            assert!(shown.is_disjoint(&self.torn), "a torn transaction is shown");
+        }
+        if !self.torn.is_empty() {
+            let stored = self.sim.consume_batches(self.scans);
+            let stored = stored.iter().filter(|it| it.records().unwrap().iter().count() > 0);
+            assert!(self.torn.is_subset(&stored.map(|it| it.header.base.get()).collect()));
         }
     }
 
@@ -284,6 +277,37 @@ impl Story {
             self.check_what_readers_see();
         }
     }
+}
+
+/// The offsets that Java's consumer would hand over with `isolation.level=read_committed`.
+pub fn read_committed(sim: &mut Sim, truck: &Truck, max_bytes: i32) -> BTreeSet<u64> {
+    let [stable, end] = truck.bounds(sim);
+    assert_eq!(stable, end, "the last stable offset hangs");
+    let start = sim.start_offset(truck.scans);
+    let (mut shown, mut offset) = (BTreeSet::new(), Offset::new(start));
+    while offset.to_wire() < end {
+        let want = Want { offset, leader_epoch: NO_EPOCH, max_bytes };
+        let request = requests::fetch(&[(&sim.target(truck.scans), want)], millis(100));
+        let leader = sim.leader(truck.scans).unwrap();
+        let response = sim.request(leader, &request.with_isolation_level(1), 16);
+        let data = response.unwrap().responses.remove(0).partitions.remove(0);
+        let (mut ahead, mut aborting) = (data.aborted_transactions.unwrap(), BTreeSet::new());
+        let batches = Batch::parse_all(data.records.unwrap()).unwrap();
+        offset = batches.last().unwrap_or_else(|| panic!("stuck at {offset}")).header.end();
+        for batch in batches {
+            let (header, producer) = (batch.header, batch.header.contents.producer);
+            let begun = ahead.extract_if(.., |it| it.first_offset < header.end().to_wire());
+            aborting.extend(begun.map(|it| *it.producer_id));
+            let producer = producer.map_or(-1, |stamp| stamp.id.to_wire());
+            match header.contents.kind {
+                Kind::Marker { outcome: Abort, .. } => drop(aborting.remove(&producer)),
+                Kind::Marker { .. } => {}
+                Kind::Transactional if aborting.contains(&producer) => {}
+                _ => shown.extend(batch.records().unwrap().iter().map(|it| it.offset.get())),
+            }
+        }
+    }
+    shown
 }
 
 fn start_trucks(sim: &mut Sim, scans: PartitionId) -> [Truck; 2] {
@@ -334,12 +358,8 @@ fn tell(case: &Case, seed: u64) {
         |flip: &&Flip| matches!(flip, Flip::Body(_) | Flip::BeyondRecognition(_));
     let allowed = case.flips.iter().filter(may_cost_a_batch).count();
     assert!(story.given_up.len() <= allowed, "{:?} were given up", story.given_up);
-    for &flip in &case.flips {
-        if let Flip::Body(place) = flip {
-            story.check_naming_of(&batches[place]);
-        }
-    }
     let is_outcome_unknown = matches!(case.flips[0], Flip::BeyondRecognition(_));
+    story.check_naming(&batches, is_outcome_unknown);
     assert!(is_outcome_unknown || !story.hides_transactions, "a known outcome was hidden");
     story.sim.run_until_settled();
     story.check_what_readers_see();

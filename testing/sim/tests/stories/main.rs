@@ -39,6 +39,7 @@ mod skips;
 mod slow_reads;
 mod stage;
 mod stalls;
+mod torn_transactions;
 mod transactions;
 mod truncation;
 mod unclean;

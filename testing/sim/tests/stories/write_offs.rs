@@ -38,8 +38,8 @@ fn corrupt(sim: &mut Sim, id: PartitionId, node: NodeId, batch: &Batch, before_b
     before_body.iter().for_each(|back| sim.corrupt_byte(disk, &name, position - back));
 }
 
-/// The batch is corrupt in every replica, and the operator gives it up.
-fn give_up(sim: &mut Sim, id: PartitionId, batch: &Batch, before_body: &[usize]) {
+/// The batch is corrupt in every replica, and the operator gives it up, and is told this.
+pub fn give_up(sim: &mut Sim, id: PartitionId, batch: &Batch, before_body: &[usize]) -> String {
     sim.run_for(seconds(5));
     let end = sim.on_disk(id, sim.leader(id).unwrap());
     sim.checks.expect_loss_before(id, Offset::new(end));
@@ -51,6 +51,7 @@ fn give_up(sim: &mut Sim, id: PartitionId, batch: &Batch, before_body: &[usize])
     let (from, to) = (batch.header.base, batch.header.end());
     assert!(told.contains(&format!("1 records between offsets {from} and {to} ")), "{told}");
     sim.run_for(seconds(3));
+    told
 }
 
 /// [`C`], which has been down for a while, is all that is left of the partition.

@@ -11,7 +11,7 @@
 use std::collections::BTreeMap;
 
 use hawser_model::{Offset, ReplicaId};
-use hawser_protocol::batch::{Batch, up_to_bytes};
+use hawser_protocol::batch::{Batch, BatchHeader, Kind, up_to_bytes};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::fetch::{Bounds, Fetched, PartitionResult, Refusal, Response};
 use hawser_storage::ReadError;
@@ -299,7 +299,20 @@ fn fetched(
     committed_only: bool,
 ) -> Fetched {
     let mut aborted = None;
+    let empty =
+        |header: BatchHeader| Batch::empty_at(Offset::new(header.end().get() - 1), header.epoch);
     if committed_only {
+        let partition = cx.view.cluster.partition(records.partition);
+        for batch in batches.iter_mut().filter(|it| it.header.contents.kind == Kind::Transactional)
+        {
+            let (header, offsets) = (batch.header, batch.header.base..batch.header.end());
+            if partition
+                .zip(header.contents.producer)
+                .is_some_and(|(it, by)| it.hides(by.id, offsets))
+            {
+                *batch = empty(header);
+            }
+        }
         // If the log start offset advanced during the read, or compaction purged, the aborted
         // transactions for these batches may have been forgotten, so the batches cannot be sent.
         let log = cx.replicas().log(records.replica_id).filter(|log| {
@@ -313,7 +326,7 @@ fn fetched(
     }
     // Some clients move past an empty batch by its first offset, and not by its last.
     for skip in batches.iter_mut().filter(|batch| batch.is_skip()) {
-        *skip = Batch::empty_at(Offset::new(skip.header.end().get() - 1), skip.header.epoch);
+        *skip = empty(skip.header);
     }
     Fetched { bounds: records.bounds, batches, aborted, read_from: None }
 }

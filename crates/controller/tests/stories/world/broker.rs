@@ -219,7 +219,7 @@ impl Broker {
                     let position = LogPosition { epoch: LeaderEpoch::default(), end };
                     let (epoch, complete) = (partition.epoch, true);
                     heartbeat.candidates.push(Candidate {
-                        torn: Vec::new(),
+                        torn: Default::default(),
                         partition: id,
                         replica_id,
                         epoch,
@@ -244,7 +244,7 @@ impl Broker {
 
 fn figures(partition: PartitionId, replica_id: ReplicaId, bytes: u64) -> ReplicaReport {
     ReplicaReport {
-        torn: Vec::new(),
+        torn: Default::default(),
         partition,
         replica_id,
         bytes,
