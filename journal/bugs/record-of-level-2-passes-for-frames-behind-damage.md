@@ -13,7 +13,13 @@ A batch that has survived is therefore not replaced, unless the forger's batch i
 Comparing would not do for an index, since the real batch may lie in another file.
 
 No reader of one disk can do the rest. Take two honest batches, and a forger's batch with the same offsets that holds the second one's frame. Once the first header is destroyed, the two files can be equal byte for byte.
-Serving the second batch is then wrong on one disk, and not serving it loses the rest of a segment, on the other, to each bad sector. Asking another replica first, or rewriting old segments with the key, would tell them apart. Neither is built.
+Serving the second batch is then wrong on one disk, and not serving it loses the rest of a segment, on the other, to each bad sector.
+
+Asking other replicas first was built for disks that have reached level 3, and not kept. A reader made a gap of all that followed the corrupt header, and only [the later attempt at that gap](readable-again-sector-stays-a-gap.md) searched it.
+The forged batch was then served from that attempt on, unless a repair came first. The attempt comes after 20 s, and a repair fetches the newest offsets first, so it reaches the forged ones last. Waiting longer keeps intact batches from readers for longer,
+and meanwhile `hawser status` would advise giving them all up if no other replica had them. A search that waits for ever loses them. So where no other replica has those offsets, no fix is possible.
+
+Rewriting old files with the key would end the risk sooner than retention does, and has not been built. It would write each upgraded disk once more, and could do nothing for a header that is corrupt by then, nor at level 2.
 
 **Cost.** Each read that meets a corrupt header of level 2 searches up to 4 MiB. A forger can widen that gap to the end of the segment's file, which other replicas then repair.
 
