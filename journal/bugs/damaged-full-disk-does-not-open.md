@@ -17,3 +17,5 @@ That is one of the model's three excuses for a disk that is both full and damage
 
 - It makes no unreadable sectors. With them, seed 67 fails, but only because the file system in memory runs out of space within a block. With such a write ending before the bad block, 1,000 seeds passed. That edit was not kept.
 - Damage to `durable` counts as damage to an outline. It excuses a loss only if the journal is damaged too, as [the limits](../../docs/guarantees.md#lost-and-corrupt-disks) do for an outline, though also where the outline was whole.
+
+**Second review.** The power was cut at each step of such a recovery, with the disk still full afterwards. It opened each time, reported the damage and kept its batches: `so_it_does_after_a_power_loss_at_any_step_of_that_recovery`.

@@ -402,6 +402,29 @@ fn a_full_disk_with_a_damaged_journal_opens_although_its_standby_file_is_used_up
     assert_eq!(rig.read(0..4), Ok(batches(0..4)));
 }
 
+#[test]
+fn so_it_does_after_a_power_loss_at_any_step_of_that_recovery() {
+    let mut rig = Rig::with(one_large_file());
+    append_singly(&mut rig, 0..5);
+    blank(&rig, 4, u64::MAX);
+    rig.memory.remove("standby").unwrap();
+    rig.memory.sync_folder().unwrap();
+    rig.take_all_free_space();
+    let image = rig.memory.image();
+    for operations in 0.. {
+        rig.memory.restore(&image);
+        let has_died = rig.die_during_recovery(operations);
+
+        let found = rig.try_restart().unwrap_or_else(|it| panic!("after {operations}: {it}"));
+
+        assert!(found.damaged_end, "after {operations}");
+        assert_eq!(rig.read(0..4), Ok(batches(0..4)));
+        if !has_died {
+            return;
+        }
+    }
+}
+
 /// A full disk whose journal is damaged, and which has no space set aside any more.
 fn damaged_with_nothing_to_spare() -> Rig {
     let mut rig = Rig::with(one_large_file());
