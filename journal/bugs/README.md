@@ -78,6 +78,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Fixed: wrong answers
 
+- [The retry of a given-up batch set an archived producer's sequence back, and its next retry was stored twice](given-up-retry-sets-back-an-archived-sequence.md)
 - [A Metadata request that named a deleted topic could be answered without a row for it](listing-answers-a-request-by-name.md)
 - [`hawser cluster down` in a copy of a folder stopped the original](cluster-down-in-a-copy.md)
 - [A commit was forgotten with its witness, if that left before any holder had reported](commit-forgotten-before-any-holder-reports.md)

@@ -83,6 +83,8 @@ pub struct Log {
     pub(crate) compaction: Compaction,
     producer_state: ProducerState,
     lookups: Lookups,
+    /// The offsets that unclean elections have given up, as the metadata has them.
+    pub(crate) written_off: Vec<Range<Offset>>,
     /// Set if the saved producer state was corrupt. `producer_state` is then incomplete and must be
     /// neither used nor saved. This rebuild replaces it if an unclean election chooses this
     /// replica.
@@ -159,6 +161,7 @@ impl Log {
             uncommitted: Uncommitted::default(),
             producer_state,
             lookups: Lookups::default(),
+            written_off: Vec::new(),
             rebuild,
             scanned: start,
             // Any replay makes a save due, or repeated restarts would replay more and more.

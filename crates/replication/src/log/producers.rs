@@ -64,10 +64,29 @@ impl Log {
                 Archived::State(it) if newest.is_some_and(|newer| it.epoch < newer.epoch) => break,
                 Archived::State(it) if !it.is_sequence_known() => newest = Some(it),
                 Archived::Lost if newest.is_some() => break,
+                Archived::State(it) => return self.before_return_of_given_up(it),
                 state => return state,
             }
         }
         newest.map_or(Archived::Absent, Archived::State)
+    }
+
+    /// A batch that was given up and appended again leaves the sequence where it was. If that batch
+    /// has brought its producer back from the archive, only the archived state has that sequence.
+    fn before_return_of_given_up(&self, state: Producer) -> Archived {
+        if self.written_off.is_empty() || !state.has_few_batches() {
+            return Archived::State(state);
+        }
+        let is_given_up = |base| self.written_off.iter().any(|gap| gap.contains(&base));
+        let earlier =
+            self.archived(state.id).find(|it| !matches!(it, Archived::State(it) if *it == state));
+        match earlier {
+            Some(Archived::Unread(page)) => Archived::Unread(page),
+            Some(Archived::State(it)) if state.newest_batch_in(&it).is_some_and(is_given_up) => {
+                Archived::State(it)
+            }
+            _ => Archived::State(state),
+        }
     }
 
     /// Checks a sequence from before the producer's latest state began, which may have been when it
@@ -98,7 +117,10 @@ impl Log {
 
     /// Whether the stamp is of its producer's epoch, and before the sequence that is expected.
     pub fn has_passed(&self, stamp: Stamp) -> bool {
-        self.last_state(stamp.id).is_some_and(|producer| producer.has_passed(stamp))
+        self.last_state(stamp.id).is_some_and(|last| match self.before_return_of_given_up(last) {
+            Archived::State(it) => it.has_passed(stamp),
+            _ => last.has_passed(stamp),
+        })
     }
 
     /// Whether this producer has written here, or probably has if it is in an unread page.

@@ -146,6 +146,17 @@ impl Producer {
         self.bases.iter().zip(&self.fingerprints).any(|it| it == (&base, &fingerprint))
     }
 
+    /// Whether this state has some batches, but fewer than five.
+    pub fn has_few_batches(&self) -> bool {
+        self.unbroken > 0 && self.fingerprints.contains(&Fingerprint::default())
+    }
+
+    /// The offset at which an `earlier` state of this producer has this one's newest batch.
+    pub fn newest_batch_in(&self, earlier: &Self) -> Option<Offset> {
+        let place = earlier.fingerprints.iter().position(|it| *it == self.fingerprints[0])?;
+        (earlier.epoch == self.epoch).then_some(earlier.bases[place])
+    }
+
     /// Applies a batch of the log without checking it, since the leader has done that. Returns the
     /// batch that is no longer among the last five.
     pub fn apply(&mut self, stamp: Stamp, batch: &BatchHeader) -> Option<(Offset, Fingerprint)> {

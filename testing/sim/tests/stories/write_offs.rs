@@ -209,6 +209,44 @@ fn the_retry_of_a_batch_that_was_given_up_is_stored_anew_and_once() {
 }
 
 #[test]
+fn nor_does_that_retry_set_back_the_sequence_of_a_producer_that_is_archived_meanwhile() {
+    let mut setup = crate::groups::setup();
+    setup.broker.table_producers = 2;
+    let mut sim = Sim::with(setup);
+    let scans = sim.create_partition([A, B, C]);
+    let mut truck = sim.sender(scans);
+    let [first, kept] = ["first", "kept"].map(|value| truck.pack(value));
+    [&first, &kept].into_iter().for_each(|parcel| _ = sim.write(parcel));
+    let batches = sim.consume_batches(scans);
+    give_up(&mut sim, scans, &batches[0], &[0]);
+    sim.checks.expect_again(scans, first.stamp());
+
+    // Two other producers' batches commit, and overfill the table, while the retry is on its way.
+    let others = ["one", "two"].map(|value| sim.sender(scans).pack(value));
+    let unheard = sim.hold(is_pull);
+    for (parcel, end) in others.iter().zip(3..) {
+        sim.send(A, parcel);
+        sim.run_until(|sim| [B, C].iter().all(|&node| sim.on_disk(scans, node) == end));
+    }
+    let unfed = sim.hold(is_feed);
+    let retry = sim.send(A, &first);
+    sim.run_until(|sim| sim.on_disk(scans, A) == 5);
+    sim.clear(unheard);
+    sim.run_for(millis(50));
+    sim.clear(unfed);
+
+    assert_eq!(sim.receipt(&retry), Ok(4));
+    for node in [A, B] {
+        assert_eq!([&kept, &first].map(|it| sim.write(it)), [1, 4]);
+        sim.kill(node, Crash);
+        sim.start(node);
+        sim.run_until_settled();
+    }
+    assert_eq!([&truck.pack("next"), &kept].map(|it| sim.write(it)), [5, 1]);
+    assert_eq!(sim.consume(scans), ["kept", "one", "two", "first", "next"]);
+}
+
+#[test]
 fn a_reader_gets_past_a_last_batch_that_was_given_up_even_after_another_is() {
     let mut sim = stage();
     let (lone, scans) = (sim.create_partition([C]), sim.create_partition([A, B, C]));
