@@ -319,6 +319,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [One user's long names can get everybody's listings of groups or transactions refused](huge-listing-is-refused.md)
 - [Two histories of the metadata that both changed topics cannot be joined](diverged-metadata.md)
 - [Emptied controllers found a second cluster if an emptied broker reaches them first](empty-broker-founds-a-second-cluster.md)
+- [A change of coordinator fails the transactions of franz-go, if it is held to Kafka 2.0](old-franz-go-fails-at-a-new-coordinator.md)
 - [A link that drops many packets gets a running broker fenced](lossy-link-fences-a-broker.md)
 - [Writes stop if every controller lacks a link to some broker that is needed](no-controller-reaches-every-needed-broker.md)
 - [Brokers whose links each work in only one direction take no writes](ring-of-one-way-links.md)

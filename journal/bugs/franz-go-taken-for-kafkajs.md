@@ -14,7 +14,7 @@ The refusal listed every API, so it did not ask again, and its name was never re
 **Tests.** `late_offsets_neither_go_back_nor_commit_with_the_next_transaction` expects `COORDINATOR_LOAD_IN_PROGRESS` again for an unnamed client of version 3, and fails without the fix. franz-go's suite.
 
 **Review.** Run: franz-go's suite four times, and the 32 tests of KafkaJS, sarama and kafka-python. All passed.
-Read only: sarama 1.62, kafka-python 3.0.12 and aiokafka retry `UNKNOWN_TOPIC_OR_PARTITION`. franz-go still gives up if `MaxVersions` holds it to Kafka 2.0 or older, since it then sends KafkaJS's versions.
+Read only: sarama 1.62, kafka-python 3.0.12 and aiokafka retry `UNKNOWN_TOPIC_OR_PARTITION`. franz-go [still gives up](old-franz-go-fails-at-a-new-coordinator.md) if `MaxVersions` holds it to Kafka 2.0 or older, since it then sends KafkaJS's versions.
 The other rules for unnamed clients do franz-go no harm: it retries after a closure, and its default back-off is longer than the pause before a repeat.
 The same review found that [kafka-python 2 hangs after an abort](kafka-python-2-hangs-after-an-abort.md), which this fix did not cause.
 

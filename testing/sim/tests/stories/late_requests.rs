@@ -574,3 +574,19 @@ fn late_copies_of_an_abort_and_of_its_renewal_leave_the_next_transaction_alone()
         truck.begin(&mut sim);
     }
 }
+
+// A known bug: journal/bugs/old-franz-go-fails-at-a-new-coordinator.md
+#[test]
+#[should_panic(expected = "franz-go gives up")]
+fn a_client_of_kafkajs_versions_that_is_not_kafkajs_can_retry_at_a_coordinator_that_has_returned() {
+    let mut client = Unnamed::new(1);
+    let offsets = coordinate(&mut client.sim, Topic::GROUPS);
+    lead_elsewhere(&mut client.sim, offsets, |_| {});
+    client.control = connect(&mut client.sim, client.truck.log);
+
+    assert_ne!(
+        client.send_offset(73),
+        Err(ErrorCode::UnknownTopicOrPartition),
+        "franz-go gives up"
+    );
+}
