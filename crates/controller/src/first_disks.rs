@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use hawser_model::metadata::Cluster;
 use hawser_model::{Instant, NodeId};
-use hawser_protocol::peer::admin::Request;
+use hawser_protocol::peer::admin::{Operation, Request};
 use hawser_protocol::peer::control::Heartbeat;
 
 /// After a restart of the quorum, changes wait this long for half of the brokers. The first to be
@@ -55,9 +55,18 @@ impl FirstDisks {
         let awaits_any = self.shown.is_empty() && is_diskless;
         match request {
             Request::Status | Request::Barrier | Request::AdvanceLogStarts(_) => false,
-            // These are how an operator deals with brokers that are gone.
-            Request::Operate { .. } => awaits_any,
+            Request::Operate { operations, dry_run }
+                if *dry_run || operations.iter().all(gives_up_on_the_absent) =>
+            {
+                awaits_any
+            }
             _ => awaits_any || self.awaits_half(now, cluster),
         }
     }
+}
+
+/// Whether this is how an operator deals with brokers that are gone, so that it cannot wait for them.
+fn gives_up_on_the_absent(operation: &Operation) -> bool {
+    use Operation::{ElectSurvivor, ElectUnclean, RemoveBroker, RemoveDisk};
+    matches!(operation, RemoveBroker(_) | RemoveDisk(_) | ElectUnclean(_) | ElectSurvivor(_))
 }

@@ -233,6 +233,27 @@ fn restored_controllers_that_have_gone_on_with_an_old_broker_give_way_to_the_lat
 }
 
 #[test]
+fn nor_does_an_operator_begin_a_second_history_while_they_have_only_that_broker() {
+    let (mut sim, billing, backups) = with_an_old_witness();
+    restore_controllers(&mut sim, &backups);
+    start(&mut sim, &CONTROLLERS);
+    sim.start(D);
+    sim.run_for(seconds(40));
+    sim.ask(
+        D,
+        Request::Operate {
+            operations: vec![Operation::RemoveController(CONTROLLERS[2])],
+            dry_run: false,
+        },
+    );
+    sim.run_for(seconds(60));
+
+    start_all(&mut sim);
+
+    assert_served_again(&mut sim, billing);
+}
+
+#[test]
 fn the_number_that_accepts_a_loss_still_fits_although_the_restart_brings_an_election() {
     let (mut sim, _, backups) = with_an_old_witness();
     let seen = sim.cluster().witness().unwrap();
