@@ -138,6 +138,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Fixed: stalls, crashes and other broken promises
 
+- [An operator's command made restored controllers begin a second history, with one broker of three back](operator-command-begins-a-second-history.md)
 - [An `accept_loss` that was left in a file consented to another loss](consent-fits-another-loss.md)
 - [The reads of clients that had gone held up all others](abandoned-reads-hold-up-a-disk.md)
 - [A compacted topic's list of aborted transactions only grew](aborted-transactions-pile-up.md)
@@ -301,6 +302,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Open
 
+- [A salvage can leave a partition without a holder, for the sake of a branch that never served it](salvage-demotes-holders-for-a-branch-that-never-served.md)
 - [A bad sector costs the rest of a journal file of feature level 2 that has no outline](journal-of-level-2-is-not-read-past-damage.md)
 - [An abort is fatal to librdkafka if its AddPartitionsToTxn never reaches the coordinator, and its last transaction was committed](empty-abort-kills-librdkafka.md)
 - [A running broker can kill an aiokafka producer whose client id does not begin with `aiokafka`](closure-kills-aiokafka.md)

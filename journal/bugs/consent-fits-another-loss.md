@@ -16,3 +16,5 @@ Fixed. A broken promise, which could undo changes of the metadata unasked. Found
 With real processes, a single controller logged three numbers in three restarts and never went on. So did three that were restarted together. The term is now left out, and
 `the_number_that_accepts_a_loss_still_fits_although_the_restart_brings_an_election` fails with it. The number for witnesses was stable, and now has `only_the_number_that_was_logged_ends_the_wait_for_witnesses_after_a_restart`.
 A second reader checked the changed story. It still offers five wrong numbers. One now differs in the term of the last structural change, since the term that had been reached must no longer count.
+A later review found that the number still depended on which broker had made the controllers step down, if the brokers' disks had seen different entries: that one's restated term passed for the furthest.
+The furthest is now chosen by its index, and `the_number_that_accepts_a_loss_fits_whichever_broker_has_made_the_controllers_step_down` fails without that.

@@ -15,3 +15,4 @@ It fails with the fix taken out.
 
 **Review.** Read only. The wait applies whenever no broker is registered, so also after the last one has been removed.
 A later review found that the active controller dropped those registrations in silence. It now names the controllers that it waits for in its log, every ten seconds.
+A second reader found the condition unchanged by that, and saw the warning name the right controller in a simulated run. No test reads it. After a failover it also names a voter that is down but has the log.

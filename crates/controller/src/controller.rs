@@ -90,6 +90,11 @@ impl Controller {
         self.quorum.awaited(self.clock.last_read())
     }
 
+    /// The `controller.accept_loss` that this controller's log asks for, if it does.
+    pub fn awaited_consent(&self) -> Option<u64> {
+        self.quorum.awaited_consent()
+    }
+
     /// Why this build cannot take part in the cluster, if it cannot. The process should then exit.
     pub fn refusal(&self) -> Option<&str> {
         self.quorum.refusal()

@@ -33,6 +33,8 @@ pub struct Inquest {
     pub recalled: Vec<Arc<Cluster>>,
     /// The controllers that the metadata to be salvaged lists. They must answer too.
     pub listed: BTreeSet<NodeId>,
+    /// The number that would accept the loss which the last round found.
+    pub awaited_consent: Option<u64>,
 }
 
 struct Round {

@@ -46,6 +46,10 @@ impl Quorum {
         self.guard.await_testimony(now);
     }
 
+    pub fn awaited_consent(&self) -> Option<u64> {
+        self.inquest.as_ref()?.awaited_consent
+    }
+
     pub fn take_broker_metadata(&mut self, cluster: Arc<Cluster>) {
         if let Some(inquest) = &mut self.inquest {
             inquest.recalled.retain(|it| it.witness() != cluster.witness());
@@ -180,7 +184,7 @@ impl Quorum {
     }
 
     /// Why we may not carry on from the chosen version, and what the operator can do.
-    fn objection(&self, now: Instant, branches: &Branches, seen: &[Witness]) -> Option<String> {
+    fn objection(&mut self, now: Instant, branches: &Branches, seen: &[Witness]) -> Option<String> {
         let Some(kept) = branches.chosen.witness() else {
             return Some("neither they nor a running broker have any metadata".to_owned());
         };
@@ -213,8 +217,13 @@ impl Quorum {
         } else {
             return None;
         };
-        let furthest = seen.iter().max_by_key(|it| it.position)?;
+        // Terms cannot tell: that of whichever witness came first has been restated by `halt_for`.
+        let reach = |it: &&Witness| {
+            (!branches.own.accounts_for(**it), it.position.index, it.last_structural)
+        };
+        let furthest = seen.iter().max_by_key(reach)?;
         let number = loss_number(kept.last_structural, *furthest);
+        self.inquest.get_or_insert_default().awaited_consent = Some(number);
         (self.accept_loss != Some(number)).then(|| {
             format!(
                 "{risk}. To accept that, restart this node with controller.accept_loss={number}"

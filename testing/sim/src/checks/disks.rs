@@ -289,13 +289,15 @@ impl Checks {
         let cut = cut.filter(|_| matches!(change, Change::Truncate { .. }));
         let committed = apply(logs, change);
         let Some(partition) = logs.get(&replica_id).map(|log| log.partition) else {
-            let is_replica =
-                self.cluster().partitions().any(|(_, it)| it.replica(replica_id).is_some());
+            let followed = self.metadata.branch_at(self.disks[&disk].decided_on);
+            // Moves that two branches had only begun may have given one id to replicas on two disks.
+            let mut listed = followed.partitions().filter_map(|(_, it)| it.replica(replica_id));
+            let is_replica = listed.any(|it| it.disk == disk);
             assert!(
                 !is_replica,
                 "replica {replica_id} was deleted while its partition still lists it"
             );
-            let was_issued = self.cluster().has_issued(replica_id);
+            let was_issued = followed.has_issued(replica_id);
             assert!(was_issued, "replica {replica_id} was deleted, although nobody decided that");
             self.disks.entry(disk).or_default().deleted.push(replica_id);
             return self.coverage.count("log: replica deleted");

@@ -6,6 +6,7 @@
 //! A partition has one leader in each epoch, and gains no holder that lacks committed records.
 
 use std::collections::BTreeMap;
+use std::mem::take;
 use std::sync::Arc;
 
 use hawser_model::metadata::{
@@ -55,6 +56,24 @@ impl Metadata {
         self.stray_terms.contains(&position.term)
     }
 
+    /// The latest metadata of the branch that a broker at `position` follows.
+    pub(super) fn branch_at(&self, position: Position) -> &Cluster {
+        self.stray.as_ref().filter(|_| self.is_stray(position)).unwrap_or(&self.cluster)
+    }
+
+    /// Whether `next` has all that the surviving disks and processes are known to have seen.
+    fn has_all_that_is_remembered(&self, next: &Cluster) -> bool {
+        let mut remembered = self.remembered.iter().flatten();
+        self.remembered.is_some() && remembered.all(|&it| self.is_included(next, it))
+    }
+
+    fn is_included(&self, next: &Cluster, position: Position) -> bool {
+        match next.metadata_log_id() == self.cluster.metadata_log_id() {
+            true => next.descends_from(position),
+            false => position == Position::default(),
+        }
+    }
+
     fn follow_stray(&mut self, after: u64, changes: &[Arc<Change>]) {
         let Some(stray) = self.stray.as_mut().filter(|it| after <= it.position.index) else {
             return;
@@ -84,6 +103,10 @@ impl Checks {
         self.metadata.has_lost_decisions |= is_allowed;
     }
 
+    pub(crate) fn is_amid_a_disaster(&self) -> bool {
+        self.metadata.may_lose_decisions
+    }
+
     pub(crate) fn may_lose_decisions(&self) -> bool {
         self.metadata.may_lose_decisions || self.metadata.stray.is_some()
     }
@@ -96,20 +119,26 @@ impl Checks {
     /// A decision that no surviving disk or process has seen is lost unnoticed. The history that the
     /// controllers go on with is then the only one.
     fn forget_what_nobody_remembers(&mut self) {
+        let stray = self.metadata.stray.as_ref();
+        if let Some(next) = stray.filter(|it| self.metadata.has_all_that_is_remembered(it)) {
+            self.go_on_from(next.clone());
+        }
+    }
+
+    fn go_on_from(&mut self, next: Cluster) {
         let metadata = &mut self.metadata;
-        let Some(remembered) = &metadata.remembered else { return };
-        let log = metadata.cluster.metadata_log_id();
-        let includes = |next: &Cluster, position| match next.metadata_log_id() == log {
-            true => next.descends_from(position),
-            false => position == Position::default(),
-        };
-        let has_all = |stray: &mut Cluster| remembered.iter().all(|&it| includes(stray, it));
-        let Some(next) = metadata.stray.take_if(has_all) else { return };
         info!("metadata: nobody remembers the rest, so it goes on from {next:?}");
         self.coverage.count("metadata: decisions that no disk had seen were lost");
         metadata.stray_terms.retain(|&term| !next.descends_from(Position { term, index: 0 }));
-        metadata.changes.retain(|_, it| includes(&next, it.position));
-        metadata.states.retain(|_, it| includes(&next, it.position));
+        let (mut changes, mut states) = (take(&mut metadata.changes), take(&mut metadata.states));
+        changes.retain(|_, it| metadata.is_included(&next, it.position));
+        states.retain(|_, it| metadata.is_included(&next, it.position));
+        (metadata.changes, metadata.states) = (changes, states);
+        // A broker may have told a client of a log start offset that it had only in memory.
+        for (id, partition) in next.partitions() {
+            let history = self.histories.entry(id).or_default();
+            history.told_start = history.told_start.min(partition.start.offset);
+        }
         metadata.cluster = metadata.states.values().next_back().cloned().unwrap_or_default();
         self.advance(next);
     }
@@ -201,6 +230,11 @@ impl Checks {
             self.metadata.stray_terms.insert(snapshot.position.term);
             self.metadata.stray = Some(snapshot.clone());
             self.forget_what_nobody_remembers();
+        } else if self.metadata.may_lose_decisions
+            && is_apart
+            && self.metadata.has_all_that_is_remembered(snapshot)
+        {
+            self.go_on_from(snapshot.clone());
         } else if let Some(known) = self.metadata.states.get(&index) {
             assert!(known == snapshot, "the metadata forked: {known:?} or {snapshot:?}");
         } else if index > self.cluster().position.index {

@@ -257,7 +257,9 @@ impl Losses {
     fn mend(&self, sim: &mut Sim, bay: Bay) {
         sim.heal_disk(bay);
         let drive = sim.drive(bay);
-        drive.pace = Pace::Normal;
+        if !(self.is_reckless && self.dead == Some(bay) && drive.pace == Pace::Hung) {
+            drive.pace = Pace::Normal;
+        }
         drive.files.set_capacity(None);
         if self.corrupt.contains(&bay) && drive.is_unreadable {
             info!("{bay:?} is too corrupt to open");
@@ -274,11 +276,14 @@ impl Losses {
 }
 
 /// After a crash of all its holders, a partition waits for a dead disk until an operator says that
-/// it is gone. A partition that has a holder which kept running must need no such help.
+/// it is gone. A partition that has a holder which kept running must need no such help. But a disk
+/// whose opening hangs is rebuilt unasked only after `repair_grace`, which may outlast the run.
 fn remove_if_awaited(sim: &mut Sim, bay: Bay) {
     let broker = bay.node();
+    let is_hung = sim.drive(bay).pace == Pace::Hung;
+    let state = if is_hung { DiskState::Absent } else { DiskState::Failed };
     let mut disks = sim.cluster().broker(broker).into_iter().flat_map(|it| &it.disks);
-    let failed = disks.find(|(_, it)| it.path == bay.path() && it.state == DiskState::Failed);
+    let failed = disks.find(|(_, it)| it.path == bay.path() && it.state == state);
     let Some((&disk, _)) = failed else { return };
     let is_waiting = |partition: &Partition| {
         let (here, others): (Vec<&_>, Vec<&_>) =
@@ -286,7 +291,8 @@ fn remove_if_awaited(sim: &mut Sim, bay: Bay) {
         let is_doubtful = |it: &&Replica| it.state == ReplicaState::Doubtful;
         partition.leader.is_none() && !here.is_empty() && others.iter().any(is_doubtful)
     };
-    if sim.is_ready(broker) && sim.cluster().partitions().any(|(_, it)| is_waiting(it)) {
+    if sim.is_ready(broker) && (is_hung || sim.cluster().partitions().any(|(_, it)| is_waiting(it)))
+    {
         sim.coverage().count("disk: declared gone, to end a comparison");
         let operations = vec![Operation::RemoveDisk(Place { broker, disk })];
         sim.ask(broker, Request::Operate { operations, dry_run: false });

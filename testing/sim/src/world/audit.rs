@@ -48,7 +48,7 @@ pub fn is_settled(sim: &Sim) -> Result<(), String> {
 pub fn replicas_agree(sim: &mut Sim) -> Result<(), String> {
     for node in sim.setup.brokers() {
         for bay in sim.bays(node) {
-            if sim.is_in_use(bay) {
+            if sim.is_in_use(bay) && !sim.drive(bay).is_beyond_repair {
                 audit_disk(sim, bay).map_err(|lack| format!("on {bay:?}, {lack}"))?;
             }
         }

@@ -42,6 +42,25 @@ impl Sim {
         roles.flat_map(|role| role.machine.awaited()).collect()
     }
 
+    /// The `accept_loss` that a running controller's log asks for, and that controller.
+    pub fn awaited_consent(&self) -> Option<(NodeId, u64)> {
+        self.nodes.iter().find_map(|(&node, it)| {
+            Some((node, it.process.as_ref()?.controller.as_ref()?.machine.awaited_consent()?))
+        })
+    }
+
+    /// Whether a broker's process, or a disk that can still be read, has a copy of the metadata with
+    /// the last structural change.
+    pub fn has_a_copy_of_the_metadata(&self) -> bool {
+        let nodes = || self.nodes.values();
+        let drives = nodes().flat_map(|it| &it.drives).filter(|it| !it.is_beyond_repair);
+        let on_disks = drives.filter_map(|it| Some(self.checks.metadata_copy(it.id?)));
+        let brokers = nodes().filter_map(|it| it.process.as_ref()?.broker.as_ref());
+        let mut copies = on_disks.chain(brokers.map(|it| it.machine.cluster().position));
+        let needed = self.cluster().witness().map(|it| it.last_structural);
+        copies.any(|it| Some(it) >= needed)
+    }
+
     pub fn runs_a_controller(&self, node: NodeId) -> bool {
         self.nodes[&node].process.as_ref().is_some_and(|process| process.controller.is_some())
     }
@@ -67,8 +86,12 @@ impl Sim {
         };
         let contacts = self.setup.contacts(node);
         let (mut settings, seed) = (self.setup.controller.clone(), self.dice.seed());
-        // Once the cluster has its defaults, no controller's file may change them.
-        if self.cluster().topic_defaults().is_some() && seed % 2 == 0 {
+        // Once the cluster has its defaults, no controller's file may change them. But after a disaster
+        // there may be nobody who remembers them.
+        if self.cluster().topic_defaults().is_some()
+            && seed % 2 == 0
+            && !self.checks.is_amid_a_disaster()
+        {
             settings.topic_defaults.insert("retention.ms".to_owned(), "1".to_owned());
         }
         let machine = Controller::new(node, contacts, settings, stored, seed, self.clocks(node));

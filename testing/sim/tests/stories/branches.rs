@@ -88,3 +88,55 @@ fn a_salvage_keeps_a_registration_that_only_the_brokers_memory_has() {
 
     assert_served_again(&mut sim, billing);
 }
+
+#[test]
+fn the_number_that_accepts_a_loss_fits_whichever_broker_has_made_the_controllers_step_down() {
+    let mut sim = Sim::with_brokers(4);
+    sim.create_partition([A, B, C]);
+    sim.kill(D, Crash);
+    let backups = back_up_controllers(&mut sim);
+    let billing = create_billing(&mut sim);
+    lose_follower(&mut sim, billing, B);
+    sim.write(&Parcel::plain(billing, "without B"));
+    black_out_brokers(&mut sim);
+    restore_controllers(&mut sim, &backups);
+    let start_in_order = |sim: &mut Sim, brokers: [NodeId; 3]| {
+        start(sim, &CONTROLLERS);
+        for broker in brokers {
+            sim.start(broker);
+            sim.run_for(seconds(40));
+        }
+    };
+    start_in_order(&mut sim, [D, B, A]);
+    let (_, number) = sim.awaited_consent().expect("C may have seen more");
+
+    sim.kill(A, Blackout);
+    sim.controller_settings().accept_loss = Some(number);
+    sim.checks.expect_lost_decisions();
+    start_in_order(&mut sim, [D, A, B]);
+
+    assert!(sim.has_an_active_controller(), "the number no longer fits");
+}
+
+// A known bug: journal/bugs/salvage-demotes-holders-for-a-branch-that-never-served.md
+#[test]
+#[should_panic(expected = "no holder is left")]
+fn a_salvage_keeps_the_holders_although_a_branch_that_attached_no_disk_lists_others() {
+    let mut sim = Sim::with_brokers(3);
+    let scans = sim.create_partition([A]);
+    let backups = back_up_controllers(&mut sim);
+    reassign(&mut sim, scans, [C]);
+    sim.run_until_settled();
+    sim.write(&Parcel::plain(scans, "scan"));
+    sim.kill(A, Blackout);
+    restore_controllers(&mut sim, &backups);
+    let late = start_without_disks(&mut sim);
+
+    let (first, rest) = late.into_iter().partition(|bay| matches!(bay, Bay::Data(_, 0)));
+    mount(&mut sim, first);
+    assert!(carries_on(&mut sim));
+    mount(&mut sim, rest);
+    sim.run_for(seconds(30));
+
+    assert!(sim.partition(scans).holders().next().is_some(), "no holder is left");
+}

@@ -1,5 +1,5 @@
 //! Any number of controllers go back to older disks or empty ones, while the brokers run or amid a
-//! blackout, and the brokers' disks open late.
+//! blackout, and the brokers' disks open late or never.
 //!
 //! Nothing is promised of a decision that no disk has seen, nor once restored controllers have gone
 //! on with a disk as old as theirs. So this waits until every disk that works has the latest
@@ -89,6 +89,19 @@ impl Losses {
             && sim.setup.brokers().any(|node| sim.checks.is_witness(node))
     }
 
+    /// Every attempt to open the disk fails, or hangs until an operator pulls it. Its broker must be down.
+    fn keep_from_opening(&mut self, sim: &mut Sim, bay: Bay) -> bool {
+        let can_be_spared = self.dead.is_none() && sim.setup.disks_per_broker > 1;
+        if !can_be_spared || !self.can_afford(sim, bay, Harm::Wipe) {
+            return false;
+        }
+        sim.coverage().count("fault: disk never opens");
+        sim.destroy_disk(bay);
+        sim.drive(bay).pace = sim.dice.one_of([Pace::Normal, Pace::Hung]);
+        self.dead = Some(bay);
+        true
+    }
+
     fn restart_with_late_disks(
         &mut self,
         sim: &mut Sim,
@@ -100,6 +113,9 @@ impl Losses {
         take_down(sim, node, down);
         for bay in sim.bays(node).filter(|bay| matches!(bay, Bay::Data(..))) {
             if !sim.dice.chance(share) {
+                continue;
+            }
+            if self.is_reckless && sim.dice.chance(0.2) && self.keep_from_opening(sim, bay) {
                 continue;
             }
             sim.coverage().count("fault: disk opens late");

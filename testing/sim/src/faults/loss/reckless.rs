@@ -3,18 +3,18 @@
 //! # Invariant
 //!
 //! Decisions may be lost, and the operator helps, only after more was lost than Raft makes good.
-//! The operator does what the runbook says, and accepts no loss.
+//! The operator does what the runbook says, and accepts the loss only of what nobody has a copy of.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use hawser_model::NodeId;
-use hawser_model::metadata::Position;
+use hawser_model::metadata::{ControllerState, Position};
 use tracing::info;
 
 use super::Losses;
 use crate::agenda::{Time, seconds};
-use crate::world::{Bay, Death, Sim};
+use crate::world::{Bay, Death, Pace, Sim};
 
 /// How long the operator watches a cluster without an active controller before reading the runbook.
 const OPERATOR_WAITS: Duration = seconds(15);
@@ -55,9 +55,10 @@ impl Losses {
     fn review_controllers(&mut self, sim: &mut Sim) {
         let lost = &mut self.controllers;
         lost.has_met_a_disaster |= lost.is_disaster;
-        if !sim.has_an_active_controller() {
+        if !self.can_controllers_work(sim) {
             return;
         }
+        let lost = &mut self.controllers;
         let listed = listed_controllers(sim);
         lost.unrecovered.retain(|&node| listed.contains(&node) && !sim.has_recovered(node));
         let is_dead = |&node: &NodeId| self.dead == Some(Bay::Store(node));
@@ -69,12 +70,23 @@ impl Losses {
     }
 
     pub fn are_controllers_back(&self, sim: &Sim) -> bool {
-        !self.controllers.is_disaster || sim.has_an_active_controller()
+        !self.controllers.is_disaster || self.can_controllers_work(sim)
+    }
+
+    /// Fewer than three voters cannot do without a dead one, and nor can a new cluster.
+    fn can_controllers_work(&self, sim: &Sim) -> bool {
+        let listed = sim.cluster().controllers();
+        let voters = listed.iter().filter(|it| it.state == ControllerState::Voter).count();
+        let is_one_dead =
+            listed_controllers(sim).into_iter().any(|it| self.dead == Some(Bay::Store(it)));
+        let are_all_needed = voters < 3 || sim.cluster().brokers().len() == 0;
+        sim.has_an_active_controller() && !(is_one_dead && are_all_needed)
     }
 
     /// "Two or three are lost" in `docs/runbooks/controller.md`.
     pub(super) fn follow_the_controllers_runbook(&mut self, sim: &mut Sim) {
         self.review_controllers(sim);
+        let are_back = self.are_controllers_back(sim);
         let lost = &mut self.controllers;
         // A broker that starts must find a running controller in its file.
         let is_file_stale = lost.has_met_a_disaster
@@ -83,7 +95,7 @@ impl Losses {
                 .listed()
                 .iter()
                 .any(|&it| sim.runs_a_controller(it) && listed_controllers(sim).contains(&it));
-        if !is_file_stale && (!lost.is_disaster || sim.has_an_active_controller()) {
+        if !is_file_stale && are_back {
             return lost.leaderless_since = None;
         }
         if sim.now() - *lost.leaderless_since.get_or_insert(sim.now()) < OPERATOR_WAITS {
@@ -93,6 +105,17 @@ impl Losses {
         if let Some(bay) = self.dead.take_if(|bay| matches!(bay, Bay::Store(_))) {
             sim.coverage().count("operator: replaced a controller");
             sim.replace_dead_disk(bay);
+        }
+        // Its broker says nothing of its other disks until this one has opened or failed.
+        if let Some(bay) = self.dead {
+            sim.drive(bay).pace = Pace::Normal;
+        }
+        if let Some((node, number)) = sim.awaited_consent()
+            && !sim.has_a_copy_of_the_metadata()
+        {
+            sim.coverage().count("operator: accepted a loss of metadata");
+            sim.setup.controller.accept_loss = Some(number);
+            sim.kill(node, Death::Crash);
         }
         lost.named.extend(sim.awaited_controllers());
         let mut listed = listed_controllers(sim);
