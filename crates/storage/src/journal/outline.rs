@@ -10,7 +10,8 @@
 //!
 //! A group commit is outlined only once it is durable, and is reported so only once its outline is
 //! fsynced too. So an outline never has one that the journal has not had, and lacks one that was
-//! reported only if it is damaged itself, or the disk had no space for it.
+//! reported only if it is damaged itself, or the disk had no space for it. Its file is never longer than
+//! the frames of the durable group commits, so its size still tells of a frame that is damaged.
 
 use std::io;
 use std::ops::Range;
@@ -18,12 +19,13 @@ use std::sync::Arc;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 
-use super::group_commit::Layout;
+use super::group_commit::{self, Condition, Layout};
 use super::{BLOCK, durable_end};
 use crate::folder::Folder;
 use crate::frame::{self, Scanner, bare_header_bytes};
 use crate::fs::{Access, File, is_full, unless_full};
 use crate::name::{JournalId, JournalPosition, Name};
+use crate::opening::OpenError;
 use crate::record::{Entry, Record};
 
 const READ_AHEAD_BYTES: u64 = 1 << 20;
@@ -65,15 +67,25 @@ impl Outline {
             Err(error) if is_full(&error) => return Ok(Self { id, file: None, bytes }),
             file => file?,
         };
-        if file.size()? > bytes {
-            unless_full(file.resize(bytes).and_then(|()| file.sync()))?;
-        }
         if !last.is_empty() {
             let mut frame = vec![0; (last.end - last.start) as usize];
             file.read_at(last.start, &mut frame)?;
             unless_full(file.write_at(last.start, &frame).and_then(|()| file.sync()))?;
         }
-        Ok(Self { id, file: Some(file), bytes })
+        let mut outline = Self { id, file: Some(file), bytes };
+        outline.trim().map(|()| outline)
+    }
+
+    /// Cuts off what follows the last whole frame. If there is no space even for that, the outline ends.
+    fn trim(&mut self) -> io::Result<()> {
+        let Some(file) = &self.file else { return Ok(()) };
+        if file.size()? > self.bytes {
+            match file.resize(self.bytes).and_then(|()| file.sync()) {
+                Err(error) if is_full(&error) => self.file = None,
+                trimmed => trimmed?,
+            }
+        }
+        Ok(())
     }
 
     /// Adds what [`describe`] has made, and fsyncs it. A full disk notes only where the last one ends.
@@ -81,6 +93,7 @@ impl Outline {
         let Some(last) = descriptions.last() else { return Ok(()) };
         match self.append(folder, descriptions) {
             Err(error) if is_full(&error) => {
+                self.trim()?;
                 durable_end::raise(folder, self.id.at((&last[8..]).get_u64_le()))
             }
             appended => appended,
@@ -110,6 +123,25 @@ impl Outline {
         }
         Ok(outlined)
     }
+}
+
+/// Whether the outline's file is too long to hold only frames of the group commits before `at`. The one
+/// at `at` has then been durable.
+pub fn goes_beyond(folder: &Folder, at: JournalPosition) -> Result<bool, OpenError> {
+    let (name, journal) = (Name::Outline(at.file), Name::Journal(at.file));
+    let (size, mut scanner) =
+        (folder.size(name)?, Scanner::open(folder, journal, Access::Buffered, at.byte)?);
+    let last = Outline::read(folder, at.file)?.pop();
+    let (mut byte, mut explained) = last.map_or((BLOCK, 0), |it| (it.bytes.end, it.frame.end));
+    while explained < size && byte < at.byte {
+        let found = group_commit::read(&mut scanner, byte)?;
+        let Some(found) = found.filter(|it| it.condition != Condition::Flawed) else { break };
+        let Some((records, layout)) = found.records(scanner.salt)? else { break };
+        let description = describe(folder, at.file.at(byte), &found.bytes, &records, &layout);
+        explained += (bare_header_bytes(folder.salt(name), explained) + description.len()) as u64;
+        byte = layout.end;
+    }
+    Ok(explained < size)
 }
 
 /// Outlines the group commit that has these `bytes`. Its padding may be among the records or not.

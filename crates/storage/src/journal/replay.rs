@@ -4,8 +4,8 @@
 //!
 //! A group commit begins only when the one before is fsynced, and is outlined only when it is
 //! fsynced itself. So one that is wrong in more than one bit is a torn write only if no later one
-//! can be found, and the outline lacks it. Otherwise it was durable, and has been damaged since.
-//! If the outline has it, it is put together in memory, and the file is left as it is.
+//! can be found, and the outline has no trace of it. Otherwise it was durable, and has been damaged
+//! since. If the outline has it, it is put together in memory, and the file is left as it is.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
@@ -178,8 +178,14 @@ impl<'a> Replay<'a> {
     }
 
     /// For a journal that has no group commit after this position, and no intact one at it.
-    fn ending_at(&self, at: JournalPosition) -> io::Result<Ending> {
-        let was_durable = self.is_outlined(at)
+    fn ending_at(&self, at: JournalPosition) -> Result<Ending, OpenError> {
+        let has_damaged_frame = !self.is_outlined(at) && outline::goes_beyond(self.folder, at)?;
+        if has_damaged_frame {
+            // That frame is about to be cut off, and recovery may then be interrupted.
+            durable_end::raise(self.folder, at.file.at(at.byte + BLOCK))?;
+        }
+        let was_durable = has_damaged_frame
+            || self.is_outlined(at)
             || self.outlines.keys().any(|&id| id > at.file)
             || at < durable_end::load(self.folder)?;
         Ok(if was_durable || !self.has_first_block { Ending::Damaged } else { Ending::Whole })

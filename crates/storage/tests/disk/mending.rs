@@ -157,6 +157,66 @@ fn an_outline_outlasts_a_power_loss_at_once() {
     assert!(rig.restart().damaged_end);
 }
 
+/// Writes zeros over the last bytes of the outline.
+fn blank_outline(rig: &Rig, bytes: usize) {
+    let name = rig.files(".outline").pop().unwrap();
+    let size = rig.contents(&name).len();
+    rig.overwrite(&name, size.saturating_sub(bytes) as u64, &vec![0; bytes.min(size)]);
+}
+
+#[test]
+fn damage_at_the_end_of_both_the_journal_and_its_outline_does_not_pass_for_a_torn_write() {
+    for bytes in [1, SECTOR as usize] {
+        let mut rig = Rig::with(one_large_file());
+        append_singly(&mut rig, 0..20);
+        blank(&rig, 19, u64::MAX);
+        blank_outline(&rig, bytes);
+        let image = rig.memory.image();
+        for operations in 0.. {
+            rig.memory.restore(&image);
+            let has_died = rig.die_during_recovery(operations);
+
+            assert!(rig.restart().damaged_end, "after {operations}");
+            if !has_died {
+                break;
+            }
+        }
+    }
+}
+
+#[test]
+fn damage_at_the_end_of_an_outline_alone_is_no_loss_wherever_the_checkpoint_lies() {
+    for checkpointed in 17..=20 {
+        let mut rig = Rig::with(one_large_file());
+        append_singly(&mut rig, 0..checkpointed);
+        rig.checkpoint();
+        append_singly(&mut rig, checkpointed..20);
+        blank_outline(&rig, 2 * SECTOR as usize);
+
+        let found = rig.restart();
+
+        assert!(!found.damaged_end && !found.lossy);
+    }
+}
+
+// A known bug: journal/bugs/cut-outline-hides-a-damaged-end.md
+#[test]
+#[should_panic(expected = "a durable write is lost unnoticed")]
+fn a_blank_end_of_the_journal_is_reported_though_its_outline_is_cut_short() {
+    let mut rig = Rig::with(one_large_file());
+    let files = |rig: &Rig| Vec::from_iter(rig.files("").iter().map(|name| rig.contents(name)));
+    append_singly(&mut rig, 0..19);
+    let (earlier, outline) = (files(&rig), rig.files(".outline").pop().unwrap());
+    let size = rig.contents(&outline).len() as u64;
+    append_singly(&mut rig, 19..20);
+
+    blank(&rig, 19, u64::MAX);
+    rig.shorten(&outline, size);
+
+    assert!(files(&rig) == earlier, "some byte still tells of the write");
+    assert!(rig.restart().damaged_end, "a durable write is lost unnoticed");
+}
+
 /// The simulator found this as seed 92702898.
 #[test]
 fn a_journal_that_is_blank_but_for_its_second_block_does_not_reopen_as_a_new_disk() {

@@ -33,6 +33,9 @@ struct Trace {
     /// Whether the file `durable`, unharmed, has its end in place of an outline.
     is_noted: bool,
     has_header: bool,
+    /// Whether the size of the outline tells of it: it and all before it were given a frame, and the
+    /// file has not been cut since.
+    is_in_size: bool,
     /// Its frame in the outline, if that is fsynced and unharmed.
     outline: Option<Range<u64>>,
 }
@@ -60,7 +63,7 @@ impl Traces {
         // Those were torn.
         while self.0.pop_if(|it| it.file == file && it.bytes.start >= bytes.start).is_some() {}
         let (is_harmed, is_noted, has_header, outline) = (false, false, true, None);
-        let is_wiped = false;
+        let (is_wiped, is_in_size) = (false, false);
         self.0.push(Trace {
             file,
             bytes,
@@ -69,19 +72,21 @@ impl Traces {
             is_wiped,
             is_noted,
             has_header,
+            is_in_size,
             outline,
         });
     }
 
     pub fn note_outline(&mut self, written: &Written) {
         let file = written.name.strip_suffix(".outline").filter(|_| written.is_fsynced);
-        let is_described = |it: &&mut Trace| {
+        let is_described = |it: &Trace| {
             let place = [it.bytes.start, it.bytes.end].map(u64::to_le_bytes);
             file == Some(&it.file) && written.front.windows(16).any(|it| it == place.as_flattened())
         };
-        if let Some(trace) = self.0.iter_mut().rev().find(is_described) {
-            (trace.outline, trace.is_fsynced) = (Some(written.bytes.clone()), true);
-        }
+        let Some(place) = self.0.iter().rposition(is_described) else { return };
+        let mut earlier = self.0[..place].iter().filter(|it| file == Some(&it.file));
+        self.0[place].is_in_size = earlier.all(|it| it.outline.is_some());
+        (self.0[place].outline, self.0[place].is_fsynced) = (Some(written.bytes.clone()), true);
     }
 
     pub fn harm(&mut self, name: &str, reach: &Range<u64>) {
@@ -95,6 +100,7 @@ impl Traces {
                 trace.has_header &= !is_hit(&(trace.bytes.start..trace.bytes.start + HEADER_BYTES));
             } else if kind == "outline" {
                 trace.outline.take_if(|frame| is_hit(frame));
+                trace.is_in_size &= reach.end < u64::MAX;
             }
         }
     }
@@ -106,10 +112,9 @@ impl Traces {
 
     /// How many group commits are lost at the end, where no later one shows that they were durable.
     pub fn count_like_torn_writes(&self) -> usize {
-        let shows_itself = self
-            .0
-            .iter()
-            .rposition(|it| it.is_noted || it.is_fsynced && (it.is_wiped || !it.is_lost()));
+        let shows_itself = self.0.iter().rposition(|it| {
+            it.is_noted || it.is_in_size || it.is_fsynced && (it.is_wiped || !it.is_lost())
+        });
         let shows_earlier = self.0.iter().rposition(|it| it.is_fsynced && it.has_header);
         let shown = shows_itself.map_or(0, |place| place + 1).max(shows_earlier.unwrap_or(0));
         self.0[shown..].iter().filter(|it| it.is_lost()).count()

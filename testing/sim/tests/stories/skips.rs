@@ -9,6 +9,7 @@ use hawser_protocol::batch::Outcome::{Abort, Commit};
 use hawser_protocol::peer::control::FromBroker;
 use hawser_protocol::peer::transaction::Protocol;
 use hawser_sim::clients::requests;
+use hawser_storage::fs::Damage;
 
 use crate::compaction::EAGER;
 use crate::groups::{commit_offset, coordinate, fetch_offset, setup};
@@ -361,16 +362,28 @@ fn an_unclean_election_aborts_what_is_open_though_its_leader_crashes_and_skips_a
 #[test]
 fn damage_to_the_last_write_before_a_power_loss_gives_its_offset_to_no_other_record() {
     // What the power loss spares of the writes that were not fsynced is a matter of chance.
-    (0..8).for_each(|number| damage_the_last_write(Sim::story_seed() + number, [A]));
+    (0..8).for_each(|number| damage_the_last_write(number, [A], None));
 }
 
 #[test]
 fn nor_does_the_same_damage_on_every_holder() {
-    (0..8).for_each(|number| damage_the_last_write(Sim::story_seed() + number, [A, B, C]));
+    (0..8).for_each(|number| damage_the_last_write(number, [A, B, C], None));
 }
 
-fn damage_the_last_write<const N: usize>(seed: u64, holders: [NodeId; N]) {
-    let mut sim = Sim::with_seed(never_sorting(Setup::default()), seed);
+#[test]
+fn nor_does_it_if_a_bad_sector_has_the_end_of_every_outline_too() {
+    for damage in [Damage::FlippedBit, Damage::BlankBlock, Damage::UnreadableBlock] {
+        damage_the_last_write(0, [A], Some(damage));
+        damage_the_last_write(0, [A, B, C], Some(damage));
+    }
+}
+
+fn damage_the_last_write<const N: usize>(
+    number: u64,
+    holders: [NodeId; N],
+    of_outline: Option<Damage>,
+) {
+    let mut sim = Sim::with_seed(never_sorting(Setup::default()), Sim::story_seed() + number);
     let scans = sim.create_partition(holders);
     let disks = holders.map(|node| sim.disk_holding(scans, node));
     sim.write(&Parcel::plain(scans, "kept"));
@@ -378,7 +391,14 @@ fn damage_the_last_write<const N: usize>(seed: u64, holders: [NodeId; N]) {
     let used = sim.write(&Parcel::plain(scans, "damaged"));
     holders.into_iter().for_each(|node| sim.kill(node, PowerLoss));
 
-    disks.into_iter().for_each(|disk| sim.corrupt_within(disk, ".journal", b"damaged"));
+    for disk in disks {
+        sim.corrupt_within(disk, ".journal", b"damaged");
+        let files = sim.drive(disk).files.files();
+        let outlines = files.into_iter().filter(|(name, _)| name.ends_with(".outline"));
+        if let Some(((name, size), damage)) = outlines.max().zip(of_outline) {
+            sim.damage(disk, &name, size - 1, damage);
+        }
+    }
     sim.checks.expect_loss_from(scans, Offset::new(used));
     holders.into_iter().for_each(|node| sim.start(node));
 
