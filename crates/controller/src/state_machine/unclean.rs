@@ -91,7 +91,10 @@ pub fn elect_unclean(
                 .iter_mut()
                 .filter(|it| it.epoch == ended)
                 .for_each(|it| it.at = to);
-            loss += &format!("; the log resumes at offset {to}, so that no offset is used twice");
+            loss += &format!(
+                "; {} are skipped, and the log resumes at offset {to}, so that no offset is used twice",
+                name_offsets(from.end, to)
+            );
         }
         partition.known_committed = LogPosition::default();
         partition.written_off = Some(Box::new(written_off));
@@ -191,17 +194,20 @@ fn write_off_leaders_gaps(
     let torn = Vec::from_iter(torn.filter(|it| gaps.iter().any(|gap| it.overlaps(gap))).cloned());
     let (tearing, hidden) =
         (describe_tearing(&torn), with_earlier_hidden(&torn, pending.partition(id)));
-    let loss = format!("{}; {tearing}", describe_gaps(&gaps, &pending.partition(id).skips));
+    let mut losses = vec![describe_gaps(&gaps, &pending.partition(id).skips), tearing];
     let away = pending.partition(id).replicas.iter().filter(|it| !pending.is_running(it));
     let fresh = (pending.cluster().next_replica().get()..).map(ReplicaId::new);
     let replacements: Vec<_> = away.map(|replica| replica.id).zip(fresh).collect();
+    if !replacements.is_empty() {
+        losses.extend(describe_skipped(pending.partition(id).retained_skips()));
+    }
     pending.revise(id, |partition, _| {
         replacements.iter().for_each(|&(old, fresh)| replace(partition, old, fresh));
         let written_off = partition.written_off.get_or_insert_default();
         written_off.gaps = with_earlier_gaps(&gaps, Some(written_off), Offset::MAX);
         written_off.hidden = hidden;
     });
-    Ok(format!("{} keeps its leader, and {loss}", pending.name(id)))
+    Ok(format!("{} keeps its leader, and {}", pending.name(id), losses.join("; ")))
 }
 
 /// Gives up the committed records that a leader has skipped, and that returning replicas keep.
@@ -211,9 +217,9 @@ fn write_off_skipped_records(
     id: PartitionId,
 ) -> Outcome<String> {
     let partition = pending.partition(id);
-    let skip = partition.retained_skips().find(|skip| !skip.is_written_off);
     let keepers = progress.keepers_of_skipped_records(pending, id);
-    let Some((from, keeper)) = skip.map(|skip| skip.from.end).zip(keepers.first()) else {
+    let Some((loss, keeper)) = describe_skipped(partition.retained_skips()).zip(keepers.first())
+    else {
         return reject_as_needless(pending, id);
     };
     let fresh = (pending.cluster().next_replica().get()..).map(ReplicaId::new);
@@ -223,8 +229,8 @@ fn write_off_skipped_records(
         partition.skips.iter_mut().for_each(|skip| skip.is_written_off = true);
     });
     Ok(format!(
-        "{} keeps its leader, and the acknowledged records that it skipped from offset {from} on \
-         are lost: the replicas that have them, such as that on broker {keeper}, are deleted",
+        "{} keeps its leader, and {loss}: the replicas that have them, such as that on broker \
+         {keeper}, are deleted",
         pending.name(id)
     ))
 }
@@ -288,6 +294,7 @@ fn describe_loss(
         ),
         false => format!("any acknowledged records from offset {end} on are lost"),
     });
+    losses.extend(describe_skipped(skips));
     if truncation.is_some() {
         losses.push("any transaction that is open at the replica's end is aborted".to_owned());
     }
@@ -314,6 +321,19 @@ pub(super) fn describe_gaps(gaps: &[Range<Offset>], skips: &[OffsetSkip]) -> Str
         gaps.iter().map(|gap| bounds(gap.start, gap.end)).collect::<Vec<_>>().join(", ")
     };
     format!("{} records {places} are lost", count_records(gaps, skips))
+}
+
+/// Names the earlier skips that no operator has accepted. A replica that is replaced may have their records.
+fn describe_skipped<'a>(skips: impl IntoIterator<Item = &'a OffsetSkip>) -> Option<String> {
+    let open = skips.into_iter().filter(|skip| !skip.is_written_off);
+    let offsets = Vec::from_iter(open.map(|skip| name_offsets(skip.from.end, skip.to)));
+    (!offsets.is_empty()).then(|| {
+        format!("any acknowledged records at the skipped {} are lost", offsets.join(" and "))
+    })
+}
+
+fn name_offsets(first: Offset, end: Offset) -> String {
+    format!("offsets {first} to {}", end.get() - 1)
 }
 
 /// Names the transactions that are hidden, and warns of what hiding cannot do.

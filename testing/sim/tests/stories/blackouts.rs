@@ -238,10 +238,26 @@ fn a_replica_that_returns_with_a_skipped_commit_is_kept_and_reported_until_it_is
         assert_eq!(sim.checks.durable_end(intact.disk, intact.id), Some(Offset::new(3)));
         assert_eq!(status(&mut sim, A).skipped_offsets[0].kept_on, [C]);
 
-        assert!(elect_unclean(&mut sim, scans).contains("from offset 0 on are lost"));
+        assert!(elect_unclean(&mut sim, scans).contains("offsets 0 to 9999999999 are lost"));
         sim.audit();
         assert_eq!(status(&mut sim, A).skipped_offsets[0].kept_on, []);
     }
+}
+
+#[test]
+fn an_unclean_election_names_the_offsets_that_it_skips_and_those_of_an_earlier_skip() {
+    let (mut sim, scans) = with_records_only_on_c(Setup::default());
+    sim.controller_settings().comparison_wait = None;
+    sim.run_for(seconds(2));
+    sim.kill(A, Blackout);
+    start_all_but(&mut sim, B);
+    sim.run_for(seconds(5));
+    sim.checks.expect_loss_from(scans, Offset::new(10_000_000_001));
+
+    let told = elect_unclean(&mut sim, scans);
+
+    assert!(told.contains("records at the skipped offsets 0 to 9999999999 are lost"), "{told}");
+    assert!(told.contains("offsets 10000000001 to 20999999999 are skipped"), "{told}");
 }
 
 #[test]
