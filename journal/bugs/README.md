@@ -111,6 +111,8 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A committed transaction was hidden in a partition that lost its marker, if the coordinator had forgotten that partition](forgotten-commit-counts-as-aborted.md)
 - [Restored controllers used offsets again once an absent holder was removed](removed-rival-leaves-no-skip.md)
 - [An unclean election exposed an aborted record that had been repaired while the producer state was rebuilt](repair-behind-the-scan-exposes-aborted-records.md)
+- [Restored controllers used offsets again once an absent holder came back empty, or its follower was removed](emptied-rival-leaves-no-skip.md)
+- [Damage at the end of both the journal and its outline passed for a torn write](damaged-outline-hides-a-damaged-end.md)
 - [After two skips in a coordinator's log, the next transaction decided one whose record the second had lost](second-skip-reuses-a-serial.md)
 - [A lost commit marker counted as an abort, if its producer had since used many partitions and its coordinator had skipped offsets too](commit-counts-as-aborted-after-two-skips.md)
 - [A lost commit marker counted as an abort, if its producer had since used many partitions and got a new producer id](former-ids-commit-counts-as-aborted.md)
@@ -286,6 +288,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Batches were stored that stock consumers cannot read](unreadable-batches-are-stored.md)
 - [franz-go was taken for KafkaJS, and its transactions failed](franz-go-taken-for-kafkajs.md)
 - [kafka-python 2.2 and 2.3 hung when they sent offsets after an abort](kafka-python-2-hangs-after-an-abort.md)
+- [`hawser elect-unclean` did not name the skipped offsets](unclean-election-does-not-name-skips.md)
 - [A test read a transaction before its marker was written](test-reads-before-the-marker.md)
 - [A coordinator that met a record which it could not read stopped for good](unreadable-record-stopped-a-coordinator.md)
 - [The end of a second process passed for the end of the paused broker whose id it wanted](second-process-end-frees-an-id.md)
@@ -309,6 +312,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A change of coordinator hangs a transactional producer of kafka-python 2.2 or 2.3](kafka-python-2-hangs-at-a-new-coordinator.md)
 - [Restored controllers use offsets again that one absent broker committed after min ISR was lowered](absent-holder-went-on-with-less-than-the-backup-requires.md)
 - [Restored controllers commit batches that a removed holder had replaced](removed-rival-replaced-uncommitted-batches.md)
+- [An offset is used again if every holder's last write is damaged, and its outline is cut short or deleted](cut-outline-hides-a-damaged-end.md)
 - [Equal records are acknowledged and dropped if a client of Produce version 7 restarts its sequence after one batch](equal-first-batch-dropped-in-old-versions.md)
 - [A transaction of which a batch was given up is still shown in its other partitions](torn-transaction-shows-in-other-partitions.md)
 - [A late EndTxn of transactions v1 can end the next transaction, if it is its connection's first request](late-end-passes-for-a-timely-one.md)

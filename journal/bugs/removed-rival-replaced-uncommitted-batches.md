@@ -3,10 +3,19 @@
 Open. A wrong answer. What is left of [the removal of an absent holder](removed-rival-leaves-no-skip.md).
 
 **How it shows.** A leader stops with an uncommitted batch, and the controllers are backed up. Its successor acknowledges another record at that offset. The controllers are restored, and the operator removes
-the absent successor. The former leader is elected and commits its batch, so consumers read a second record at that offset.
+the absent successor, or its disks are lost. The former leader is elected and commits its batch, so consumers read a second record at that offset.
 
-**Cause.** A skip begins at the end of the new leader's log. That cannot tell whether its last batches were replaced or acknowledged, and only the removed broker knew.
+**Cause.** A skip begins at the end of the new leader's log. That cannot tell whether its last batches were replaced or acknowledged, and only the lost disks knew.
 
-**What was tried.** The skip that a removal now makes protects only the later offsets. A skip from the committed position was not tried: it would drop acknowledged records whose commit the replica had not heard of.
+**The nodes that are left cannot cure it.** A disk hears of a commit after the producer does. So after an ordinary blackout under load, the last replica also has batches that it does not know to be committed, and those were acknowledged.
+It and the controllers can hold the same bytes in both cases. To drop the batches, or to move them behind the skip, loses or doubles acknowledged records in the ordinary case. To keep them is wrong in this one.
 
-**Tests.** `restored_controllers_commit_no_batch_that_a_removed_holder_had_replaced` is expected to fail.
+**What was tried.** A build in which such a replica is elected only by `hawser elect-unclean` gave no wrong answer unasked. But a lone survivor of a plain blackout then stayed offline, also after `hawser remove-broker`,
+and five stories failed, among them `a_lone_survivor_leads_unaided_and_uses_no_offset_that_it_may_have_lost`. The unclean election would have committed the same batch.
+
+**Cures on the other side, which were rejected unbuilt.** A leader could skip offsets whenever it releases a holder of an earlier epoch, which is at every failover.
+Or a write could be acknowledged only once every holder has fsynced that it is committed, which is a second round of replication for every write.
+
+**What limits the harm.** Every controller must have been restored, and every disk that has seen later metadata must be gone for good.
+
+**Tests.** `restored_controllers_commit_no_batch_that_a_removed_holder_had_replaced` is expected to fail. `a_removal_keeps_an_acknowledged_batch_that_the_last_replica_does_not_know_to_be_committed` is the ordinary case.

@@ -8,8 +8,9 @@ Two replicas and a majority of the controllers reached each other, and not all h
 **Cause.** Controllers that restart without hearing enough of the others may have been restored from a backup. The dead broker may then have committed records with the crashed one, after a release of the stopped one that no running node has recorded.
 So the stopped replica is not trusted (`controller/src/rules/rivals.rs`). A partition also waits if all its running holders have restarted, the absent one may have gone on without them, and [the new leader has uncommitted batches](one-absent-holder-may-have-gone-on.md).
 
-**Fix.** None yet, and none was built. For the first case, the stopped replica's log could be compared with the crashed one's, which has what was committed with it unless its disk was restored too.
+**What was tried.** For the first case, the stopped replica was elected if the crashed one's log went no further. That ended the stall, and lost data: if the crashed broker's disks are restored together with the controllers,
+as from snapshots of the machines, the nodes that are present see the same, and acknowledged a second record at an offset. So it was undone.
 For the second, a skip was tried, and the model check showed that it loses records. `hawser status` names the broker, and the `hawser remove-broker` that ends the wait.
 
-**Tests.** `a_stopped_and_a_crashed_replica_go_on_without_a_dead_one_after_a_restart_of_the_quorum` is expected to fail.
-The sieges excuse both cases in `awaits`, after any restart of one controller of three, which is more than the wait needs.
+**Tests.** `a_stopped_and_a_crashed_replica_go_on_without_a_dead_one_after_a_restart_of_the_quorum` is expected to fail. `restored_controllers_wait_for_an_absent_holder_whose_follower_was_restored_with_them` fails with that cure.
+The sieges excuse an offline partition only if the active controller has not heard the besieged holder since the quorum's restart, and another replica has crashed, or has been released beside holders that have all restarted.

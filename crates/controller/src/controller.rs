@@ -105,6 +105,11 @@ impl Controller {
         &self.quorum.image().cluster
     }
 
+    /// Whether the broker has shown no disk since the quorum's restart.
+    pub fn is_unheard(&self, broker: NodeId) -> bool {
+        self.quorum.image().notes.is_unheard(broker)
+    }
+
     /// The cluster's overview as of the last step. `None` unless this controller is the active one.
     pub fn overview(&self) -> Option<Overview> {
         Some(self.active.as_ref()?.overview(self.clock.last_read(), &self.quorum))

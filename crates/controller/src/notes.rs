@@ -138,7 +138,6 @@ impl Notes {
             }
             Record::RemoveBroker(id) => {
                 self.draining.retain(|&(broker, _)| broker != id);
-                self.unheard.remove(&id);
                 self.ended.remove(&id);
                 self.arrivals.remove(&id);
             }
@@ -167,6 +166,10 @@ impl Notes {
     /// `None` unless the partition is pinned.
     pub fn allowed_in_one_rack(&self, partition: PartitionId) -> Option<usize> {
         self.pinned.get(&partition).copied()
+    }
+
+    pub fn unheard(&self) -> &BTreeSet<NodeId> {
+        &self.unheard
     }
 
     pub fn is_unheard(&self, broker: NodeId) -> bool {

@@ -222,6 +222,7 @@ impl StateMachine {
         if self.position_noting.is_due(now) {
             self.disks.note_positions(pending);
             self.progress.forget_dropped_replicas(pending);
+            unheard::forget_removed(pending);
         }
         if self.repair_pass.is_due(now) {
             pending.refresh_racks(placement::usable_brokers(pending));

@@ -116,7 +116,7 @@ schema! {
     struct LeaderGap { 0 from: Timestamp, 1 until: Timestamp, 2 longest: Option<Duration> }
     struct Evidence {
         0 commit_bounds: Vec<CommitBound>, 1 damaged_ends: Vec<ReplicaId>, 2 joined: Vec<ReplicaId>,
-        3 severed: Vec<SeveredLog> [since 3], 4 is_skip_owed: bool [since 3],
+        3 severed: Vec<SeveredLog> [since 3], 4 has_lost_rival: bool [since 3],
     }
     struct SeveredLog { 0 replica_id: ReplicaId, 1 reach: LogPosition }
     struct CommitBound { 0 holder: ReplicaId, 1 last: LogPosition }

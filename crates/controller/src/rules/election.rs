@@ -9,9 +9,9 @@ use hawser_model::{LogPosition, Offset, ReplicaId};
 use hawser_protocol::peer::control::FinalCommit;
 
 use super::links::{blocks_move, is_stranded, unless_stranded};
-use super::rivals::is_skip_due;
+use super::rivals::{is_skip_due, note_lost_rival};
 use super::{
-    Comparison, Environment, Health, Report, compare, holds_up_election, may_be_outrun, set_leader,
+    Comparison, Environment, Health, compare, holds_up_election, may_be_outrun, set_leader,
 };
 
 /// What is known of a replica whose disk has just been opened.
@@ -31,6 +31,7 @@ pub enum Reopening {
 ///
 /// A follower that is unhealthy, or that its leader cannot reach, leaves the ISR, but stays eligible to lead.
 pub fn review(partition: &mut Partition, environment: &impl Environment) {
+    note_lost_rival(partition, environment);
     let may_have_rival = holds_up_election(partition, environment);
     match choose_trusted(partition, environment).ok_or_else(|| compare(partition, environment)) {
         Ok(best) if partition.leader == Some(best) || !may_have_rival => {
@@ -64,18 +65,14 @@ pub fn review(partition: &mut Partition, environment: &impl Environment) {
 }
 
 /// Elects a replica that has every record which this metadata knows to be committed. If an unheard
-/// holder may have more, that is given a while to turn up, and then its offsets are skipped. It is
-/// waited for if the replica has uncommitted batches, which it may have replaced and which no skip covers.
+/// holder may have more, that is given a while to turn up, and then its offsets are skipped.
 fn elect(partition: &mut Partition, leader: Option<ReplicaId>, environment: &impl Environment) {
     let newcomer = leader.and_then(|id| partition.replica(id));
     let newcomer = newcomer.filter(|it| it.state != ReplicaState::InSync);
-    let is_outrun = newcomer.is_some_and(|it| may_be_outrun(partition, it, environment));
-    let Some(newcomer) = newcomer.filter(|_| is_outrun || partition.evidence.is_skip_owed) else {
+    let Some(newcomer) = newcomer.filter(|it| may_be_outrun(partition, it, environment)) else {
         return set_leader(partition, leader);
     };
-    let is_due = partition.leader.is_none() && is_skip_due(partition, environment);
-    let may_go_on = |it: &Report| !is_outrun || (is_due && it.committed.end == it.position.end);
-    match environment.report(newcomer).filter(may_go_on) {
+    match environment.report(newcomer).filter(|it| is_skip_due(partition, it, environment)) {
         Some(report) => {
             set_leader(partition, leader);
             skip_offsets(partition, report.position, false);
@@ -136,7 +133,7 @@ pub fn skip_offsets(partition: &mut Partition, from: LogPosition, is_written_off
 /// Commits no longer wait for a holder that was released, and one that has caught up lacks nothing.
 fn forget_spent_evidence(partition: &mut Partition) {
     let Partition { replicas, evidence, leader, .. } = partition;
-    evidence.is_skip_owed &= leader.is_none();
+    evidence.has_lost_rival &= leader.is_none();
     let state = |id| replicas.iter().find(|replica| replica.id == id).map(|replica| replica.state);
     evidence.commit_bounds.retain(|it| state(it.holder).is_some_and(ReplicaState::is_holder));
     evidence.damaged_ends.retain(|&id| state(id) == Some(ReplicaState::Doubtful));

@@ -9,7 +9,7 @@
 
 use hawser_model::metadata::{Partition, Replica, ReplicaState, count_brokers};
 
-use super::{Environment, Health};
+use super::{Environment, Health, Report};
 
 /// The holders that may have committed records without the others. Empty unless they are enough.
 pub fn possible_rivals(partition: &Partition, environment: &impl Environment) -> Vec<Replica> {
@@ -53,30 +53,31 @@ pub fn may_be_outrun(
             || environment.health(it) == Health::Gone
     };
     let followers = heard(partition, environment).filter(|it| may_have_run(it) && may_be_ahead(it));
-    unheard_holders(partition, environment).next().is_some()
+    (partition.evidence.has_lost_rival || unheard_holders(partition, environment).next().is_some())
         && !has_kept_running(partition, environment)
         && environment.count_unheard() + count_brokers(followers) >= usize::from(partition.min_isr)
 }
 
-/// Called before the operator's word makes some replicas gone. Nothing waits for those any more, but
-/// the offsets that they may have used must still be skipped.
-pub fn give_up_on(
-    partition: &mut Partition,
-    is_removed: impl Fn(&Replica) -> bool,
-    environment: &impl Environment,
-) {
-    let is_outrun = |it| !is_removed(it) && may_be_outrun(partition, it, environment);
-    partition.evidence.is_skip_owed |= partition.leader.is_none()
-        && unheard_holders(partition, environment).any(&is_removed)
-        && partition.holders().any(is_outrun);
+/// Nothing waits for an unheard holder whose disk is gone, but it may have gone on all the same. That is
+/// recorded, since its broker may yet be heard, with other disks.
+pub fn note_lost_rival(partition: &mut Partition, environment: &impl Environment) {
+    let is_lost =
+        |it: &Replica| environment.is_unheard(it.node) && environment.health(it) == Health::Gone;
+    let is_any_lost = partition.holders().any(is_lost);
+    partition.evidence.has_lost_rival |= is_any_lost;
 }
 
-/// Whether to stop waiting for an unheard holder. A skip cannot be undone, so it is not made before
-/// there are enough replicas to take writes.
-pub fn is_skip_due(partition: &Partition, environment: &impl Environment) -> bool {
+/// Whether a replica that may be outrun is to stop waiting, and skip offsets. While an unheard holder may
+/// still come, it waits for enough replicas to take writes, since a skip cannot be undone. And it waits if
+/// it has uncommitted batches, which that holder may have replaced, and which no skip covers.
+pub fn is_skip_due(partition: &Partition, report: &Report, environment: &impl Environment) -> bool {
     let is_running = |it: &&Replica| environment.health(it) >= Health::Degraded;
     let running = count_brokers(heard(partition, environment).filter(is_running));
-    running >= usize::from(partition.min_isr) && environment.has_grace_expired()
+    let is_ready =
+        running >= usize::from(partition.min_isr) && report.committed.end == report.position.end;
+    partition.leader.is_none()
+        && environment.has_grace_expired()
+        && (is_ready || unheard_holders(partition, environment).next().is_none())
 }
 
 pub fn unheard_holders<'a>(

@@ -15,7 +15,7 @@ use super::outcome::{Outcome, reject, remark};
 use super::pending::PendingImage;
 use super::repair::{evacuate, places_of};
 use crate::notes::Note;
-use crate::rules::{self, Environment, Health};
+use crate::rules::{Environment, Health};
 
 pub fn drain(
     pending: &mut PendingImage,
@@ -95,7 +95,6 @@ pub fn remove_broker(
         );
         return reject(ErrorCode::InvalidRequest, why);
     }
-    give_up_on(pending, &places);
     pending.record(Record::RemoveBroker(broker));
     places.iter().for_each(|&place| disks.forget(pending, place));
     pending.review_broker(broker);
@@ -121,19 +120,9 @@ pub fn remove_disk(pending: &mut PendingImage, disk: Place) -> Outcome<Plan> {
         return reject(ErrorCode::InvalidRequest, why);
     }
     entry.state = DiskState::Replaced;
-    give_up_on(pending, &[disk]);
     pending.put_broker(broker);
     pending.review(pending.index().disk(disk).partitions.clone());
     Ok(remark(format!("{name} is removed from the cluster")))
-}
-
-/// See [`rules::give_up_on`].
-fn give_up_on(pending: &mut PendingImage, places: &[Place]) {
-    for id in Vec::from_iter(pending.elections().keys().copied()) {
-        pending.revise(id, |partition, view| {
-            rules::give_up_on(partition, |it| places.contains(&place(it)), view)
-        });
-    }
 }
 
 pub fn known_places(

@@ -35,7 +35,8 @@ pub fn awaited_for_election(
     }
     if eligible.iter().any(|it| rules::may_be_outrun(partition, it, &view)) {
         let absent = Vec::from_iter(rules::unheard_holders(partition, &view).copied());
-        return Vec::from_iter(describe_rivals(pending, &absent));
+        let skip = || "a few seconds for absent brokers, before offsets are skipped".to_owned();
+        return vec![describe_rivals(pending, &absent).unwrap_or_else(skip)];
     }
     let describe = |replica: &Replica| match progress.fault(pending, replica) {
         Some(fault) => format!("a replica that may hold acknowledged records: {fault}"),

@@ -202,10 +202,6 @@ impl PendingImage {
         }
     }
 
-    pub fn count_unheard(&self) -> usize {
-        self.cluster.brokers().filter(|it| self.notes.is_unheard(it.id)).count()
-    }
-
     pub fn is_running(&self, replica: &Replica) -> bool {
         self.health(place(replica)) >= Health::Degraded
     }
@@ -544,7 +540,7 @@ impl Environment for View<'_> {
     }
 
     fn count_unheard(&self) -> usize {
-        self.pending.count_unheard()
+        self.pending.notes.unheard().len()
     }
 
     fn has_gone_past(&self, replica: &Replica, batch: LogPosition) -> bool {

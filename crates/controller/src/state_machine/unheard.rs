@@ -5,8 +5,9 @@
 //!
 //! # Invariant
 //!
-//! A broker counts as unheard from the quorum's restart until it has shown a disk. The rules say what
-//! that holds up: see [`crate::rules::possible_rivals`] and [`crate::rules::may_be_outrun`].
+//! A broker counts as unheard from the quorum's restart until it has shown a disk, or has been removed and
+//! no partition is offline. The rules say what that holds up: see
+//! [`crate::rules::possible_rivals`] and [`crate::rules::may_be_outrun`].
 
 use hawser_model::NodeId;
 use hawser_model::metadata::EVIDENCE_LEVEL;
@@ -32,12 +33,21 @@ pub fn hear(pending: &mut PendingImage, from: NodeId, heartbeat: &Heartbeat) {
     if pending.notes().is_unheard(from) && heartbeat.disks.iter().any(is_shown) {
         pending.note(Note::Unheard(from, false));
         let offline = pending.elections().keys().copied();
-        let unheard = pending.count_unheard();
+        let unheard = pending.notes().unheard().len();
         let is_affected = |id: &_| {
             let partition = pending.partition(*id);
             unheard < usize::from(partition.min_isr)
                 || partition.holders().any(|it| it.node == from)
         };
         pending.review(Vec::from_iter(offline.filter(is_affected)));
+    }
+}
+
+/// Its removal does not undo what a broker may have committed, so it counts until the elections are over.
+pub fn forget_removed(pending: &mut PendingImage) {
+    if pending.elections().is_empty() {
+        let unheard = pending.notes().unheard().iter().copied();
+        let removed = Vec::from_iter(unheard.filter(|&it| pending.cluster().broker(it).is_none()));
+        removed.into_iter().for_each(|broker| pending.note(Note::Unheard(broker, false)));
     }
 }

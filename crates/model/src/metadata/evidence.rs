@@ -21,9 +21,9 @@ pub struct Evidence {
     pub joined: Vec<ReplicaId>,
     /// The doubtful holders whose log a corrupt uncommitted batch has cut short.
     pub severed: Vec<SeveredLog>,
-    /// Whether the next leader must skip offsets, because a holder that may have used them under
-    /// metadata which the controllers have lost was removed while the partition was offline.
-    pub is_skip_owed: bool,
+    /// Whether the partition is offline, and a holder's disk was gone before the restarted controllers
+    /// had heard it. That holder may have used offsets under metadata which they have lost.
+    pub has_lost_rival: bool,
 }
 
 impl Evidence {

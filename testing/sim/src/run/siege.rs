@@ -145,19 +145,27 @@ fn besiege(sim: &mut Sim) -> Vec<NodeId> {
     nodes
 }
 
-/// Whether only the besieged broker can show that a partition's other holders lack nothing: they
-/// have all crashed, or one has crashed or all have restarted, and the controllers may have been
-/// restored. One restarted controller of three is enough for that, with another that lagged.
+/// Whether only the besieged broker can show that a partition's other holders lack nothing.
 fn awaits(sim: &Sim, partition: &Partition, broker: NodeId) -> bool {
     let (here, others): (Vec<&_>, Vec<&_>) = partition.holders().partition(|it| it.node == broker);
-    let restarted = sim.setup.controllers().filter(|it| sim.life_of(*it) > 1).count() as u32;
-    let may_have_lost_metadata = 2 * (restarted + 1) > sim.setup.controllers;
-    let crashed = others.iter().filter(|it| it.state == ReplicaState::Doubtful).count();
-    let may_be_behind = crashed > 0 || others.iter().all(|it| sim.life_of(it.node) > 1);
+    let have_crashed = others.iter().all(|it| it.state == ReplicaState::Doubtful);
     !here.is_empty()
         && !others.is_empty()
-        && (crashed == others.len()
-            || may_be_behind && partition.leader.is_none() && may_have_lost_metadata)
+        && (have_crashed || is_taken_for_a_rival(sim, partition, broker))
+}
+
+/// A known bug: journal/bugs/restarted-quorum-waits-for-a-dead-holder.md. The quorum has restarted
+/// and not heard the broker since. And another replica has crashed, or has been released beside
+/// holders that have all restarted.
+fn is_taken_for_a_rival(sim: &Sim, partition: &Partition, broker: NodeId) -> bool {
+    let restarted = sim.setup.controllers().filter(|it| sim.life_of(*it) > 1).count() as u32;
+    let others = || partition.replicas.iter().filter(|it| it.node != broker);
+    let has = |state| others().any(|it| it.state == state);
+    let have_restarted = others().all(|it| !it.state.is_holder() || sim.life_of(it.node) > 1);
+    partition.leader.is_none()
+        && 2 * (restarted + 1) > sim.setup.controllers
+        && sim.is_unheard(broker)
+        && (has(ReplicaState::Doubtful) || has(ReplicaState::Behind) && have_restarted)
 }
 
 fn takes_a_write(sim: &mut Sim, id: PartitionId) -> bool {
@@ -179,11 +187,20 @@ impl Siege {
         self.demand(sim, "deletion", |sim| self.delete(sim, freight))?;
         let partitions = sim.lasting_partitions();
         let mut unwritten = partitions.clone();
-        self.demand(sim, "write", |sim| {
+        let written = self.demand(sim, "write", |sim| {
             unwritten.retain(|&id| !takes_a_write(sim, id));
             let Some(&id) = unwritten.first() else { return Ok(()) };
             Err(format!("{id} is {}", describe(sim.partition(id))))
-        })?;
+        });
+        for &id in &unwritten {
+            let partition = sim.partition(id);
+            assert!(
+                awaits(sim, partition, self.broker),
+                "no write to {id}: {}",
+                describe(partition)
+            );
+        }
+        written?;
         let moved = sim.dice.pick(partitions.clone()).expect("there is a partition");
         self.demand_move(sim, moved)?;
         sim.tell_clients_to_finish();

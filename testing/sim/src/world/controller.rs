@@ -36,6 +36,13 @@ impl Sim {
         roles.any(|role| role.machine.is_active())
     }
 
+    /// Whether the active controller has been shown no disk of this broker since the quorum's restart.
+    pub fn is_unheard(&self, broker: NodeId) -> bool {
+        let mut roles =
+            self.nodes.values().filter_map(|it| it.process.as_ref()?.controller.as_ref());
+        roles.any(|role| role.machine.is_active() && role.machine.is_unheard(broker))
+    }
+
     /// Those that a running controller's log names as missing.
     pub fn awaited_controllers(&self) -> BTreeSet<NodeId> {
         let roles = self.nodes.values().filter_map(|it| it.process.as_ref()?.controller.as_ref());

@@ -29,7 +29,7 @@ fn restored_controllers_do_not_use_the_offsets_of_one_absent_holder_again() {
 
 /// [`A`] acknowledges a record with [`C`] after the controllers' backup. Those are then restored, and
 /// start without [`A`] and with empty disks on [`C`].
-fn restored_beside_an_emptied_follower() -> (Sim, PartitionId) {
+pub fn restored_beside_an_emptied_follower() -> (Sim, PartitionId) {
     let (mut sim, scans, _) = three_replicas();
     sim.stop(B);
     sim.run_until(|sim| !sim.is_running(B));
@@ -68,59 +68,34 @@ fn restored_controllers_do_not_use_the_offsets_of_a_holder_that_was_removed_unhe
     assert!(second > 0, "an offset was used again");
 }
 
-fn stop(sim: &mut Sim, node: NodeId) {
+pub fn stop(sim: &mut Sim, node: NodeId) {
     sim.stop(node);
     sim.run_until(|sim| !sim.is_running(node));
 }
 
+/// To the nodes that are present this is the known bug in which a stopped and a crashed replica wait.
 #[test]
-fn a_removed_holder_costs_one_skip_whenever_the_others_start() {
+fn restored_controllers_wait_for_an_absent_holder_whose_follower_was_restored_with_them() {
     let (mut sim, scans, _) = three_replicas();
-    [A, B, C].into_iter().for_each(|node| stop(&mut sim, node));
-    sim.kill(A, Blackout);
-    start(&mut sim, &CONTROLLERS);
-    sim.start(B);
-    sim.run_for(seconds(20));
-    sim.operate(Operation::RemoveBroker(A)).unwrap();
-
-    for _ in 0..2 {
-        stop(&mut sim, B);
-        sim.kill(B, Blackout);
-        start(&mut sim, &CONTROLLERS);
-        start(&mut sim, &[B, C]);
-        sim.run_for(seconds(3));
-
-        assert!(sim.leader(scans).is_some());
-        assert_eq!(sim.cluster().partition(scans).unwrap().skips.len(), 1);
-        stop(&mut sim, C);
-    }
-}
-
-// A known bug: journal/bugs/removed-rival-replaced-uncommitted-batches.md
-#[test]
-#[should_panic(expected = "an offset was used again")]
-fn restored_controllers_commit_no_batch_that_a_removed_holder_had_replaced() {
-    let mut sim = Sim::with_brokers(3);
-    let scans = sim.create_partition_with([B, A], &[("min.insync.replicas", "1")]);
-    strand(&mut sim, B, &Parcel::plain(scans, "stranded"));
-    let apart = cut_off(&mut sim, B);
-    stop(&mut sim, B);
-    sim.clear(apart);
-    sim.run_until(|sim| sim.leader(scans) == Some(A));
+    sim.stop(B);
+    sim.run_until(|sim| !sim.is_running(B));
     let backups = back_up_controllers(&mut sim);
-    assert_eq!(sim.write(&Parcel::plain(scans, "first")), 0);
+    let images = Vec::from_iter(sim.bays(C)).into_iter().map(|bay| (bay, sim.back_up(bay)));
+    let images = Vec::from_iter(images);
+    sim.write(&Parcel::plain(scans, "first"));
     black_out_brokers(&mut sim);
     restore_controllers(&mut sim, &backups);
+    images.iter().for_each(|(bay, image)| sim.restore_image(*bay, image));
+
     start(&mut sim, &CONTROLLERS);
     start(&mut sim, &[B, C]);
-    sim.checks.expect_loss_from(scans, Offset::ZERO);
-    sim.run_for(seconds(20));
+    sim.run_for(seconds(40));
+    let parcel = Parcel::plain(scans, "second");
+    assert!([B, C].into_iter().all(|node| sim.write_at(node, &parcel).is_err()));
 
-    sim.operate(Operation::RemoveBroker(A)).unwrap();
-    sim.run_for(seconds(20));
-
-    let batches = sim.fetch_at(B, scans, 0).unwrap();
-    assert!(batches.iter().all(|it| it.header.base > Offset::ZERO), "an offset was used again");
+    sim.start(A);
+    sim.run_for(seconds(30));
+    assert_eq!(sim.consume(scans), ["first"]);
 }
 
 /// Only [`A`] runs. [`D`] has no replica, and is listed only if it `is_known`.

@@ -27,6 +27,7 @@ mod moves;
 mod overload;
 mod producer_ids;
 mod producers;
+mod removed_holders;
 mod restored_controllers;
 mod retention;
 mod retries;

@@ -1,0 +1,181 @@
+//! A holder is removed, or comes back with empty disks, before a restarted quorum has heard it.
+
+use hawser_model::{NodeId, Offset};
+use hawser_protocol::peer::admin::Place;
+use hawser_storage::fs::Fault;
+
+use crate::absent_holders::{restored_beside_an_emptied_follower, stop};
+use crate::restored_controllers::{back_up_controllers, restore_controllers, start};
+use crate::salvage::{CONTROLLERS, black_out_brokers};
+use crate::stage::*;
+
+fn wipe(sim: &mut Sim, node: NodeId) {
+    Vec::from_iter(sim.bays(node)).into_iter().for_each(|bay| sim.wipe(bay));
+}
+
+fn assert_that_offset_0_is_not_used_again(sim: &mut Sim, scans: PartitionId) {
+    sim.run_for(seconds(30));
+    let parcel = Parcel::plain(scans, "second");
+    let second = [B, C].into_iter().find_map(|node| sim.write_at(node, &parcel).ok());
+    assert!(second.unwrap() > 0, "an offset was used again");
+}
+
+#[test]
+fn restored_controllers_do_not_use_the_offsets_of_a_holder_that_is_back_with_empty_disks_again() {
+    let mut sim = Sim::with_brokers(3);
+    let scans = sim.create_partition_with([A, B], &[("min.insync.replicas", "1")]);
+    stop(&mut sim, B);
+    sim.kill(C, Crash);
+    let backups = back_up_controllers(&mut sim);
+    sim.write(&Parcel::plain(scans, "first"));
+    black_out_brokers(&mut sim);
+    restore_controllers(&mut sim, &backups);
+    start(&mut sim, &CONTROLLERS);
+    start(&mut sim, &[B, C]);
+    sim.checks.expect_loss_from(scans, Offset::ZERO);
+
+    wipe(&mut sim, A);
+    sim.start(A);
+
+    assert_that_offset_0_is_not_used_again(&mut sim, scans);
+}
+
+#[test]
+fn nor_those_of_a_holder_whose_disk_is_removed() {
+    let (mut sim, scans) = restored_beside_an_emptied_follower();
+    sim.checks.expect_loss_from(scans, Offset::ZERO);
+    let replica = sim.replica_on(scans, A).unwrap();
+    Vec::from_iter(sim.bays(A)).into_iter().for_each(|bay| sim.break_disk(bay, Fault::Eio));
+    sim.start(A);
+    sim.run_for(seconds(20));
+    let waits = status(&mut sim, B).under_replicated.into_iter().flat_map(|it| it.waiting_for);
+    assert!(String::from_iter(waits).contains("`hawser remove-disk 1 "));
+
+    sim.operate(Operation::RemoveDisk(Place { broker: A, disk: replica.disk })).unwrap();
+
+    assert_that_offset_0_is_not_used_again(&mut sim, scans);
+}
+
+#[test]
+fn nor_those_of_a_holder_whose_new_follower_is_removed_before_it() {
+    let mut sim = Sim::with_brokers(4);
+    let scans = sim.create_partition([A, B, C]);
+    [B, C, D].into_iter().for_each(|node| stop(&mut sim, node));
+    let backups = back_up_controllers(&mut sim);
+    sim.start(D);
+    sim.run_for(seconds(3));
+    reassign(&mut sim, scans, [A, B, D]);
+    sim.write(&Parcel::plain(scans, "first"));
+    sim.kill(D, PowerLoss);
+    black_out_brokers(&mut sim);
+    restore_controllers(&mut sim, &backups);
+    start(&mut sim, &CONTROLLERS);
+    sim.start(B);
+    sim.checks.expect_loss_from(scans, Offset::ZERO);
+    sim.run_for(seconds(40));
+
+    for node in [D, A] {
+        sim.operate(Operation::RemoveBroker(node)).unwrap();
+    }
+    sim.start(C);
+
+    assert_that_offset_0_is_not_used_again(&mut sim, scans);
+}
+
+/// Everything has been stopped cleanly. The controllers are back, and so is [`B`].
+fn restarted_with_one_broker(brokers: u32) -> (Sim, PartitionId) {
+    let mut sim = Sim::with_brokers(brokers);
+    let scans = sim.create_partition([A, B, C]);
+    (1..=brokers).map(NodeId::new).for_each(|node| stop(&mut sim, node));
+    sim.kill(A, Blackout);
+    start(&mut sim, &CONTROLLERS);
+    sim.start(B);
+    sim.run_for(seconds(20));
+    (sim, scans)
+}
+
+#[test]
+fn the_removal_of_one_dead_broker_skips_no_offset_though_another_has_yet_to_start() {
+    let (mut sim, scans) = restarted_with_one_broker(3);
+
+    sim.operate(Operation::RemoveBroker(A)).unwrap();
+    sim.run_for(seconds(20));
+    sim.start(C);
+
+    assert_eq!(sim.write(&Parcel::plain(scans, "scan")), 0);
+}
+
+#[test]
+fn nor_does_one_broker_with_empty_disks_though_another_is_a_little_late() {
+    let (mut sim, scans) = restarted_with_one_broker(4);
+
+    wipe(&mut sim, A);
+    start(&mut sim, &[A, C]);
+    sim.run_for(seconds(5));
+    sim.start(D);
+
+    assert_eq!(sim.write(&Parcel::plain(scans, "scan")), 0);
+}
+
+#[test]
+fn the_removal_of_two_holders_costs_one_skip_however_often_the_rest_restarts() {
+    let (mut sim, scans) = restarted_with_one_broker(3);
+    for node in [A, C] {
+        sim.operate(Operation::RemoveBroker(node)).unwrap();
+    }
+
+    for _ in 0..3 {
+        sim.run_until(|sim| sim.leader(scans).is_some());
+        sim.run_for(seconds(3));
+        assert_eq!(sim.partition(scans).skips.len(), 1);
+
+        stop(&mut sim, B);
+        sim.kill(B, Blackout);
+        start(&mut sim, &CONTROLLERS);
+        sim.start(B);
+    }
+}
+
+// A known bug: journal/bugs/removed-rival-replaced-uncommitted-batches.md
+#[test]
+#[should_panic(expected = "an offset was used again")]
+fn restored_controllers_commit_no_batch_that_a_removed_holder_had_replaced() {
+    let mut sim = Sim::with_brokers(3);
+    let scans = sim.create_partition_with([B, A], &[("min.insync.replicas", "1")]);
+    strand(&mut sim, B, &Parcel::plain(scans, "stranded"));
+    let apart = cut_off(&mut sim, B);
+    stop(&mut sim, B);
+    sim.clear(apart);
+    sim.run_until(|sim| sim.leader(scans) == Some(A));
+    let backups = back_up_controllers(&mut sim);
+    assert_eq!(sim.write(&Parcel::plain(scans, "first")), 0);
+    black_out_brokers(&mut sim);
+    restore_controllers(&mut sim, &backups);
+    start(&mut sim, &CONTROLLERS);
+    start(&mut sim, &[B, C]);
+    sim.checks.expect_loss_from(scans, Offset::ZERO);
+    sim.run_for(seconds(20));
+
+    sim.operate(Operation::RemoveBroker(A)).unwrap();
+    sim.run_for(seconds(20));
+
+    let batches = sim.fetch_at(B, scans, 0).unwrap();
+    assert!(batches.iter().all(|it| it.header.base > Offset::ZERO), "an offset was used again");
+}
+
+/// The last replica cannot tell this from the known bug above.
+#[test]
+fn a_removal_keeps_an_acknowledged_batch_that_the_last_replica_does_not_know_to_be_committed() {
+    let mut sim = Sim::with_brokers(3);
+    let scans = sim.create_partition_with([A, B], &[("min.insync.replicas", "1")]);
+    sim.write(&Parcel::plain(scans, "acknowledged"));
+    sim.kill(A, Blackout);
+    start(&mut sim, &CONTROLLERS);
+    start(&mut sim, &[B, C]);
+    sim.run_for(seconds(40));
+
+    sim.operate(Operation::RemoveBroker(A)).unwrap();
+    sim.run_for(seconds(20));
+
+    assert_eq!(sim.consume(scans), ["acknowledged"]);
+}
