@@ -150,7 +150,7 @@ fn hurry_compaction(sim: &mut Sim, id: PartitionId) {
     sim.run_for(seconds(1));
 }
 
-/// A delayed write or marker may still come after the last record of [`hurry_compaction`], and rightly
+/// A delayed write or marker may still come after the last record of `hurry_compaction`, and rightly
 /// keep a tombstone. Another record is then written behind it, so that every tombstone must go.
 pub fn has_tombstones(sim: &mut Sim, id: PartitionId) -> bool {
     let (mut has_any, mut ends_with_a_value) = (false, false);
