@@ -13,7 +13,7 @@
 //! | `status`, `log` | status queries between nodes for the console and metrics; the text log |
 //! | `decode` | requests that are too costly to decode on a thread that serves connections |
 //! | `helper` | the hashing of passwords, the lookup of host names, and other rare work that blocks |
-//! | `handshakes`, `certificates` | clients' TLS handshakes, and the reloading of TLS files |
+//! | `handshakes`, `peer-handshakes`, `certificates` | the TLS handshakes of clients and of the peer port, and the reloading of TLS files |
 //! | `journal-N`, `maintenance-N`, `reads-N` | the work queues of disk N |
 //! | `controller`, `store`, `metadata` | the controller's state machine, disk and links to brokers |
 

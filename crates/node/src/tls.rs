@@ -4,7 +4,7 @@
 //!
 //! New connections use the latest set of certificate, key and CA files that was valid as a whole.
 //! So a certificate is renewed without a restart, and one that is half written or wrong leaves the
-//! old one in service.
+//! old one in service. No stranger's handshake runs on a thread that carries requests or heartbeats.
 
 mod credentials;
 
@@ -37,6 +37,8 @@ pub struct Tls {
     /// The thread for handshakes, so that a storm of new clients does not hold up those that are
     /// being served.
     handshakes: Handle,
+    /// The same for the peer port. It is apart, so that such a storm does not hold up links either.
+    peer_handshakes: Handle,
 }
 
 impl Tls {
@@ -50,12 +52,19 @@ impl Tls {
             node_secret: security.node_secret_file.is_some(),
         };
         let pems = Pems::read(files)?;
-        let current = RwLock::new(pems.credentials(alternatives)?);
-        let tls = Arc::new(Self { current, handshakes: threads::spawn_event_loop("handshakes")? });
+        let tls = Arc::new(Self::new(pems.credentials(alternatives)?)?);
         let (reloaded, files) = (Arc::clone(&tls), files.clone());
         let reload = move || reloaded.reload(&files, pems, alternatives);
         threads::spawn_small("certificates".to_owned(), reload)?;
         Ok(Some(tls))
+    }
+
+    fn new(credentials: Credentials) -> Result<Self> {
+        Ok(Self {
+            current: RwLock::new(credentials),
+            handshakes: threads::spawn_event_loop("handshakes")?,
+            peer_handshakes: threads::spawn_event_loop("peer-handshakes")?,
+        })
     }
 
     pub fn covers_peers(&self) -> bool {
@@ -64,7 +73,7 @@ impl Tls {
 
     pub async fn accept_client(&self, stream: Socket) -> io::Result<server::TlsStream<Socket>> {
         let acceptor = self.current.read().clients.clone();
-        self.shake_hands(acceptor.accept(stream)).await
+        shake_hands(&self.handshakes, acceptor.accept(stream)).await
     }
 
     pub async fn accept_visitor(
@@ -72,22 +81,11 @@ impl Tls {
         stream: BufReader<Socket>,
     ) -> io::Result<server::TlsStream<BufReader<Socket>>> {
         let acceptor = self.current.read().visitors.clone();
-        self.shake_hands(acceptor.accept(stream)).await
-    }
-
-    /// Runs a handshake on the thread for handshakes. Dropping this future ends the handshake and
-    /// closes its socket.
-    async fn shake_hands<T: Send + 'static>(
-        &self,
-        handshake: impl Future<Output = io::Result<T>> + Send + 'static,
-    ) -> io::Result<T> {
-        let mut task = JoinSet::new();
-        task.spawn_on(async { timeout(HANDSHAKE_TIMEOUT, handshake).await }, &self.handshakes);
-        task.join_next().await.expect("it has one task")??
+        shake_hands(&self.handshakes, acceptor.accept(stream)).await
     }
 
     pub async fn accept_peer(&self, stream: Socket) -> io::Result<server::TlsStream<Socket>> {
-        timeout(HANDSHAKE_TIMEOUT, self.for_peers().0.accept(stream)).await?
+        shake_hands(&self.peer_handshakes, self.for_peers().0.accept(stream)).await
     }
 
     /// The peer's certificate must name `host`.
@@ -124,6 +122,16 @@ impl Tls {
     }
 }
 
+/// Dropping this future ends the handshake and closes its socket.
+async fn shake_hands<T: Send + 'static>(
+    thread: &Handle,
+    handshake: impl Future<Output = io::Result<T>> + Send + 'static,
+) -> io::Result<T> {
+    let mut task = JoinSet::new();
+    task.spawn_on(async { timeout(HANDSHAKE_TIMEOUT, handshake).await }, thread);
+    task.join_next().await.expect("it has one task")??
+}
+
 /// The certificate that the other end has presented and the handshake has verified.
 pub fn certificate_of<S>(stream: &server::TlsStream<S>) -> Option<Vec<u8>> {
     Some(stream.get_ref().1.peer_certificates()?.first()?.to_vec())
@@ -134,4 +142,66 @@ pub fn names_host(certificate: &[u8], host: &str) -> bool {
     let parsed =
         ParsedCertificate::try_from(&certificate).ok().zip(ServerName::try_from(host).ok());
     parsed.is_some_and(|(certificate, name)| verify_server_name(&certificate, &name).is_ok())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Read;
+    use std::pin::pin;
+    use std::task::{Context, Waker};
+
+    use tokio::io::AsyncWriteExt;
+    use tokio::net::TcpListener;
+    use tokio_rustls::rustls::client::Resumption;
+    use tokio_rustls::rustls::{ClientConfig, ClientConnection, HandshakeKind, Stream};
+
+    use super::*;
+
+    /// Its certificate names `localhost`, and is its own authority.
+    fn tls() -> Tls {
+        let own = rcgen::generate_simple_self_signed(["localhost".to_owned()]).unwrap();
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, own.signing_key.serialize_pem() + &own.cert.pem()).unwrap();
+        let [certificate, key, client_ca, peer_ca] = [(); 4].map(|()| Some(file.path().into()));
+        let pems = Pems::read(&TlsFiles { certificate, key, client_ca, peer_ca }).unwrap();
+        let alternatives = Alternatives { passwords: false, node_secret: true };
+        Tls::new(pems.credentials(alternatives).unwrap()).unwrap()
+    }
+
+    async fn connection() -> (std::net::TcpStream, Socket) {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let caller = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        caller.set_read_timeout(Some(2 * HANDSHAKE_TIMEOUT)).unwrap();
+        (caller, Socket::new(listener.accept().await.unwrap().0))
+    }
+
+    /// Shakes hands, and blocks this thread meanwhile. Then it reads a byte, and so any session ticket.
+    async fn call(tls: &Tls, sessions: &Resumption) -> HandshakeKind {
+        let (mut caller, called) = connection().await;
+        let mut accepting = pin!(tls.accept_peer(called));
+        assert!(accepting.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending());
+        let mut config = ClientConfig::clone(tls.for_peers().1.config());
+        config.resumption = sessions.clone();
+        let mut client =
+            ClientConnection::new(config.into(), "localhost".try_into().unwrap()).unwrap();
+        client.complete_io(&mut caller).expect("the handshake needs nothing of this thread");
+
+        let mut called = accepting.await.unwrap();
+        called.write_all(&[7]).await.unwrap();
+        called.flush().await.unwrap();
+        Stream::new(&mut client, &mut caller).read_exact(&mut [0]).unwrap();
+        client.handshake_kind().unwrap()
+    }
+
+    #[tokio::test]
+    async fn a_handshake_on_the_peer_port_takes_no_time_of_the_thread_that_accepts_it() {
+        call(&tls(), &Resumption::disabled()).await;
+    }
+
+    #[tokio::test]
+    async fn a_caller_that_comes_again_has_its_certificate_checked_again() {
+        let (tls, sessions) = (tls(), Resumption::default());
+        call(&tls, &sessions).await;
+        assert_eq!(call(&tls, &sessions).await, HandshakeKind::Full);
+    }
 }

@@ -1,14 +1,17 @@
 //! Builds the TLS configuration for each kind of connection from the PEM files: which certificate
 //! it presents, and which authorities it trusts.
+//!
+//! No session is resumed, since that would skip the check of a certificate which may have expired since.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
+use tokio_rustls::rustls::client::Resumption;
 use tokio_rustls::rustls::crypto::{CryptoProvider, ring};
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use tokio_rustls::rustls::server::WebPkiClientVerifier;
+use tokio_rustls::rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
 use tokio_rustls::rustls::{ClientConfig, RootCertStore, ServerConfig};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
@@ -91,14 +94,19 @@ impl Pems {
         let config = ServerConfig::builder_with_provider(crypto_provider())
             .with_safe_default_protocol_versions()?;
         let config = config.with_client_cert_verifier(verifier).with_single_cert(chain, key);
-        Ok(Arc::new(config.context("setting `tls.key`: give the key of tls.certificate")?).into())
+        let mut config = config.context("setting `tls.key`: give the key of tls.certificate")?;
+        config.session_storage = Arc::new(NoServerSessionStorage {});
+        config.send_tls13_tickets = 0;
+        Ok(Arc::new(config).into())
     }
 
     fn connector(&self, roots: Arc<RootCertStore>) -> Result<TlsConnector> {
         let (chain, key) = self.identity()?;
         let config = ClientConfig::builder_with_provider(crypto_provider())
             .with_safe_default_protocol_versions()?;
-        Ok(Arc::new(config.with_root_certificates(roots).with_client_auth_cert(chain, key)?).into())
+        let mut config = config.with_root_certificates(roots).with_client_auth_cert(chain, key)?;
+        config.resumption = Resumption::disabled();
+        Ok(Arc::new(config).into())
     }
 
     fn identity(&self) -> Result<(Vec<CertificateDer<'static>>, PrivateKeyDer<'static>)> {
