@@ -251,7 +251,7 @@ fn handle(
         }
         OffsetFetch(it) => offset_fetch::handle(cx, &rights, version, it).map(Waiting::OffsetFetch),
         OffsetDelete(it) => respond(group_admin::delete_offsets(cx, &rights, it)),
-        ListGroups(it) => listing::groups(cx, rights, it).map(Waiting::Listing),
+        ListGroups(it) => listing::groups(cx, rights, version, it).map(Waiting::Listing),
         DescribeGroups(it) => respond(group_admin::describe(cx, &rights, version, it)),
         ConsumerGroupDescribe(it) => respond(group_admin::describe_consumers(cx, &rights, it)),
         DeleteGroups(it) => group_admin::delete(cx, rights, it).map(Waiting::DeleteGroups),
@@ -268,7 +268,9 @@ fn handle(
             .map(Waiting::OffsetCommit),
         EndTxn(it) => transactions::end(cx, source, &rights, version, it).map(Waiting::Transaction),
         WriteTxnMarkers(it) => respond(write_txn_markers::handle(cx, &rights, it)),
-        ListTransactions(it) => listing::transactions(cx, rights, it).map(Waiting::Listing),
+        ListTransactions(it) => {
+            listing::transactions(cx, rights, version, it).map(Waiting::Listing)
+        }
         DescribeTransactions(it) => respond(transaction_admin::describe(cx, &rights, it)),
         DescribeProducers(it) => respond(describe_producers::handle(cx, &rights, it)),
 

@@ -15,7 +15,7 @@ mod frame;
 mod limits;
 mod old_commit;
 pub mod produce;
-mod topic_rows;
+mod rows;
 mod versions;
 pub mod wire;
 
@@ -29,7 +29,7 @@ pub use frame::{
 pub use kafka_protocol::error::ResponseError as ErrorCode;
 pub use kafka_protocol::messages;
 pub use kafka_protocol::protocol::StrBytes;
-pub use topic_rows::TopicRows;
+pub use rows::{Rows, Table};
 pub use versions::api_versions;
 
 use std::time::Duration;

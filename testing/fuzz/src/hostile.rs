@@ -20,6 +20,7 @@ use hawser_protocol::kafka::client::{self, Call};
 use hawser_protocol::kafka::messages::metadata_request::MetadataRequestTopic;
 use hawser_protocol::kafka::messages::*;
 use hawser_protocol::kafka::{Request, Response, StrBytes};
+use kafka_protocol::protocol::Decodable;
 
 use self::extremes::extremes;
 use crate::MIB;
@@ -55,6 +56,10 @@ fn heartbeat(epoch: i32) -> ConsumerGroupHeartbeatRequest {
 fn answer_to<C: Call>(cluster: &mut Cluster, request: &C, version: i16) -> Response {
     cluster.request(Request::decode(frame(request, version).into()).unwrap());
     cluster.responses.pop().expect("it is answered at once")
+}
+
+fn listed(response: Response, version: i16) -> MetadataResponse {
+    MetadataResponse::decode(&mut response.encode_body(version).unwrap(), version).unwrap()
 }
 
 #[test]

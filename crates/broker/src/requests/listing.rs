@@ -2,7 +2,8 @@
 //! take several steps.
 //!
 //! Whatever exists throughout a listing is listed once. If any slice of it is not safe to send, the
-//! whole request is refused.
+//! whole request is refused. Names are charged to the coordinators so that a listing takes at most an
+//! eighth of what they hold.
 
 use std::time::Duration;
 
@@ -13,56 +14,60 @@ use hawser_coordinator::{Cursor, Groups, Transactions};
 use hawser_protocol::kafka::messages::{
     ListGroupsRequest, ListGroupsResponse, ListTransactionsRequest, ListTransactionsResponse,
 };
-use hawser_protocol::kafka::{ErrorCode, Response, StrBytes};
+use hawser_protocol::kafka::{ErrorCode, Response, Rows, StrBytes};
 
 use super::context::{Context, Progress, respond};
 use crate::coordinators::{Intent, Kind, partitions_led};
 use crate::waiter::Outcome;
 
 const PAUSE_BETWEEN_SLICES: Duration = Duration::from_millis(1);
-/// A longer listing is refused. A row counts as its name and [`ROW_BYTES`].
-const MOST_BYTES: usize = 128 << 20;
-const ROW_BYTES: usize = 64;
+/// The rows that fit one of Kafka's frames. With the default settings a listing has under 512 MiB.
+const MOST_BYTES: usize = 2000 << 20;
+const ENCODES: &str = "a version leaves out the fields that it lacks";
 
 #[derive(Debug)]
 pub struct Listing {
     rights: Rights,
-    rows: Rows,
+    subject: Subject,
     /// The partitions of the internal topic that have more to list.
     cursors: Vec<(u32, Cursor)>,
-    bytes: usize,
     error: Option<ErrorCode>,
 }
 
 #[derive(Debug)]
-enum Rows {
-    Groups(ListGroupsRequest, ListGroupsResponse),
-    Transactions(Box<Filter>, ListTransactionsResponse),
+enum Subject {
+    Groups(ListGroupsRequest, Rows<ListGroupsResponse>),
+    Transactions(Box<Filter>, Rows<ListTransactionsResponse>),
 }
 
-pub fn groups(cx: &mut Context, rights: Rights, request: ListGroupsRequest) -> Progress<Listing> {
-    Listing::begin::<Groups>(cx, rights, Rows::Groups(request, Default::default()))
+pub fn groups(
+    cx: &mut Context,
+    rights: Rights,
+    version: i16,
+    request: ListGroupsRequest,
+) -> Progress<Listing> {
+    Listing::begin::<Groups>(cx, rights, Subject::Groups(request, Rows::new(version)))
 }
 
 pub fn transactions(
     cx: &mut Context,
     rights: Rights,
+    version: i16,
     request: ListTransactionsRequest,
 ) -> Progress<Listing> {
-    let response = ListTransactionsResponse::default();
     match cx.coordinator_work(|workload| Filter::new(&request, workload)) {
         Ok(filter) => {
-            let response = response.with_unknown_state_filters(filter.unknown_states());
-            Listing::begin::<Transactions>(cx, rights, Rows::Transactions(filter.into(), response))
+            let subject = Subject::Transactions(filter.into(), Rows::new(version));
+            Listing::begin::<Transactions>(cx, rights, subject)
         }
-        Err(code) => respond(response.with_error_code(code.code())),
+        Err(code) => respond(ListTransactionsResponse::default().with_error_code(code.code())),
     }
 }
 
 impl Listing {
-    fn begin<M: Kind>(cx: &mut Context, rights: Rights, rows: Rows) -> Progress<Self> {
+    fn begin<M: Kind>(cx: &mut Context, rights: Rights, subject: Subject) -> Progress<Self> {
         let cursors = partitions_led::<M>(cx.view).map(|index| (index, Cursor::Start)).collect();
-        Self { rights, rows, cursors, bytes: 0, error: None }.resume(cx, Outcome::Due)
+        Self { rights, subject, cursors, error: None }.resume(cx, Outcome::Due)
     }
 
     pub fn resume(mut self, cx: &mut Context, outcome: Outcome) -> Progress<Self> {
@@ -73,13 +78,11 @@ impl Listing {
         }
         if matches!(outcome, Outcome::Due) && self.error.is_none() {
             for (index, cursor) in &mut self.cursors {
-                match self.rows.extend(cx, &self.rights, *index, cursor) {
-                    Ok(bytes) => self.bytes += bytes,
+                match self.subject.extend(cx, &self.rights, *index, cursor) {
+                    Ok(..=MOST_BYTES) => {}
+                    Ok(_) => self.error = Some(ErrorCode::PolicyViolation),
                     Err(_) => self.error = RETRY,
                 }
-            }
-            if self.bytes > MOST_BYTES {
-                self.error = Some(ErrorCode::PolicyViolation);
             }
             self.cursors.retain(|(_, cursor)| *cursor != Cursor::End);
             if !self.cursors.is_empty() {
@@ -90,21 +93,27 @@ impl Listing {
     }
 
     fn into_response(self) -> Response {
-        match (self.rows, self.error) {
-            (Rows::Groups(..), Some(code)) => {
+        match (self.subject, self.error) {
+            (Subject::Groups(..), Some(code)) => {
                 ListGroupsResponse::default().with_error_code(code.code()).into()
             }
-            (Rows::Transactions(..), Some(code)) => {
+            (Subject::Transactions(..), Some(code)) => {
                 ListTransactionsResponse::default().with_error_code(code.code()).into()
             }
-            (Rows::Groups(_, response), None) => response.into(),
-            (Rows::Transactions(_, response), None) => response.into(),
+            (Subject::Groups(_, rows), None) => {
+                Response::Encoded(rows.finish(&Default::default()).expect(ENCODES))
+            }
+            (Subject::Transactions(filter, rows), None) => {
+                let rest = ListTransactionsResponse::default();
+                let rest = rest.with_unknown_state_filters(filter.unknown_states());
+                Response::Encoded(rows.finish(&rest).expect(ENCODES))
+            }
         }
     }
 }
 
-impl Rows {
-    /// Adds the next slice of one shard, and returns its size.
+impl Subject {
+    /// Adds the next slice of one shard, and returns the size of all rows so far.
     fn extend(
         &mut self,
         cx: &mut Context,
@@ -114,29 +123,23 @@ impl Rows {
     ) -> Result<usize, ErrorCode> {
         let shard = (index, Intent::Read);
         match self {
-            Self::Groups(request, response) => {
-                cx.call_shard(0, shard, |it: &mut Groups, context| {
-                    let sees_all = rights.allows(Describe, Resource::Cluster);
-                    let before = response.groups.len();
-                    response.groups.extend(it.list(cursor, context.workload).filter(|group| {
-                        passes(&request.states_filter, &group.group_state)
-                            && passes(&request.types_filter, &group.group_type)
-                            && (sees_all
-                                || rights.allows(Describe, Resource::Group(&group.group_id)))
-                    }));
-                    let rows = response.groups[before..].iter();
-                    rows.map(|it| ROW_BYTES + it.group_id.len() + it.protocol_type.len()).sum()
-                })
-            }
-            Self::Transactions(filter, response) => {
+            Self::Groups(request, rows) => cx.call_shard(0, shard, |it: &mut Groups, context| {
+                let sees_all = rights.allows(Describe, Resource::Cluster);
+                let listed = it.list(cursor, context.workload).filter(|group| {
+                    passes(&request.states_filter, &group.group_state)
+                        && passes(&request.types_filter, &group.group_type)
+                        && (sees_all || rights.allows(Describe, Resource::Group(&group.group_id)))
+                });
+                listed.for_each(|row| rows.push(&row).expect(ENCODES));
+                rows.bytes()
+            }),
+            Self::Transactions(filter, rows) => {
                 cx.call_shard(0, shard, |it: &mut Transactions, context| {
-                    let listed = it.list(context, cursor, filter).into_iter();
-                    let before = response.transaction_states.len();
-                    response.transaction_states.extend(listed.filter(|it| {
+                    let listed = it.list(context, cursor, filter).into_iter().filter(|it| {
                         rights.allows(Describe, Resource::TransactionalId(&it.transactional_id))
-                    }));
-                    let rows = response.transaction_states[before..].iter();
-                    rows.map(|it| ROW_BYTES + it.transactional_id.len()).sum()
+                    });
+                    listed.for_each(|row| rows.push(&row).expect(ENCODES));
+                    rows.bytes()
                 })
             }
         }

@@ -1,9 +1,9 @@
 //! Metadata: the brokers, and who leads each partition. May create the topics that it names.
 
-mod all_topics;
 mod cache;
 mod departed;
 mod describe;
+mod slices;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -16,11 +16,11 @@ use hawser_protocol::kafka::messages::{MetadataRequest, MetadataResponse};
 use hawser_protocol::kafka::{ErrorCode, Response, TopicRef};
 use hawser_protocol::peer::admin::{Layout, NewTopic, Reply, Request};
 
-use self::all_topics::{AllTopics, SharedAnswer};
 use self::cache::MetadataCache;
 use self::departed::Departed;
 pub use self::departed::is_librdkafka;
 use self::describe::{Question, describe, refusal};
+use self::slices::{SharedAnswer, Slices};
 use super::context::{Context, Progress, respond};
 use super::wire::text;
 use crate::clock::Every;
@@ -40,7 +40,7 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 #[derive(Default)]
 pub struct Responder {
     cache: MetadataCache,
-    all_topics: AllTopics,
+    slices: Slices,
     departed: Departed,
     /// The number of partitions in the responses that wait for a topic to be created.
     awaited_partitions: usize,
@@ -50,7 +50,7 @@ pub struct Responder {
 #[derive(Debug)]
 pub enum Awaiting {
     Creation(AwaitingTopics),
-    AllTopics(SharedAnswer),
+    Slices(SharedAnswer),
 }
 
 /// A Metadata request that waits for the controller to create the topics `names`.
@@ -67,7 +67,7 @@ impl Responder {
     pub fn forget_responses(&mut self, view: &View) {
         self.departed.review(view);
         self.cache = MetadataCache::default();
-        self.all_topics.note_change();
+        self.slices.note_change();
     }
 
     pub fn handle(
@@ -83,9 +83,10 @@ impl Responder {
             request.allow_auto_topic_creation && view.config.settings.auto_create_topics;
         let question = question(version, request.topics);
         let is_for_all = question.is_none();
+        let names_topics = question.as_ref().is_some_and(|it| !it.is_empty());
         let (question, denied) = remove_denied(view, &rights, question, may_create);
         let names = if may_create { missing_topics(view, &question) } else { Vec::new() };
-        let departed = self.departed.listed(is_librdkafka, &question, view.now());
+        let departed = self.departed.listed(is_librdkafka && names_topics, view.now());
         let extras = Extras {
             rights,
             denied,
@@ -98,8 +99,8 @@ impl Responder {
             let key = (version, question, departed);
             if let Some(known) = self.cache.get(&key) {
                 respond(Response::Encoded(known))
-            } else if is_for_all && let Some(shared) = self.all_topics.wait_for(cx, &key) {
-                Progress::Wait(Awaiting::AllTopics(shared))
+            } else if let Some(shared) = self.slices.wait_for(cx, &key, is_for_all) {
+                Progress::Wait(Awaiting::Slices(shared))
             } else {
                 respond(Response::Encoded(self.cache.build(view, key)))
             }
@@ -140,8 +141,8 @@ impl Responder {
     ) -> Progress<Awaiting> {
         match request {
             Awaiting::Creation(it) => respond(self.after_creation(cx.view, it, outcome.answer())),
-            Awaiting::AllTopics(it) => {
-                self.all_topics.resume(cx, &mut self.cache, it).map(Awaiting::AllTopics)
+            Awaiting::Slices(it) => {
+                self.slices.resume(cx, &mut self.cache, it).map(Awaiting::Slices)
             }
         }
     }
@@ -168,7 +169,7 @@ impl Responder {
             let error = lasting.into_iter().find(|code| Some(code.code()) == refused);
             (name, error.unwrap_or(ErrorCode::LeaderNotAvailable))
         });
-        let departed = self.departed.listed(request.is_librdkafka, &request.question, view.now());
+        let departed = self.departed.listed(request.is_librdkafka, view.now());
         request.extras.add_to(describe(
             view,
             &request.question,
@@ -190,13 +191,15 @@ fn question(version: i16, topics: Option<Vec<MetadataRequestTopic>>) -> Question
 }
 
 /// Removes the topics that the client may not describe, or would create without the right to.
-/// Returns the remaining topics, and the named ones that were denied.
+/// Returns the remaining topics, and the named ones that were denied, with their errors.
+///
+/// An unknown id is removed too, since it may become anybody's topic while the request waits.
 fn remove_denied(
     view: &View,
     rights: &Rights,
     question: Question,
     may_create: bool,
-) -> (Question, Vec<TopicRef>) {
+) -> (Question, Vec<(TopicRef, ErrorCode)>) {
     let is_visible = |name: &str| rights.allows(Describe, Resource::Topic(name));
     let is_allowed = |name: &str| {
         let would_create = may_create && is_missing(view, name);
@@ -206,7 +209,11 @@ fn remove_denied(
     match question {
         _ if rights.are_unlimited() => (question, Vec::new()),
         Some(mut named) => {
-            let denied = named.extract_if(.., |it| !view.name_of(it).is_none_or(is_allowed));
+            let denied = named.extract_if(.., |it| !view.name_of(it).is_some_and(is_allowed));
+            let denied = denied.map(|it| match view.name_of(&it) {
+                Some(_) => (it, ErrorCode::TopicAuthorizationFailed),
+                None => (it, ErrorCode::UnknownTopicId),
+            });
             let denied = denied.collect();
             (Some(named), denied)
         }
@@ -221,7 +228,7 @@ fn remove_denied(
 #[derive(Debug)]
 struct Extras {
     rights: Rights,
-    denied: Vec<TopicRef>,
+    denied: Vec<(TopicRef, ErrorCode)>,
     topic_operations: bool,
     cluster_operations: bool,
 }
@@ -238,7 +245,7 @@ impl Extras {
             topic.topic_authorized_operations =
                 rights.operations(topic_operations, Resource::Topic(name));
         }
-        let denied = denied.iter().map(|it| refusal(it, ErrorCode::TopicAuthorizationFailed));
+        let denied = denied.iter().map(|(topic, code)| refusal(topic, *code));
         response.topics.extend(denied);
         response.with_cluster_authorized_operations(
             rights.operations(cluster_operations, Resource::Cluster),

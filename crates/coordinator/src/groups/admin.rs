@@ -32,14 +32,14 @@ impl Groups {
     ) -> impl Iterator<Item = ListedGroup> + use<'_> {
         cursor.advance(&self.groups, workload).into_iter().filter(|(_, group)| group.exists()).map(
             |(id, group)| {
-                let (kind, protocol_type) = match group.membership() {
-                    Membership::Classic(group) => ("classic", group.protocol_type()),
-                    Membership::Consumer(_) => ("consumer", "consumer"),
+                let kind = match group.membership() {
+                    Membership::Classic(_) => "classic",
+                    Membership::Consumer(_) => "consumer",
                 };
                 ListedGroup::default()
                     .with_group_id(text(id).into())
                     .with_group_type(kind.into())
-                    .with_protocol_type(text(protocol_type))
+                    .with_protocol_type(text(group.membership().protocol_type()))
                     .with_group_state(group.membership().state().into())
             },
         )

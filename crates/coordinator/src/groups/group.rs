@@ -23,7 +23,7 @@ use super::owner::Owner;
 use super::scope::Scope;
 use super::silence::Silence;
 use super::unsubscribed::Unsubscribed;
-use crate::memory_budget::{Account, Charge, OFFSET_BYTES};
+use crate::memory_budget::{Account, Charge, GROUP_BYTES, OFFSET_BYTES};
 use crate::{Record, Unreadable};
 
 /// How late an offset may expire, unless the retention itself is shorter.
@@ -91,10 +91,15 @@ impl Group {
         (!self.is_being_deleted && scope.workload.admits(work)).then_some(()).ok_or(BUSY)
     }
 
+    /// What it is charged without members and offsets.
+    fn own_bytes(&self, scope: &Scope) -> usize {
+        empty_group_bytes(scope.group, self.membership.protocol_type())
+    }
+
     /// Whether the memory budget has room for this much more of this group.
     fn fits_budget(&self, scope: &mut Scope, Charge { bytes, is_new }: Charge) -> bool {
         let is_created = bytes > 0 && self.is_blank();
-        let own = if is_created { empty_group_bytes(scope.group) } else { 0 };
+        let own = if is_created { self.own_bytes(scope) } else { 0 };
         let charge = Charge { bytes: own + bytes, is_new: is_new || is_created };
         let user = self.owner.user().or(scope.user.as_ref());
         scope.memory_budget.admits((scope.settings, scope.now.instant), (scope.group, user), charge)
@@ -143,7 +148,7 @@ impl Group {
         if !self.exists() {
             return Err(ErrorCode::GroupIdNotFound);
         }
-        self.admit_work(scope, self.work() + partitions.len() * empty_group_bytes(scope.group))?;
+        self.admit_work(scope, self.work() + partitions.len() * (GROUP_BYTES + scope.group.len()))?;
         let read = self.membership.topics_read(scope).ok_or(match self.membership {
             Membership::Classic(_) => ErrorCode::NonEmptyGroup,
             Membership::Consumer(_) => BUSY,
@@ -248,7 +253,7 @@ impl Group {
         if !self.is_being_deleted {
             self.owner.settle(scope, is_blank);
         }
-        let own = empty_group_bytes(scope.group) + self.offsets.bytes(scope.group);
+        let own = self.own_bytes(scope) + self.offsets.bytes(scope.group);
         let members = self.work() + self.membership.subscription_bytes() + self.queued_joins.1;
         let bytes = if is_blank { 0 } else { own + members };
         scope.memory_budget.recharge(&mut self.account, self.owner.user(), bytes);

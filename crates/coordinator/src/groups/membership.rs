@@ -18,7 +18,7 @@ use hawser_protocol::kafka::messages::{
 use super::classic::{Classic, Join};
 use super::consumer::{Consumer, Heartbeat, Rejection};
 use super::key::Item;
-use super::memory_size::empty_member_bytes;
+use super::memory_size::{empty_group_bytes, empty_member_bytes};
 use super::offsets::Commit;
 use super::scope::Scope;
 use crate::pattern::Pattern;
@@ -51,6 +51,13 @@ impl Membership {
         match self {
             Self::Classic(group) => group.state(),
             Self::Consumer(group) => group.state(),
+        }
+    }
+
+    pub fn protocol_type(&self) -> &str {
+        match self {
+            Self::Classic(group) => group.protocol_type(),
+            Self::Consumer(_) => "consumer",
         }
     }
 
@@ -110,7 +117,10 @@ impl Membership {
                 join.profile.converted_bytes(&join.id),
             ),
         };
-        before.map_or(empty_member_bytes(group_id) + after, |before| after.saturating_sub(before))
+        let [own, new] =
+            [self.protocol_type(), &join.protocol_type].map(|it| empty_group_bytes(group_id, it));
+        let member = empty_member_bytes(group_id) + after;
+        new.saturating_sub(own) + before.map_or(member, |before| after.saturating_sub(before))
     }
 
     pub fn growth_by_sync(&self, request: &SyncGroupRequest) -> usize {

@@ -1,6 +1,6 @@
 //! How much memory a group's members take.
 
-use crate::memory_budget::{GROUP_BYTES, MEMBER_BYTES};
+use crate::memory_budget::{GROUP_BYTES, MEMBER_BYTES, of_listed};
 
 /// How many records a consumer-protocol member has. The key of each repeats the group's id and the
 /// member's.
@@ -9,8 +9,8 @@ pub const RECORDS_PER_MEMBER: usize = 3;
 /// Each change of a group pays for measuring this many of its members.
 const MEMBERS_MEASURED_PER_CHANGE: usize = 64;
 
-pub fn empty_group_bytes(id: &str) -> usize {
-    GROUP_BYTES + id.len()
+pub fn empty_group_bytes(id: &str, protocol_type: &str) -> usize {
+    (GROUP_BYTES + id.len()).max(of_listed(id.len() + protocol_type.len()))
 }
 
 /// What a member takes without the data that its client supplies.

@@ -16,7 +16,7 @@ use super::{marker_history, record, retired};
 use crate::alarms::Alarms;
 use crate::memory_budget::{
     Account, Charge, MemoryBudget, REMEMBERED_MARKER_BYTES, TRANSACTION_BYTES,
-    TRANSACTION_PARTITION_BYTES,
+    TRANSACTION_PARTITION_BYTES, of_listed,
 };
 use crate::{Context, Entry, Name, Reply, Ticket};
 
@@ -335,5 +335,5 @@ impl Transaction {
 }
 
 pub fn memory_size(id: &str) -> usize {
-    TRANSACTION_BYTES + id.len()
+    (TRANSACTION_BYTES + id.len()).max(of_listed(id.len()))
 }

@@ -204,6 +204,7 @@ fn one_step_tells_all_the_offsets_of_a_large_group_only_so_often_and_a_few_of_th
 #[test]
 fn many_groups_are_listed_in_slices_and_each_once() {
     let mut stage = Stage::<Groups>::new();
+    stage.settings.memory_bytes = 1 << 30;
     let scans = at(stage.topic("scans", 1), 0);
     (0..1000).for_each(|group| commit(&mut stage, &format!("{group:032000}"), scans).unwrap());
 

@@ -9,8 +9,6 @@ use hawser_protocol::kafka::messages::incremental_alter_configs_request::{
     AlterConfigsResource, AlterableConfig,
 };
 
-use kafka_protocol::protocol::Decodable;
-
 use super::*;
 
 const TOPIC: i8 = 2;
@@ -58,6 +56,21 @@ fn many_new_partitions_are_taken_up_in_slices() {
     is_sliced(|_, _| {}, create_topics);
 }
 
+#[test]
+fn so_are_those_of_a_few_large_topics() {
+    is_sliced(
+        |_, _| {},
+        |cluster, count| {
+            let topic =
+                CreatableTopic::default().with_num_partitions(500).with_replication_factor(1);
+            let topics = (0..count / 500).map(|number| topic.clone().with_name(numbered(number)));
+            call(cluster, &CreateTopicsRequest::default().with_topics(topics.collect()), 7);
+            let Some(Response::CreateTopics(it)) = cluster.responses.pop() else { panic!() };
+            assert_eq!(it.topics.iter().filter(|it| it.error_code == 0).count(), count / 500);
+        },
+    );
+}
+
 // A known bug: journal/bugs/large-changes-and-listings-take-one-step.md
 #[test]
 #[should_panic(expected = "one step did it all")]
@@ -72,9 +85,7 @@ fn the_many_partitions_of_one_new_topic_are_taken_up_in_slices() {
     );
 }
 
-// A known bug: journal/bugs/large-changes-and-listings-take-one-step.md
 #[test]
-#[should_panic(expected = "one step did it all")]
 fn the_metadata_of_many_named_topics_is_listed_in_slices() {
     is_sliced(create_topics, |cluster, count| {
         let named =
@@ -139,8 +150,20 @@ fn all_topics() -> MetadataRequest {
     MetadataRequest::default().with_topics(None)
 }
 
-fn listed(response: Response, version: i16) -> MetadataResponse {
-    MetadataResponse::decode(&mut response.encode_body(version).unwrap(), version).unwrap()
+fn by_name(names: impl Iterator<Item = TopicName>) -> MetadataRequest {
+    let named = names.map(|it| MetadataRequestTopic::default().with_name(Some(it)));
+    MetadataRequest::default().with_topics(Some(named.collect()))
+}
+
+#[test]
+fn many_named_topics_in_slices_have_a_row_each_also_those_that_are_unknown() {
+    let mut cluster = Cluster::with_room(1, 10_000);
+    create_topics(&mut cluster, 2500);
+    call(&mut cluster, &by_name((0..3000).map(numbered)).with_allow_auto_topic_creation(false), 12);
+
+    let rows = listed(cluster.responses.pop().unwrap(), 12).topics;
+    let count = |code| rows.iter().filter(|it| it.error_code == code).count();
+    assert_eq!([0, ErrorCode::UnknownTopicOrPartition.code()].map(count), [2500, 500]);
 }
 
 #[test]
@@ -148,9 +171,8 @@ fn all_topics_in_slices_are_what_they_would_be_at_once_in_every_version() {
     let mut cluster = Cluster::with_room(1, 10_000);
     create_topics(&mut cluster, 2500);
     cluster.responses.clear();
-    let named = (0..2500).map(numbered).chain([name(NAME)]);
-    let named = named.map(|it| MetadataRequestTopic::default().with_name(Some(it))).collect();
-    let named = MetadataRequest::default().with_topics(Some(named));
+    let halves =
+        [by_name((0..1250).map(numbered)), by_name((1250..2500).map(numbered).chain([name(NAME)]))];
 
     let versions = (0..=13).chain(0..=13);
     let all = |version| all_topics().with_topics((version == 0).then(Vec::new));
@@ -159,7 +181,10 @@ fn all_topics_in_slices_are_what_they_would_be_at_once_in_every_version() {
 
     let mut in_slices = std::mem::take(&mut cluster.responses).into_iter();
     for version in 0..=13 {
-        let at_once = listed(answer_to(&mut cluster, &named, version), version);
+        let [mut at_once, rest] =
+            halves.each_ref().map(|it| listed(answer_to(&mut cluster, it, version), version));
+        at_once.topics.extend(rest.topics);
+        at_once.topics.sort_by(|a, b| a.name.cmp(&b.name));
         for response in in_slices.by_ref().take(2) {
             let mut response = listed(response, version);
             response.topics.sort_by(|a, b| a.name.cmp(&b.name));

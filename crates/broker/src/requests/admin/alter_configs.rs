@@ -66,6 +66,7 @@ pub fn replace(
         parts,
         &request.resources,
         |it| (it.resource_type, &it.resource_name),
+        |_| 0,
         |admin, part| alter_all(admin, part, edit_of, request.validate_only),
         |_, result| result,
     )?;
@@ -97,6 +98,7 @@ pub fn edit(
         parts,
         &request.resources,
         |it| (it.resource_type, &it.resource_name),
+        |_| 0,
         |admin, part| alter_all(admin, part, edit_of, request.validate_only),
         |_, result| result,
     )?;

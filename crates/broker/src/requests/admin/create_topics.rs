@@ -35,7 +35,8 @@ pub fn handle(
         admin.forward(topics, timeout_ms, |topics| Request::CreateTopics { topics, validate_only })
     };
     let row = |asked: &_, result| row(view, rights, asked, result);
-    let rows = in_parts(admin, parts, topics, |topic| &topic.name, create, row)?;
+    let size = |it: &CreatableTopic| it.assignments.len().max(it.num_partitions.max(1) as usize);
+    let rows = in_parts(admin, parts, topics, |topic| &topic.name, size, create, row)?;
     Some(CreateTopicsResponse::default().with_topics(rows))
 }
 

@@ -11,12 +11,17 @@ use crate::requests::wire::repeated;
 
 const ITEMS_PER_PART: usize = 1000;
 const MOST_ITEMS: usize = 10_000;
+/// A part also ends with the item that brings it to this many new partitions.
+const PARTITIONS_PER_PART: usize = 2000;
+/// Parts grow beyond that before a request gets more of them, since other admin requests wait for it.
+const MOST_LARGE_PARTS: usize = 32;
 
 /// What has come of a request's parts so far.
 pub struct Parts<Row> {
     rows: Vec<Row>,
     /// For each item, whether another has its name.
     is_repeated: Vec<bool>,
+    partitions_per_part: usize,
     /// No part is sent after one that has timed out, so that the client does not wait for each.
     has_timed_out: bool,
 }
@@ -27,15 +32,25 @@ pub fn in_parts<'a, Item, Name: Ord, T, Row>(
     parts: &mut Option<Parts<Row>>,
     items: &'a [Item],
     name: impl Fn(&'a Item) -> Name,
+    new_partitions: impl Fn(&Item) -> usize,
     decide: impl FnOnce(&mut Admin, Vec<Checked<&'a Item>>) -> Option<Vec<Checked<T>>>,
     row: impl Fn(&Item, Checked<T>) -> Row,
 ) -> Option<Vec<Row>> {
     let parts = parts.get_or_insert_with(|| {
         let repeated = repeated(items.iter().map(&name));
         let is_repeated = items.iter().map(|item| repeated.contains(&name(item))).collect();
-        Parts { rows: Vec::new(), is_repeated, has_timed_out: false }
+        let partitions: usize = items.iter().map(&new_partitions).sum();
+        let partitions_per_part = PARTITIONS_PER_PART.max(partitions / MOST_LARGE_PARTS);
+        Parts { rows: Vec::new(), is_repeated, partitions_per_part, has_timed_out: false }
     });
-    let places = parts.rows.len()..items.len().min(parts.rows.len() + ITEMS_PER_PART);
+    let rest = items[parts.rows.len()..].iter().take(ITEMS_PER_PART);
+    let mut left = parts.partitions_per_part;
+    let taken = rest.take_while(|item| {
+        let before = left;
+        left = left.saturating_sub(new_partitions(item));
+        before > 0
+    });
+    let places = parts.rows.len()..parts.rows.len() + taken.count();
     let part = places.clone().map(|place| parts.check(place).map(|()| &items[place]));
     let results = decide(admin, part.collect())?;
     let timed_out = ErrorCode::RequestTimedOut.code();

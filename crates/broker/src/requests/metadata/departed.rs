@@ -14,7 +14,6 @@ use std::time::Duration;
 
 use hawser_model::{Instant, NodeId};
 
-use super::describe::Question;
 use crate::view::View;
 
 /// Longer than librdkafka keeps a leader or a coordinator without asking again, by default.
@@ -32,8 +31,8 @@ impl Departed {
         self.0 = down.iter().map(|it| (it.id, since(it.id))).collect();
     }
 
-    pub fn listed(&self, is_librdkafka: bool, question: &Question, now: Instant) -> Vec<NodeId> {
-        let is_told = is_librdkafka && question.as_ref().is_some_and(|named| !named.is_empty());
+    /// `is_told` says that the request is librdkafka's, and names topics.
+    pub fn listed(&self, is_told: bool, now: Instant) -> Vec<NodeId> {
         let recent = self.0.iter().filter(|(_, since)| is_told && now - **since < LISTED_FOR);
         recent.map(|(id, _)| *id).collect()
     }
@@ -47,7 +46,6 @@ pub fn is_librdkafka(software: &str) -> bool {
 #[cfg(test)]
 mod tests {
     use hawser_model::metadata::{Address, Broker, BrokerState, Record};
-    use hawser_protocol::kafka::TopicRef;
 
     use super::*;
     use crate::fixtures::{OWN, shared};
@@ -65,7 +63,6 @@ mod tests {
 
         departed.review(&view);
 
-        let question = Some([TopicRef::Name("scans".into())].into());
-        assert_eq!(departed.listed(true, &question, view.now()), [NodeId::new(8)]);
+        assert_eq!(departed.listed(true, view.now()), [NodeId::new(8)]);
     }
 }

@@ -1,4 +1,4 @@
-//! Builds a large answer for all topics in slices, one answer at a time, and shares it among the
+//! Builds an answer for many topics in slices, one answer at a time, and shares it among the
 //! requests that ask the same.
 //!
 //! # Invariant
@@ -13,14 +13,13 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
-use hawser_model::TopicId;
 use hawser_model::metadata::Topic;
-use hawser_protocol::kafka::messages::BrokerId;
 use hawser_protocol::kafka::messages::metadata_response::MetadataResponseBroker;
-use hawser_protocol::kafka::{Response, TopicRows};
+use hawser_protocol::kafka::messages::{BrokerId, MetadataResponse};
+use hawser_protocol::kafka::{Response, Rows, TopicRef};
 
 use super::cache::{ENCODES, Key, MetadataCache};
-use super::describe::{Question, describe_brokers, describe_topic, without_topics};
+use super::describe::{Question, describe_brokers, describe_topic, refusal, without_topics};
 use crate::requests::context::{Context, Progress, respond};
 use crate::view::View;
 use crate::waiter::{Outcome, RequestItem};
@@ -31,10 +30,13 @@ const ITEMS_PER_STEP: usize = 4000;
 const PAUSE: Duration = Duration::from_millis(4);
 /// While this many different answers wait, a further one is built at once. That bounds the wait of each.
 const MOST_WAITING: usize = 16;
+/// A request that names at most this many topics is answered at once, so that no producer of a large
+/// topic waits behind listings.
+const FEW_TOPICS: usize = 100;
 
 /// The first answer is being built.
 #[derive(Default)]
-pub struct AllTopics(VecDeque<Answer>);
+pub struct Slices(VecDeque<Answer>);
 
 /// What a request holds while it waits.
 #[derive(Clone, Debug, Default)]
@@ -42,6 +44,8 @@ pub struct SharedAnswer(Arc<OnceLock<Bytes>>);
 
 struct Answer {
     key: Key,
+    /// The key may name topics all the same: those that the client may see.
+    is_for_all: bool,
     shared: SharedAnswer,
     /// The requests that wait for it, but for the one whose timer runs the slices.
     requests: Vec<RequestItem>,
@@ -49,13 +53,13 @@ struct Answer {
 }
 
 struct Draft {
-    remaining: std::vec::IntoIter<TopicId>,
-    rows: TopicRows,
+    remaining: std::vec::IntoIter<TopicRef>,
+    rows: Rows<MetadataResponse>,
     brokers: BTreeMap<BrokerId, MetadataResponseBroker>,
     spans_a_change: bool,
 }
 
-impl AllTopics {
+impl Slices {
     pub fn note_change(&mut self) {
         if let Some(Answer { draft: Some(draft), .. }) = self.0.front_mut() {
             draft.spans_a_change = true;
@@ -63,9 +67,18 @@ impl AllTopics {
     }
 
     /// `None` if the answer is to be built at once.
-    pub fn wait_for(&mut self, cx: &mut Context, key: &Key) -> Option<SharedAnswer> {
+    pub fn wait_for(
+        &mut self,
+        cx: &mut Context,
+        key: &Key,
+        is_for_all: bool,
+    ) -> Option<SharedAnswer> {
+        if !is_for_all && key.1.as_ref().is_some_and(|named| named.len() <= FEW_TOPICS) {
+            return None;
+        }
+        let is_same = |it: &Answer| it.is_for_all == is_for_all && it.key == *key;
         let is_current = |it: &Answer| it.draft.as_ref().is_none_or(|it| !it.spans_a_change);
-        if let Some(answer) = self.0.iter_mut().find(|it| it.key == *key && is_current(it)) {
+        if let Some(answer) = self.0.iter_mut().find(|it| is_same(it) && is_current(it)) {
             answer.requests.push(cx.begin_wait(0));
             return Some(answer.shared.clone());
         }
@@ -75,6 +88,7 @@ impl AllTopics {
         let (shared, requests) = (SharedAnswer::default(), vec![cx.begin_wait(0)]);
         self.0.push_back(Answer {
             key: key.clone(),
+            is_for_all,
             shared: shared.clone(),
             requests,
             draft: None,
@@ -96,7 +110,7 @@ impl AllTopics {
         }
         let mut answer = self.0.pop_front().expect("a request runs the slices of the first answer");
         let mut draft = answer.draft.take().unwrap_or_else(|| Draft::new(cx.view, &answer.key));
-        draft.add_slice(cx.view, &answer.key);
+        draft.add_slice(cx.view, &answer);
         if draft.remaining.len() > 0 {
             self.0.push_front(Answer { draft: Some(draft), ..answer });
             cx.sleep(0, PAUSE);
@@ -122,31 +136,37 @@ impl AllTopics {
 
 impl Draft {
     fn new(view: &View, (version, question, _): &Key) -> Self {
-        let ids = Vec::from_iter(topics(view, question).map(|topic| topic.id));
-        Self {
-            // One of the topics that the client could see may have been deleted while it waited.
-            spans_a_change: question.as_ref().is_some_and(|named| ids.len() < named.len()),
-            remaining: ids.into_iter(),
-            rows: TopicRows::new(*version),
-            brokers: BTreeMap::new(),
-        }
+        let id = |topic: &Topic| TopicRef::Id(view.cluster.uuid_of(topic.id));
+        let topics = match question {
+            Some(named) => Vec::from_iter(named.iter().cloned()),
+            None => Vec::from_iter(view.cluster.topics().map(id)),
+        };
+        let (remaining, rows) = (topics.into_iter(), Rows::new(*version));
+        Self { remaining, rows, brokers: BTreeMap::new(), spans_a_change: false }
     }
 
-    /// Leaves out the topics that have been deleted since the draft began.
-    fn add_slice(&mut self, view: &View, (_, _, departed): &Key) {
+    fn add_slice(
+        &mut self,
+        view: &View,
+        Answer { key: (_, _, departed), is_for_all, .. }: &Answer,
+    ) {
         self.brokers.extend(describe_brokers(view, departed).map(|it| (it.node_id, it)));
         let mut items = 0;
-        for topic in self.remaining.by_ref().filter_map(|id| view.cluster.topic(id)) {
-            self.rows.push(&describe_topic(&view.cluster, topic)).expect(ENCODES);
-            items += items_of(topic);
-            if items >= ITEMS_PER_STEP {
-                break;
+        while items < ITEMS_PER_STEP
+            && let Some(named) = self.remaining.next()
+        {
+            let topic = view.find_topic(&named);
+            items += topic.map_or(1, items_of);
+            match topic {
+                Ok(topic) => self.rows.push(&describe_topic(&view.cluster, topic)).expect(ENCODES),
+                // It has been deleted since the request came.
+                Err(_) if *is_for_all => self.spans_a_change = true,
+                Err(code) => self.rows.push(&refusal(&named, code)).expect(ENCODES),
             }
         }
     }
 }
 
-/// `question` names the topics that the client may see, unless it may see all.
 fn topics<'a>(view: &'a View, question: &'a Question) -> impl Iterator<Item = &'a Topic> {
     let all = question.is_none().then(|| view.cluster.topics()).into_iter().flatten();
     all.chain(question.iter().flatten().filter_map(|named| view.find_topic(named).ok()))
@@ -166,9 +186,8 @@ fn is_large(view: &View, question: &Question) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use hawser_model::PartitionId;
     use hawser_model::metadata::Record;
-    use hawser_protocol::kafka::TopicRef;
+    use hawser_model::{PartitionId, TopicId};
 
     use super::*;
     use crate::coordinators::Coordinators;
@@ -180,20 +199,20 @@ mod tests {
         let mut manager = manager(&mut shared);
         let mut coordinators = Coordinators::new(shared.view.config.producer_id_key);
         let (id, cluster) = (TopicId::new(2), &mut shared.view.cluster);
-        cluster.apply(&Record::Topic { id, name: "large".to_owned(), settings: Box::default() });
+        cluster.apply(&Record::Topic { id, name: "vast".to_owned(), settings: Box::default() });
         for index in 0..ITEMS_PER_STEP as u32 {
             cluster.apply(&Record::Partition(PartitionId { topic: id, index }, partition()));
         }
-        let visible = ["scans", "large"].map(|name| TopicRef::Name(name.into()));
+        let visible = ["scans", "vast"].map(|name| TopicRef::Name(name.into()));
         let key = (12, Some(visible.into()), Vec::new());
-        let (mut all_topics, mut cache) = (AllTopics::default(), MetadataCache::default());
+        let (mut slices, mut cache) = (Slices::default(), MetadataCache::default());
 
         let cx = &mut Context::new(shared.env(), &mut manager, &mut coordinators);
-        let answer = all_topics.wait_for(cx, &key).expect("it is large");
+        let answer = slices.wait_for(cx, &key, true).expect("it is large");
         shared.view.cluster.apply(&Record::RemoveTopic(SCANS.topic));
-        all_topics.note_change();
+        slices.note_change();
         let cx = &mut Context::new(shared.env(), &mut manager, &mut coordinators);
-        assert!(matches!(all_topics.resume(cx, &mut cache, answer), Progress::Respond(_)));
+        assert!(matches!(slices.resume(cx, &mut cache, answer), Progress::Respond(_)));
 
         assert!(cache.get(&key).is_none(), "it lacks the row that says that the topic is unknown");
     }
