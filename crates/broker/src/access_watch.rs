@@ -5,6 +5,10 @@
 //! its users and ACLs. If most brokers say the same, it takes the controllers to be down. A broker
 //! that has a later version answers with that.
 //!
+//! A broker whose clocks have all stood still, as in a paused virtual machine, does not know that its
+//! lease has run out. But it has been fenced meanwhile, so the others tell a fenced broker their version
+//! whenever it pings them, and with all records that they send it.
+//!
 //! # Invariant
 //!
 //! Users and ACLs are relied on only if no other broker is known to have later ones, and if within
@@ -17,9 +21,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hawser_model::metadata::{AccessVersion, Position};
-use hawser_model::{FeatureLevel, NodeId, Now};
+use hawser_model::{FeatureLevel, Instant, NodeId, Now};
 use hawser_protocol::peer::Message;
 use hawser_protocol::peer::control::{ACCESS_LEASE, AccessReport, ClockReading};
+use hawser_protocol::peer::pull::Feed;
 
 use crate::outbox::Outbox;
 use crate::view::View;
@@ -36,19 +41,29 @@ pub struct AccessWatch {
     up_to_date_at: Now,
     /// The last report of each other broker, since this one was up to date.
     reports: BTreeMap<NodeId, AccessReport>,
-    latest_reported: AccessVersion,
+    /// Later users and ACLs than this broker had, and when it last heard of them.
+    missed: Option<(AccessVersion, Instant)>,
     reported_at: Option<Now>,
-    is_in_doubt: bool,
+    is_cut_off: bool,
+}
+
+/// The version of the users and ACLs, if that broker may have missed it without knowing.
+pub fn version_to_tell(view: &View, broker: NodeId) -> Option<AccessVersion> {
+    (is_watching(view) && !view.cluster.is_up(broker)).then(|| view.cluster.access().version())
+}
+
+fn is_watching(view: &View) -> bool {
+    view.config.security.authenticates && view.cluster.feature_level() >= REPORTS_SINCE
 }
 
 impl AccessWatch {
     pub fn up_to_date_at(up_to_date_at: Now) -> Self {
-        let (awaited, reports, latest_reported, reported_at, is_in_doubt) = Default::default();
-        Self { awaited, up_to_date_at, reports, latest_reported, reported_at, is_in_doubt }
+        let (awaited, reports, missed, reported_at, is_cut_off) = Default::default();
+        Self { awaited, up_to_date_at, reports, missed, reported_at, is_cut_off }
     }
 
     pub fn is_in_doubt(&self) -> bool {
-        self.is_in_doubt
+        self.is_cut_off || self.missed.is_some()
     }
 
     pub fn rights_age(&self, view: &View) -> Duration {
@@ -62,42 +77,70 @@ impl AccessWatch {
         }
     }
 
-    pub fn learn_of(&mut self, version: AccessVersion) {
-        self.latest_reported = self.latest_reported.max(version);
+    /// Call it before another node's message has any other effect.
+    pub fn hear(&mut self, view: &View, out: &mut Outbox, from: NodeId, message: &Message) {
+        match message {
+            Message::AccessReport(report) => self.take_report(view, out, from, **report),
+            Message::AccessVersion(theirs) | Message::Feed(Feed::Items { access: theirs, .. }) => {
+                self.learn_of(view, *theirs)
+            }
+            Message::Ping if let Some(ours) = version_to_tell(view, from) => {
+                out.send(from, Message::AccessVersion(ours))
+            }
+            _ => {}
+        }
     }
 
-    pub fn take_report(
-        &mut self,
-        view: &View,
-        out: &mut Outbox,
-        from: NodeId,
-        report: AccessReport,
-    ) {
+    fn learn_of(&mut self, view: &View, theirs: AccessVersion) {
+        if theirs > view.cluster.access().version() && is_watching(view) {
+            self.warn_once();
+            let now = view.clock.reading(view.config.boot).taken_at;
+            self.missed = self.missed.max(Some((theirs, now)));
+        }
+    }
+
+    fn take_report(&mut self, view: &View, out: &mut Outbox, from: NodeId, report: AccessReport) {
         let ours = view.cluster.access().version();
         self.reports.insert(from, report);
-        self.learn_of(report.version);
+        // A broker that hears no controller may have a version that restored controllers have lost.
+        if self.rights_age(view) >= REPORT_AFTER {
+            self.learn_of(view, report.version);
+        }
         if report.version < ours {
             out.send(from, Message::AccessVersion(ours));
+        }
+    }
+
+    fn warn_once(&self) {
+        if !self.is_in_doubt() {
+            tracing::warn!(
+                "users or ACLs may have changed while no controller answered this broker; only \
+                 super users from its configuration are served until that is known"
+            );
         }
     }
 
     /// Call it in every step. It takes constant time but once in each [`REPORT_INTERVAL`].
     pub fn review(&mut self, view: &View, out: &mut Outbox) {
         let (cluster, age) = (&view.cluster, |moment| view.clock.most_time_since(moment));
+        let ours = cluster.access().version();
+        self.missed.take_if(|(theirs, _)| *theirs <= ours);
         let applied = self.awaited.take_if(|(index, _)| *index <= cluster.position.index);
         if let Some((_, asked_at)) = applied.filter(|&(_, at)| age(at) < ACCESS_LEASE) {
-            *self = Self::up_to_date_at(max_by_key(self.up_to_date_at, asked_at, |it| it.instant));
+            // A later version may have been lost with the controllers' disks. But an answer from before
+            // a freeze does not show that.
+            let missed = self.missed.filter(|(_, heard_at)| *heard_at > asked_at.instant);
+            let at = max_by_key(self.up_to_date_at, asked_at, |it| it.instant);
+            *self = Self { missed, ..Self::up_to_date_at(at) };
         }
-        let is_watching =
-            view.config.security.authenticates && cluster.feature_level() >= REPORTS_SINCE;
         let silence = self.rights_age(view);
         let is_due = self.reported_at.is_none_or(|at| age(at) >= REPORT_INTERVAL);
-        if !is_watching || silence < REPORT_AFTER || !is_due {
+        if !is_watching(view) || silence < REPORT_AFTER || !is_due {
             return;
         }
         let clock = view.clock.reading(view.config.boot);
         self.reported_at = Some(clock.moment());
-        let (ours, mut brokers, mut alike) = (cluster.access().version(), 1, 1);
+        let (mut brokers, mut alike) = (1, 1);
         for other in cluster.brokers().filter(|it| it.id != view.config.id) {
             let theirs = self.reports.get(&other.id);
             let report = AccessReport { version: ours, clock, heard: theirs.map(|it| it.clock) };
@@ -108,14 +151,10 @@ impl AccessWatch {
             alike += usize::from(theirs.and_then(|it| it.heard).is_some_and(is_recent));
         }
         let is_cut_off = silence >= ACCESS_LEASE && alike * 2 <= brokers;
-        let is_in_doubt = is_cut_off || self.latest_reported > ours;
-        if is_in_doubt && !self.is_in_doubt {
-            tracing::warn!(
-                "users or ACLs may have changed while no controller answered this broker; only \
-                 super users from its configuration are served until that is known"
-            );
+        if is_cut_off {
+            self.warn_once();
         }
-        self.is_in_doubt = is_in_doubt;
+        self.is_cut_off = is_cut_off;
     }
 }
 
@@ -197,6 +236,30 @@ mod tests {
         assert!(rig.doubts_within(SECOND, None));
         rig.0.view.cluster.reach(committed);
         assert!(!rig.doubts_within(SECOND, None));
+    }
+
+    #[test]
+    fn an_answer_from_before_a_freeze_does_not_end_the_doubt_that_another_broker_has_raised() {
+        let Rig(Shared { mut view, mut out, .. }, mut watch) = Rig::new();
+        let asked = reading(&view);
+        pause(&mut view, TICK);
+        let later = Message::AccessVersion(AccessVersion::default().next());
+        watch.hear(&view, &mut out, NodeId::new(2), &later);
+
+        watch.hear_from_controller(view.cluster.position, asked);
+        watch.review(&view, &mut out);
+
+        assert!(watch.is_in_doubt());
+        pause(&mut view, TICK);
+        watch.hear_from_controller(view.cluster.position, reading(&view));
+        watch.review(&view, &mut out);
+        assert!(!watch.is_in_doubt());
+    }
+
+    #[test]
+    fn a_broker_that_hears_a_controller_believes_no_report_of_one_that_does_not() {
+        let later = AccessVersion::default().next();
+        assert!(!Rig::new().doubts_within(REPORT_AFTER - SECOND, Some(later)));
     }
 
     fn finds_an_old_answer_after(sleep: fn(&mut View, Duration)) {

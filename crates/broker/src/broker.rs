@@ -131,6 +131,8 @@ impl Broker {
     }
 
     fn receive(&mut self, from: NodeId, message: Message) {
+        self.access_watch.hear(&self.shared.view, &mut self.shared.out, from, &message);
+        self.requests.doubt_rights(self.access_watch.is_in_doubt());
         let (env, replicas) = (&mut self.shared.env(), &mut self.replicas);
         match message {
             Message::ToBroker(message) => self.hear_from_controller(from, message),
@@ -148,10 +150,7 @@ impl Broker {
             }
             Message::Detour { to, .. } if links::may_relay(env.view) => env.out.send(to, message),
             Message::Detour { .. } => {}
-            Message::AccessVersion(theirs) => self.access_watch.learn_of(theirs),
-            Message::AccessReport(report) => {
-                self.access_watch.take_report(env.view, env.out, from, *report)
-            }
+            Message::AccessVersion(_) | Message::AccessReport(_) => {}
             Message::Ping => links::answer_ping(env, from),
             Message::Fenced(position) => self.links.learn_of_fencing(position),
             Message::Pong => {

@@ -1,5 +1,6 @@
-//! Real brokers, a controller and storage in one thread, joined by a queue. Nothing here fails, and only
-//! steps that are counted take time. The simulator would not do, because its checks know only its own clients.
+//! Real brokers, a controller and storage in one thread, joined by a queue. Nothing here fails unless a test
+//! says so, and only steps that are counted take time. The simulator would not do, because its checks know
+//! only its own clients.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::Ipv4Addr;
@@ -20,10 +21,9 @@ use hawser_storage::{Disk, Options, Owner, WorkQueue};
 
 use crate::requests::NAME;
 
-const CONTROLLER: NodeId = NodeId::new(1001);
-/// The broker that clients talk to.
+pub const CONTROLLER: NodeId = NodeId::new(1001);
+/// The broker that clients talk to, unless it is frozen.
 const FIRST: NodeId = NodeId::new(1);
-const CLIENT: ConnectionId = ConnectionId(0);
 const DISKS_PER_BROKER: u32 = 2;
 const TICK: Duration = Duration::from_millis(100);
 /// The time of a step that is counted, for each allocation. Twice what the costliest steps were seen to take.
@@ -50,6 +50,9 @@ pub struct Cluster {
     busy_until: BTreeMap<NodeId, Instant>,
     /// Whether the controller has ever had a broker as down, since the cluster started.
     pub has_fenced: bool,
+    /// Messages from these nodes to the first broker are lost.
+    pub unheard: Vec<NodeId>,
+    connection: ConnectionId,
 }
 
 struct Machine {
@@ -57,6 +60,9 @@ struct Machine {
     disks: Vec<Disk>,
     inbox: Vec<Event>,
     is_ready: bool,
+    /// Its own clocks, which stand still while it is frozen.
+    now: Now,
+    is_frozen: bool,
 }
 
 impl Cluster {
@@ -94,6 +100,8 @@ impl Cluster {
             largest_step: None,
             busy_until: BTreeMap::new(),
             has_fenced: false,
+            unheard: Vec::new(),
+            connection: ConnectionId(0),
         };
         for tick in 0.. {
             assert!(tick < MAX_TICKS_TO_START, "the cluster does not start");
@@ -107,9 +115,23 @@ impl Cluster {
         let topic = admin::NewTopic { name: NAME.to_owned(), layout, settings: BTreeMap::new() };
         cluster.ask(admin::Request::CreateTopics { topics: vec![topic], validate_only: false });
         assert!(cluster.controller.cluster().topic_named(NAME).is_some(), "{:?}", cluster.replies);
-        let (client, user) = (Ipv4Addr::LOCALHOST.into(), User::anonymous());
-        cluster.tell([Event::Connected { connection: CLIENT, client, user }]);
+        cluster.connect(User::anonymous());
         cluster
+    }
+
+    /// Later requests come on this user's new connection.
+    pub fn connect(&mut self, user: User) {
+        self.connection.0 += 1;
+        let (connection, client) = (self.connection, Ipv4Addr::LOCALHOST.into());
+        self.tell([Event::Connected { connection, client, user }]);
+    }
+
+    /// Stops the first broker and all its clocks, as when a virtual machine is paused. Messages wait for it.
+    #[cfg(test)]
+    pub fn freeze_during(&mut self, act: impl FnOnce(&mut Self)) {
+        self.brokers.get_mut(&FIRST).expect("there is a broker").is_frozen = true;
+        act(self);
+        self.brokers.get_mut(&FIRST).expect("there is a broker").is_frozen = false;
     }
 
     pub fn request(&mut self, request: Request) {
@@ -119,7 +141,7 @@ impl Cluster {
     /// The requests reach the broker in the same step.
     pub fn request_together(&mut self, requests: impl IntoIterator<Item = Request>) {
         let events = Vec::from_iter(requests.into_iter().map(|request| {
-            let id = RequestId { connection: CLIENT, serial: self.requests.len() as u64 };
+            let id = RequestId { connection: self.connection, serial: self.requests.len() as u64 };
             self.requests.push(Some(request.header.clone()));
             Event::Request { id, request }
         }));
@@ -147,7 +169,8 @@ impl Cluster {
     }
 
     fn tell(&mut self, events: impl IntoIterator<Item = Event>) {
-        self.brokers.get_mut(&FIRST).expect("there is a broker").inbox.extend(events);
+        let first = self.brokers.values_mut().find(|it| !it.is_frozen);
+        first.expect("there is a broker").inbox.extend(events);
         self.run_for(2 * TICK);
     }
 
@@ -160,7 +183,7 @@ impl Cluster {
         self.controller.overview();
     }
 
-    fn run_for(&mut self, duration: Duration) {
+    pub fn run_for(&mut self, duration: Duration) {
         let end = self.now.instant + duration;
         while self.now.instant < end {
             assert!((0..MAX_STEPS_PER_TICK).any(|_| !self.step()), "the cluster never rests");
@@ -169,7 +192,10 @@ impl Cluster {
     }
 
     fn pass(&mut self, time: Duration) {
-        self.now = Now { instant: self.now.instant + time, wall: self.now.wall + time };
+        let running = self.brokers.values_mut().filter(|it| !it.is_frozen);
+        for now in running.map(|it| &mut it.now).chain([&mut self.now]) {
+            *now = Now { instant: now.instant + time, wall: now.wall + time };
+        }
         self.busy_until.retain(|_, until| *until > self.now.instant);
     }
 
@@ -182,6 +208,9 @@ impl Cluster {
             self.step_broker(id);
         }
         for (from, to, message) in self.in_transit.drain(..) {
+            if to == FIRST && self.unheard.contains(&from) {
+                continue;
+            }
             if to == CONTROLLER {
                 self.for_controller.push(hawser_controller::Event::Message { from, message });
             } else if let Some(machine) = self.brokers.get_mut(&to) {
@@ -194,6 +223,7 @@ impl Cluster {
 
     fn is_free(&self, node: NodeId) -> bool {
         !self.busy_until.contains_key(&node)
+            && !self.brokers.get(&node).is_some_and(|it| it.is_frozen)
     }
 
     /// Runs a node's step. If it is counted, the node is then busy for as many ticks as it would take.
@@ -229,7 +259,7 @@ impl Cluster {
         let mut effects = Vec::new();
         self.count(node, |it| {
             let machine = it.brokers.get_mut(&node).expect("a broker");
-            machine.broker.step(it.now, machine.inbox.drain(..), &mut effects);
+            machine.broker.step(machine.now, machine.inbox.drain(..), &mut effects);
         });
         let machine = self.brokers.get_mut(&node).expect("a broker");
         for effect in effects {
@@ -248,7 +278,7 @@ impl Cluster {
                 _ => {}
             }
         }
-        machine.run_disks(self.now);
+        machine.run_disks();
     }
 }
 
@@ -288,14 +318,21 @@ impl Machine {
             security: Security { authenticates: true, sasl: true, ..Security::default() },
             settings,
         };
-        Self { broker: Broker::new(config, now), disks, inbox, is_ready: false }
+        Self {
+            broker: Broker::new(config, now),
+            disks,
+            inbox,
+            is_ready: false,
+            now,
+            is_frozen: false,
+        }
     }
 
-    fn run_disks(&mut self, now: Now) {
+    fn run_disks(&mut self) {
         for (slot, disk) in (0..).map(DiskSlot).zip(&self.disks) {
             let mut completions = Vec::new();
             for queue in WorkQueue::ALL {
-                disk.work(queue, now, &mut completions);
+                disk.work(queue, self.now, &mut completions);
             }
             let events = completions.into_iter().map(DiskEvent::Completed);
             self.inbox.extend(events.map(|event| Event::Disk { slot, event }));

@@ -6,6 +6,7 @@
 mod extremes;
 mod gathering;
 mod long_steps;
+mod rights;
 
 use std::io::{Read, Write};
 use std::net::TcpStream;

@@ -16,9 +16,11 @@ use hawser_protocol::peer::Message;
 use hawser_protocol::peer::pull::{Attempt, Feed, Follow, Item, Pull, Session, Step, Update};
 use hawser_replication::{Exchange, Peer, Pending};
 
+use crate::access_watch::version_to_tell;
 use crate::env::Env;
 use crate::replicas::Replicas;
 use crate::tick_budget::TickBudget;
+use crate::view::View;
 
 /// A feed is sent once it is this large, so that the follower can start to write it.
 const FEED_BYTES: usize = 512 << 10;
@@ -164,7 +166,7 @@ impl Feeds {
 
     pub fn send(&mut self, env: &mut Env, replicas: &mut Replicas) {
         for (&node, stream) in &mut self.streams {
-            while let Some(feed) = stream.next_feed(replicas, &mut self.jumping, env.view.now()) {
+            while let Some(feed) = stream.next_feed(env.view, node, replicas, &mut self.jumping) {
                 env.out.send(node, Message::Feed(feed));
             }
         }
@@ -274,9 +276,10 @@ impl Stream {
 
     fn next_feed(
         &mut self,
+        view: &View,
+        follower: NodeId,
         replicas: &mut Replicas,
         jumping: &mut Jumping,
-        now: Instant,
     ) -> Option<Feed> {
         let (mut items, mut bytes) = (Vec::new(), 0);
         while bytes < FEED_BYTES
@@ -291,11 +294,15 @@ impl Stream {
         if items.is_empty() && !self.exchange.must_send() {
             return None;
         }
-        let envelope = self.exchange.next_envelope(!items.is_empty(), now);
+        let envelope = self.exchange.next_envelope(!items.is_empty(), view.now());
         if bytes > 0 {
             self.in_flight.push_back((envelope.number, bytes));
         }
-        Some(Feed::Items { envelope, items })
+        Some(Feed::Items {
+            envelope,
+            items,
+            access: version_to_tell(view, follower).unwrap_or_default(),
+        })
     }
 
     fn take_update(

@@ -101,7 +101,7 @@ impl Pulls {
             // had a higher epoch only because the controllers have been set back since.
             Ordering::Greater => return self.start_over(env, replicas, leader),
         }
-        let Feed::Items { envelope, items } = feed else {
+        let Feed::Items { envelope, items, .. } = feed else {
             return self.start_over(env, replicas, leader);
         };
         if !stream.exchange.receive(&envelope, !items.is_empty(), env.view.now()) {

@@ -204,7 +204,7 @@ mod tests {
         let items = vec![Item { replica_id: ReplicaId::new(1), attempt: Attempt::default(), step }];
         let session = Session { follower: BrokerEpoch::new(1), serial: 1 };
         let envelope = Envelope { session, number: 1, received: 0, urgent: false };
-        Message::Feed(Feed::Items { envelope, items })
+        Message::Feed(Feed::Items { envelope, items, access: Default::default() })
     }
 
     #[tokio::test]

@@ -13,6 +13,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use hawser_model::metadata::AccessVersion;
 use hawser_model::{BrokerEpoch, LeaderEpoch, Nonce, Offset, PartitionId, ReplicaId};
 
 use crate::batch::Batch;
@@ -102,6 +103,8 @@ pub enum Feed {
     Items {
         envelope: Envelope,
         items: Vec<Item>,
+        /// The version of the leader's users and ACLs, if it has the follower as fenced. Otherwise zero.
+        access: AccessVersion,
     },
     /// The leader has missed a pull of this session, or does not know the session. The follower
     /// must open a new one.
@@ -216,7 +219,10 @@ hawser_format::schema! {
     }
     fixed Progress { durable: Offset, adopted: bool, complete: bool, clean: Offset }
 
-    enum Feed { 0 Items { 0 envelope: Envelope, 1 items: Vec<Item> }, 1 Reset(session: Session) }
+    enum Feed {
+        0 Items { 0 envelope: Envelope, 1 items: Vec<Item>, 2 access: AccessVersion [since 3, ignorable] },
+        1 Reset(session: Session),
+    }
     fixed Item { replica_id: ReplicaId, attempt: Attempt, step: Step }
     enum Step {
         0 Accept { 0 keep: Offset, 1 epoch_start: Offset },
