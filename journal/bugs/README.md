@@ -67,19 +67,23 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A broker that was cut off went on serving a user who had been shut out](cut-off-broker-serves-a-revoked-user.md)
 - [A deleted user could finish a half-done login over HTTP, at any later time](deleted-user-finishes-a-login.md)
 - [A Deny in Kafka's spelling did not shut out a certificate](deny-misses-a-certificate.md)
+- [An expired certificate still got new connections, by resuming its TLS session](expired-certificate-resumes-its-session.md)
 - [A user of the same topic could hold up another's transaction until it timed out](fellow-writer-holds-up-a-transaction.md)
+- [A user could see another's new topic by guessing its id](guessed-topic-id-is-described.md)
 - [A revocation was acknowledged although most brokers were cut off, and went on serving the user](most-brokers-miss-a-revocation.md)
 - [A broker that was cut off could serve a revoked user for 10 s, if other brokers' old reports reached it late](old-reports-renew-the-access-lease.md)
 - [A producer from before logins, or before feature level 3, could be fenced by another user](producer-from-before-logins-is-fenced.md)
 - [A revocation was acknowledged while a broker that was cut off or paused still served the user](revocation-acknowledged-too-soon.md)
 - [SCRAM told a stranger which users exist](scram-tells-which-users-exist.md)
 - [A broker whose machine had been suspended served a revoked user](suspended-broker-serves-a-revoked-user.md)
+- [A broker whose clocks had all stood still showed a revoked user records that were written after the revocation](thawed-broker-shows-later-records.md)
 - [A request that waited was answered under the rights that it came with](waiting-request-keeps-old-rights.md)
 
 ## Fixed: wrong answers
 
 - [The retry of a given-up batch set an archived producer's sequence back, and its next retry was stored twice](given-up-retry-sets-back-an-archived-sequence.md)
 - [A Metadata request that named a deleted topic could be answered without a row for it](listing-answers-a-request-by-name.md)
+- [Under ACLs, librdkafka's admin client was told of a dead broker when it asked for all topics](dead-broker-is-listed-under-acls.md)
 - [`hawser cluster down` in a copy of a folder stopped the original](cluster-down-in-a-copy.md)
 - [A commit was forgotten with its witness, if that left before any holder had reported](commit-forgotten-before-any-holder-reports.md)
 - [A commit was still forgotten with its witness while a comparison waited for a holder](commit-forgotten-while-a-holder-is-awaited.md)
@@ -210,6 +214,8 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Deleting a topic did not free a disk that had no space left at all](full-disk-has-no-room-to-sort.md)
 - [A full disk kept deleted records that were under an eighth of its journal](full-disk-keeps-small-deletions.md)
 - [Answers that were still being gathered were charged to no budget](gathered-answers-escape-the-budgets.md)
+- [A stranger's TLS handshakes on the peer port got a broker fenced](handshakes-on-the-peer-port-hold-up-heartbeats.md)
+- [One user's long names could get everybody's listings of groups or transactions refused](huge-listing-is-refused.md)
 - [A test of the benchmark failed now and then in a figure's last digit](generators-disagree-in-the-last-digit.md)
 - [A test of librdkafka failed now and then on a delivery without an offset](librdkafka-acknowledges-without-an-offset.md)
 - [Long group ids made one scrape of `/metrics` take hundreds of megabytes](group-names-blow-up-metrics.md)
@@ -318,11 +324,11 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A late EndTxn of transactions v1 can end the next transaction, if it is its connection's first request](late-end-passes-for-a-timely-one.md)
 - [An aborted transaction's offsets join the next one if a KafkaJS application sent them twice and both copies are late](late-copies-far-apart-pass-for-a-repeat.md)
 - [In data of feature level 2, a record can pass for the frames behind its own corrupt header](record-of-level-2-passes-for-frames-behind-damage.md)
+- [A broker whose clocks have all stood still serves a revoked user until it hears another node](frozen-broker-serves-a-revoked-user.md)
 - [A broker's death can still hang a librdkafka client that asks for all topics](dead-broker-leaves-a-listing-of-all-topics.md)
 - [Removing a dead broker after a blackout can hang librdkafka's transactions](removed-broker-hangs-librdkafka.md)
 - [Deleting a topic does not free a full disk if uncommitted batches that exceed a journal file are spread over many](emergency-file-runs-out.md)
-- [Creating a huge topic, and naming very many in a Metadata request, each hold up writes for one long step](large-changes-and-listings-take-one-step.md)
-- [One user's long names can get everybody's listings of groups or transactions refused](huge-listing-is-refused.md)
+- [Creating one huge topic, and some large Metadata requests, each hold up writes for one long step](large-changes-and-listings-take-one-step.md)
 - [Two histories of the metadata that both changed topics cannot be joined](diverged-metadata.md)
 - [Emptied controllers found a second cluster if an emptied broker reaches them first](empty-broker-founds-a-second-cluster.md)
 - [A change of coordinator fails the transactions of franz-go, if it is held to Kafka 2.0](old-franz-go-fails-at-a-new-coordinator.md)

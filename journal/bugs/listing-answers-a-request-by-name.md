@@ -14,3 +14,6 @@ A request that named the same topics in the same order would get it, with no `UN
 **Tests.** `a_listing_that_lost_a_topic_while_it_waited_is_not_given_to_a_client_that_names_the_topic`, seen to fail without the fix.
 
 **Review.** Read only, and no fault was found.
+
+**Review.** The fix held against a topic that is deleted, created or made again while the listing waits, by reading. It has since become one rule: a listing that leaves a topic out is not cached.
+Two other faults of Metadata under ACLs were found beside it: [a guessed id was described](guessed-topic-id-is-described.md), and [a dead broker was listed](dead-broker-is-listed-under-acls.md).

@@ -6,8 +6,8 @@ Fixed. A stall. Parts of the review's R19 and R21. [Some large requests still ta
 
 **Cause.** The controller decides a request in one step, a broker applies the change and builds its answer in one, and Metadata was built in one.
 
-**Fix.** A broker forwards CreateTopics and both requests that alter configs in parts of 1,000 topics, one after another (`admin/parts.rs`).
-A large Metadata answer for all topics is built in slices of about 4,000 topics and partitions (`metadata/all_topics.rs`). One is built at a time, and all the requests that ask the same share it, so the memory does not grow with the connections.
+**Fix.** A broker forwards CreateTopics and both requests that alter configs in parts of at most 1,000 topics, one after another (`admin/parts.rs`).
+A large Metadata answer for all topics is built in slices of about 4,000 topics and partitions (`metadata/slices.rs`). One is built at a time, and all the requests that ask the same share it, so the memory does not grow with the connections.
 
 **Cost.** Each part takes a commit of its own, and has the request's whole timeout. The limit of 300,000 new replicas now holds for each part.
 A listing takes 4 ms or one step for each slice, and may wait for 15 others. If the metadata changes meanwhile, its topics are of slightly different moments, none earlier than the request. Neither speed was measured.
