@@ -27,7 +27,8 @@ and for offsets also from its last TxnOffsetCommit. It needs no rule after a com
 
 A repeat is weaker proof than a new connection, because a client may repeat a write that has timed out without closing its connection, as KafkaJS does with records. So a leader asks for a repeat in three cases only.
 One is records from librdkafka on a connection that is under 20 s old; it replaces an older one at once. That is safe because the answer to its abort makes it take a new epoch. Another is offsets from a client that gives no name, since KafkaJS does not send them again on a new connection.
-The third is any write of aiokafka, which [a closure can kill](bugs/closure-kills-aiokafka.md), and which keeps no connection after a timeout.
+The third is any write of aiokafka, which [a closure can kill](bugs/closure-kills-aiokafka.md), and which keeps no connection after a timeout. It is known by its client id.
+A client that only resembles it is refused too, but its connection is then closed.
 A copy that comes within 50 ms closes the connection, and the refusal of records is held back for that long.
 
 An abort leaves the connection for offsets trusted if [each AddOffsetsToTxn was followed by offsets that were answered there](bugs/kafka-python-2-hangs-after-an-abort.md), and its client gives no name and uses no later version than kafka-python 2.
@@ -37,6 +38,8 @@ so it does not trust the connections that were open before.
 
 KafkaJS keeps a connection to every broker and never repeats an EndTxn, so that would fail its commit at each change of coordinator. We first trusted its connections, which [let a late EndTxn in](bugs/late-end-of-an-old-version-is-trusted.md).
 Now a coordinator closes them when it has loaded (`coordinators/callers.rs`), and KafkaJS has a new one by the time that it calls.
+
+kafka-python 2 repeats a request after a closure only if its coordinator has a node id that it has not used. So it is [given a new one at each lookup](bugs/kafka-python-2-hangs-at-a-new-coordinator.md).
 
 ## What is left
 

@@ -1,6 +1,6 @@
 # An abort is fatal to librdkafka if its AddPartitionsToTxn never reaches the coordinator, and its last transaction was committed
 
-Open where that request never arrives, and beyond any cure there. A refusal of a correct client, as in Kafka. [The new epoch after each abort](late-copies-far-apart-pass-for-a-repeat.md) had widened it, and that part is fixed.
+Open where that request never arrives, and beyond any cure if no broker has seen it. A refusal of a correct client, as in Kafka. [The new epoch after each abort](late-copies-far-apart-pass-for-a-repeat.md) had widened it, and that part is fixed.
 
 **How it showed.** In the check from outside, 5 or 6 of 12 transactional producers died with `INVALID_TXN_STATE` after their requests had been held up. Nothing was lost, and nothing aborted was read.
 
@@ -14,9 +14,10 @@ Open where that request never arrives, and beyond any cure there. A refusal of a
 
 **Why the rest is open.** The request never arrives if it went to a coordinator that has since died or moved. The coordinator then sees a commit, and an abort on a new connection. It sees the same when the abort is meant for the committed transaction.
 That was run with librdkafka 2.16: the answer to its commit was lost, and the broker's name did not resolve for a moment. It told its application to abort, and sent the abort on a new connection. Success would have been a lie, since the records were committed.
-The application must create a new producer.
+The application must create a new producer. Kafka 4.4 was asked, and answers such an abort with `INVALID_TXN_STATE` too.
 A controlled restart is enough. The stopping broker answers the request with `NOT_COORDINATOR`, and librdkafka takes half a second to find the next coordinator. If the application has aborted by then, the abort is all that it sends there.
 Sixteen producers that aborted every other transaction died seven times in 20 restarts, each time in this way.
+By reading, no retriable answer to the request keeps librdkafka from sending that abort. The former coordinator could tell its successor that the producer had gone on, which has not been tried. It would have to show that the request was not a late one.
 
 **Cost.** Where the request never arrives and the coordinator has stayed, the fatal error comes one transaction timeout later than before.
 

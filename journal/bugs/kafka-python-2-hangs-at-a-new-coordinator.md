@@ -1,12 +1,24 @@
-# A change of coordinator hangs a transactional producer of kafka-python 2.2 or 2.3
+# A change of coordinator hangs a transactional producer of kafka-python 2.2 or 2.3, if its application has set the client id
 
-Open. A stall of a stock client, by faults of its own that [the cure for late requests](../late-requests.md) makes easier to meet. What [a fix](kafka-python-2-hangs-after-an-abort.md) had left.
+Open under a client id that does not begin with `kafka-python-producer`, and fixed under the default one. A stall of a stock client, by faults of its own that [the cure for late requests](../late-requests.md) made easier to meet.
+What [a fix](kafka-python-2-hangs-after-an-abort.md) had left.
 
-**How it shows.** All six transactional producers of kafka-python 2.3.3 hung within three restarts of brokers. Nothing was lost, and nothing aborted was read.
+**How it showed.** Six of six producers of kafka-python 2.3.3 hung within six rounds of preferred leader elections. Nothing was lost, and nothing aborted was read.
+On `ab53891` they all hung when their groups' coordinators moved, and when brokers were restarted. But they survived moves of their transaction coordinators.
 
-**Cause.** Four had raised an `AttributeError`, as these versions do at any error in the answer to their offsets. Two could not connect to their coordinator again.
-By reading, Kafka's `NOT_COORDINATOR` hangs them in the same way. But Hawser also refuses offsets if the group's coordinator has been elected since the connection was opened, or if the transaction coordinator has changed during an aborted transaction.
+**Cause.** These versions raise an `AttributeError` at any error in the answer to their offsets. And they keep one connection for each coordinator's node id. Once that has closed, they drop the next request for that id, and wait for its answer for ever.
+A new coordinator must refuse or close a connection that is older than its election, since a request on it may be late.
 
-**Why it is open.** Such offsets may be late ones, and the client survives neither way of finding out: a refusal and a closure were both tried. To take them on trust would [commit aborted offsets](late-request-acts-on-next-transaction.md). Use kafka-python 3.
+**Fix.** The client uses the node id in the answer to FindCoordinator only to label a connection. So it is given a new id at each lookup, with the true address. A coordinator closes its connection where it would answer another client with
+`NOT_COORDINATOR`, `COORDINATOR_NOT_AVAILABLE` or `COORDINATOR_LOAD_IN_PROGRESS`. The client then looks the coordinator up, and repeats the request on a new connection. No request is trusted that was not before.
 
-**Tests.** `a_client_that_never_repeats_its_offsets_sends_them_to_a_coordinator_that_has_returned` is expected to fail.
+**Why the rest is open.** These versions send no ApiVersions after their first connection, so only the client id tells them apart. Their versions are also KafkaJS's or sarama's, which take the node id for a broker's.
+To take their requests on trust would [commit aborted offsets](late-request-acts-on-next-transaction.md), which is worse. Let the application's `client_id` begin with `kafka-python-producer`, or use kafka-python 3.
+
+Under any id they still hang if their coordinator's broker stops or dies while they have no request in flight there. That needs no answer from a broker.
+
+**Cost.** Such a producer logs node ids that no broker has, and has a connection of its own to each of its two coordinators. No other client that gives no name may have a client id that begins with `kafka-python-producer`.
+
+**Tests.** `kafka_python_2_follows_its_coordinators_away_and_back` and `kafka_python_2_goes_on_at_coordinators_that_have_returned` fail without the fix. Their control is `kafka_python_2s_late_offsets_are_kept_out_of_its_next_transaction`.
+`kafka_python_2_goes_on_at_a_coordinator_that_has_returned_under_a_client_id_of_its_applications` is expected to fail.
+After the fix, none of six producers hung in 32 rounds of elections with version 2.3.3, in 12 with 2.2.21, or in ten with 3.0.12. Four hung in six restarts, and all six in elections under another client id.

@@ -96,8 +96,8 @@ impl Broker {
             Event::Connected { connection, client, user } => {
                 self.requests.connect(connection, client, user, env.view.now());
             }
-            Event::Software { connection, name, version } => {
-                self.requests.note_software(connection, &name, &version)
+            Event::Software { connection, greeting } => {
+                self.requests.note_software(connection, &greeting)
             }
             Event::Request { id, request } => {
                 self.with_requests(|it, cx| it.serve(cx, id, request))
@@ -126,6 +126,7 @@ impl Broker {
                 tracing::info!("shutting down; handing over partition leaderships first");
                 self.phase = Phase::handing_over(env.view.now());
                 env.controller.request_heartbeat();
+                self.requests.begin_stop(env.out);
             }
         }
     }

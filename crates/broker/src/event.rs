@@ -6,6 +6,7 @@ use std::net::IpAddr;
 use hawser_access::{Rights, User};
 use hawser_model::metadata::{Address, Controller, Quotas};
 use hawser_model::{NodeId, Nonce};
+use hawser_protocol::kafka::messages::ApiVersionsRequest;
 use hawser_protocol::kafka::{Request, Response};
 use hawser_protocol::peer::{Message, admin};
 use hawser_storage::{Command, Completion};
@@ -35,11 +36,10 @@ pub enum Event {
         client: IpAddr,
         user: User,
     },
-    /// The client named its software before it logged in, in an ApiVersions that the I/O layer answered.
+    /// The client sent an ApiVersions before it logged in, which the I/O layer answered.
     Software {
         connection: ConnectionId,
-        name: String,
-        version: String,
+        greeting: Greeting,
     },
     /// A connection's requests come in order, without waiting for earlier responses.
     Request {
@@ -127,4 +127,19 @@ pub enum Effect {
     Ready,
     /// The broker has stopped, either cleanly or for the given reason.
     Exit(Result<(), String>),
+}
+
+/// What a client's ApiVersions request says about its software.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Greeting {
+    pub name: String,
+    pub version: String,
+    pub request_version: i16,
+}
+
+impl Greeting {
+    pub fn new(request: &ApiVersionsRequest, request_version: i16) -> Self {
+        let name = request.client_software_name.to_string();
+        Self { name, version: request.client_software_version.to_string(), request_version }
+    }
 }

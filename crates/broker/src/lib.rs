@@ -57,7 +57,7 @@ mod waiter;
 
 pub use broker::Broker;
 pub use config::{Config, Security, Settings};
-pub use event::{ConnectionId, DiskEvent, DiskSlot, Effect, Event, RequestId};
+pub use event::{ConnectionId, DiskEvent, DiskSlot, Effect, Event, Greeting, RequestId};
 pub use group_lag::GroupOffsets;
 pub use metrics::{BrokerMetrics, Counters, DiskMetrics, WaitHistogram, WaitingRequests};
 pub use producer_ids::ProducerIdKey;

@@ -37,7 +37,7 @@ use hawser_model::{Instant, Nonce, PartitionId};
 use hawser_protocol::kafka::{Request, RequestBody, Response, api_versions};
 
 use self::admin::{delete_records, describe_cluster, describe_log_dirs};
-use crate::event::{ConnectionId, RequestId};
+use crate::event::{ConnectionId, Effect, Greeting, RequestId};
 use crate::metrics::{Counters, WaitingRequests};
 use crate::outbox::Outbox;
 use crate::view::{Standing, View};
@@ -75,14 +75,20 @@ impl Requests {
         self.producers.connect(connection);
     }
 
-    pub fn note_software(&mut self, connection: ConnectionId, name: &str, version: &str) {
-        self.connections.note_software(connection, name, version);
+    pub fn note_software(&mut self, connection: ConnectionId, greeting: &Greeting) {
+        self.connections.note_software(connection, greeting);
     }
 
     pub fn disconnect(&mut self, out: &mut Outbox, connection: ConnectionId) {
         self.connections.close(connection);
         self.producers.disconnect(connection);
         fetch::close_sessions(out, &mut self.fetches, connection);
+    }
+
+    /// aiokafka dies if a closure crosses one of its lookups, and the handover will set many off. So
+    /// it is sent away beforehand.
+    pub fn begin_stop(&self, out: &mut Outbox) {
+        self.connections.of(Software::may_be_aiokafka).for_each(|it| out.push(Effect::Close(it)));
     }
 
     /// While the users and ACLs are in doubt, nobody whose rights come from them is served.
@@ -99,11 +105,7 @@ impl Requests {
             }
         }
         if let RequestBody::ApiVersions(it) = &request.body {
-            self.note_software(
-                id.connection,
-                &it.client_software_name,
-                &it.client_software_version,
-            );
+            self.note_software(id.connection, &Greeting::new(it, request.header.version));
         }
         self.connections.note_use(cx, id.connection, &request);
         let reviewed = self.connections.review(id.connection, cx.view.cluster.access());
@@ -216,19 +218,23 @@ fn handle(
 ) -> Progress<Waiting> {
     use RequestBody::*;
     let (header, version, source) = (&request.header, request.header.version, sender.source);
+    if matches!(request.body, Metadata(_) | FindCoordinator(_)) && should_send_elsewhere(cx, sender)
+    {
+        if !source.software.may_be_aiokafka() {
+            return respond(Response::HangUp);
+        }
+        // It asks a random broker each time, and dies if a lookup gets no answer.
+        cx.out().push(Effect::Close(ConnectionId(source.connection)));
+    }
     match request.body {
         Produce(_) | Fetch(_) => unreachable!("these two have handlers with state of their own"),
-        Metadata(_) | FindCoordinator(_) if should_send_elsewhere(cx, sender) => {
-            respond(Response::HangUp)
-        }
         Metadata(it) => {
             let is_librdkafka =
                 matches!(source.software, Software::Librdkafka | Software::OldLibrdkafka);
             metadata.handle(cx, rights, is_librdkafka, version, it).map(Waiting::Metadata)
         }
-        FindCoordinator(it) => {
-            find_coordinator::handle(cx, rights, version, it).map(Waiting::FindCoordinator)
-        }
+        FindCoordinator(it) => find_coordinator::handle(cx, rights, source.software, version, it)
+            .map(Waiting::FindCoordinator),
         ApiVersions(_) => respond(api_versions(version)),
         SaslHandshake(_) => respond(sasl::handshake()),
         SaslAuthenticate(_) => respond(sasl::authenticate()),

@@ -6,6 +6,8 @@
 //! none of its disks. The process exits when asked, whatever has hung.
 
 mod broker_role;
+#[cfg(test)]
+mod tests;
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -14,11 +14,11 @@
 //!
 //! A repeat proves that only for a client that sends no copy while it waits for the refusal. So the
 //! connection is closed, unless closing would harm its client and a repeat can do none: see
-//! `may_repeat`. And no repeat counts that comes too soon to follow from the refusal.
+//! [`Proof`]. And no repeat counts that comes too soon to follow from the refusal.
 //!
 //! An abort leaves one connection trusted, if nothing can still be on its way there: that on which
 //! offsets were stored and answered once for each of the transaction's AddOffsetsToTxn. kafka-python 2
-//! needs that, since it survives neither a refusal nor a closure.
+//! needs that under a client id of its application's, where it survives neither a refusal nor a closure.
 //!
 //! Nothing here is written to the log. A new leader takes its election for everybody's barrier.
 
@@ -89,18 +89,33 @@ struct Tally {
     is_pending: bool,
 }
 
-/// Whether a client is asked to repeat a write on its connection, which is closed otherwise.
-fn may_repeat(software: Software, connection_age: Duration, contents: Contents) -> bool {
+/// How a client must show that a write is not late.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Proof {
+    /// The write is refused, and its repeat is admitted.
+    Repeat,
+    /// The connection is closed.
+    Reconnection,
+    /// The write is refused, and the connection is closed once it is owed no answer, or at the
+    /// repeat if that comes first.
+    LaterReconnection,
+}
+
+fn proof(software: Software, connection_age: Duration, contents: Contents) -> Proof {
     match (software, contents) {
         // It is made to take a new epoch after each abort, so none of its epoch's records were aborted.
         // And it waits longer before each reconnection, up to 10 s, unless its last was long ago.
-        (Software::Librdkafka, Contents::Records(_)) => connection_age < SETTLED_AGE,
+        (Software::Librdkafka, Contents::Records(_)) if connection_age < SETTLED_AGE => {
+            Proof::Repeat
+        }
         // KafkaJS sends its offsets again only once they are refused, and never after a closure.
-        (Software::Unnamed, Contents::Offsets { .. }) => true,
+        // aiokafka 0.12 can die when it reconnects to a coordinator.
+        (Software::Unnamed | Software::LikeAiokafka, Contents::Offsets { .. }) => Proof::Repeat,
         // It closes a connection before it repeats a request that got no answer. And a closure is
         // fatal to it if it has sent a FindCoordinator behind the write.
-        (Software::Aiokafka, _) => true,
-        _ => false,
+        (Software::Aiokafka, _) => Proof::Repeat,
+        (Software::LikeAiokafka, Contents::Records(_)) => Proof::LaterReconnection,
+        _ => Proof::Reconnection,
     }
 }
 
@@ -127,7 +142,7 @@ impl LateWrites {
     /// The client is being told that all the offsets of its last admitted write are stored.
     pub fn note_answer(&mut self, leading: Leading, producer: ProducerId, source: Source) {
         // Other clients lose nothing by a closure, and librdkafka may have sent a copy meanwhile.
-        if source.software == Software::Unnamed
+        if matches!(source.software, Software::Unnamed | Software::KafkaPython2)
             && let Some((connection, tally)) = self.tally(leading, producer)
             && connection == source.connection
         {
@@ -152,13 +167,14 @@ impl LateWrites {
         now: Instant,
     ) -> Result<(), ErrorCode> {
         let barrier = self.barrier(leading, producer, now);
+        let proof = proof(software, now - opened_at, contents);
         match &mut barrier.since {
             _ if Some(opened_at) > barrier.at => {}
             Since::Admitted(last, _) if *last == connection => {}
-            _ if !may_repeat(software, now - opened_at, contents) => return Err(MAY_BE_LATE),
+            _ if proof == Proof::Reconnection => return Err(MAY_BE_LATE),
             Since::Refused(last, refused) if *last == connection => {
                 match refused.iter().find(|(it, _)| *it == contents) {
-                    Some(&(_, at)) if now - at >= REPEAT_PAUSE => {}
+                    Some(&(_, at)) if proof == Proof::Repeat && now - at >= REPEAT_PAUSE => {}
                     None if refused.len() < MOST_REFUSED => {
                         refused.push((contents, now));
                         return Err(REPEAT);

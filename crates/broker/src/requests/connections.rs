@@ -18,7 +18,7 @@ use hawser_protocol::kafka::Request;
 use super::context::Context;
 use super::kafkajs::Purpose;
 use super::metadata::is_librdkafka;
-use crate::event::ConnectionId;
+use crate::event::{ConnectionId, Greeting};
 
 #[derive(Default)]
 pub struct Connections {
@@ -60,10 +60,13 @@ impl Connections {
         );
     }
 
-    /// Notes the name and the version of the client's software, from its ApiVersions request.
-    pub fn note_software(&mut self, id: ConnectionId, name: &str, version: &str) {
+    pub fn note_software(&mut self, id: ConnectionId, greeting: &Greeting) {
+        let Greeting { name, version, request_version } = greeting;
         if let Some(Connection { source, .. }) = self.open.get_mut(&id) {
-            source.software = match name {
+            source.software = match name.as_str() {
+                "" if (source.software, *request_version) == (Software::Unnamed, 0) => {
+                    Software::LikeAiokafka
+                }
                 "" => source.software,
                 _ if !is_librdkafka(name) => Software::Other,
                 _ if major_of_librdkafka(version) >= Some(2) => Software::Librdkafka,
@@ -72,18 +75,26 @@ impl Connections {
         }
     }
 
+    pub fn of(&self, is_wanted: fn(Software) -> bool) -> impl Iterator<Item = ConnectionId> {
+        self.open.iter().filter(move |(_, it)| is_wanted(it.source.software)).map(|(id, _)| *id)
+    }
+
     pub fn close(&mut self, id: ConnectionId) {
         self.open.remove(&id);
     }
 
     pub fn note_use(&mut self, cx: &mut Context, id: ConnectionId, request: &Request) {
-        if let Some(connection) = self.open.get_mut(&id)
-            && connection.source.software == Software::Unnamed
-        {
-            match request.header.client_id.as_ref().is_some_and(|it| it.starts_with("aiokafka")) {
-                true => connection.source.software = Software::Aiokafka,
-                false => connection.purpose.note(cx, id, request),
+        let Some(Connection { source, purpose, .. }) = self.open.get_mut(&id) else { return };
+        let has_id = |it| request.header.client_id.as_ref().is_some_and(|id| id.starts_with(it));
+        match source.software {
+            Software::Unnamed | Software::LikeAiokafka if has_id("aiokafka") => {
+                source.software = Software::Aiokafka
             }
+            Software::Unnamed if has_id("kafka-python-producer") => {
+                source.software = Software::KafkaPython2
+            }
+            Software::Unnamed => purpose.note(cx, id, request),
+            _ => {}
         }
     }
 

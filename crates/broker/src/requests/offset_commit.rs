@@ -48,6 +48,7 @@ const KAFKA_PYTHON_2_VERSION: i16 = 2;
 pub struct OffsetCommit {
     /// Has an error for each invalid offset. The others get `stored`.
     response: Response,
+    software: Software,
     stored: Result<(), ErrorCode>,
     /// A transaction's offsets, while they wait for the group's partition to be added to it.
     joining: Option<Joining>,
@@ -148,7 +149,7 @@ pub fn handle(
     };
     let stored = offsets.permitted.and_then(|()| store_unless_late(cx, rights, source, commit));
     cx.complete(
-        OffsetCommit { response, stored, joining: None, storing: None },
+        OffsetCommit { response, software: source.software, stored, joining: None, storing: None },
         OffsetCommit::into_response,
     )
 }
@@ -224,7 +225,13 @@ pub fn in_transaction(
     });
     let stored = joining.as_ref().map(drop).map_err(|&code| code);
     cx.complete(
-        OffsetCommit { response, stored, joining: joining.ok(), storing: None },
+        OffsetCommit {
+            response,
+            software: source.software,
+            stored,
+            joining: joining.ok(),
+            storing: None,
+        },
         OffsetCommit::into_response,
     )
 }
@@ -274,7 +281,7 @@ impl OffsetCommit {
     }
 
     fn into_response(mut self) -> Response {
-        if self.stored == Err(MAY_BE_LATE) {
+        if self.stored.is_err_and(|code| self.software.is_hung_up_on(code)) {
             return Response::HangUp;
         }
         let fill = |code: &mut i16| *code = if *code == 0 { code_of(&self.stored) } else { *code };

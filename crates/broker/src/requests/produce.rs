@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use hawser_access::Operation::Write;
 use hawser_access::{Resource, Rights, User};
-use hawser_coordinator::transactions::{MAY_BE_LATE, Source};
+use hawser_coordinator::transactions::{MAY_BE_LATE, Software, Source};
 use hawser_model::{Instant, Offset, ProducerIdentity, ReplicaId, Timestamp, TimestampKind};
 use hawser_protocol::batch::{Kind, Stamp, Submitted};
 use hawser_protocol::kafka::produce::{self, PartitionData, PartitionResult, Refusal, Written};
@@ -31,7 +31,7 @@ use self::refusals::{Origin, Refusals};
 use super::context::{Context, Progress};
 use crate::coordinators::{Contents, REPEAT_PAUSE, Writer};
 use crate::disks::Query;
-use crate::event::ConnectionId;
+use crate::event::{ConnectionId, Effect};
 use crate::metrics::Counters;
 use crate::waiter::Outcome;
 
@@ -303,6 +303,10 @@ fn refuse_if_late(
     let admission = cx.refuse_if_late(partition, ProducerIdentity { id, epoch }, write);
     if admission.is_err_and(|code| code != MAY_BE_LATE) {
         cx.sleep(place, REPEAT_PAUSE);
+        // Its repeat would close the connection, and aiokafka often sends that together with a lookup.
+        if source.software == Software::LikeAiokafka {
+            cx.out().push(Effect::Close(origin.connection));
+        }
     }
     admission
 }

@@ -5,7 +5,7 @@ use hawser_access::Operation::{IdempotentWrite, Read, Write};
 use hawser_access::{Resource, Rights};
 use hawser_coordinator::Groups;
 use hawser_coordinator::Name;
-use hawser_coordinator::transactions::{Call, MAY_BE_LATE, Software, Source};
+use hawser_coordinator::transactions::{Call, Software, Source};
 use hawser_model::{PartitionId, ProducerEpoch, ProducerIdentity};
 use hawser_protocol::batch;
 use hawser_protocol::kafka::messages::add_partitions_to_txn_request::AddPartitionsToTxnTopic;
@@ -204,7 +204,7 @@ impl Transaction {
     }
 
     fn answer(self, result: Result<ProducerIdentity, ErrorCode>) -> Progress<Self> {
-        if result == Err(MAY_BE_LATE) {
+        if result.is_err_and(|code| self.source.software.is_hung_up_on(code)) {
             return respond(Response::HangUp);
         }
         let fenced_version =

@@ -31,7 +31,7 @@ pub struct Source {
     pub software: Software,
 }
 
-/// What a client has called itself in ApiVersions, on one connection.
+/// What a client has said about itself on one connection, mostly in ApiVersions.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Software {
     /// KafkaJS, for one, gives no name.
@@ -42,7 +42,32 @@ pub enum Software {
     OldLibrdkafka,
     /// It gives no name there, but its client id begins with its name unless its application sets one.
     Aiokafka,
+    /// It gives no name and asks in version 0, as aiokafka does and KafkaJS does not. Other clients
+    /// may too, so this earns no trust.
+    LikeAiokafka,
+    /// A producer of kafka-python 2. It gives no name, and is known by its default client id.
+    KafkaPython2,
     Other,
+}
+
+impl Software {
+    /// aiokafka dies if a connection closes while it waits there for the answer to a FindCoordinator.
+    pub fn may_be_aiokafka(self) -> bool {
+        matches!(self, Self::Aiokafka | Self::LikeAiokafka)
+    }
+
+    /// Whether a coordinator closes the connection in place of answering with this error.
+    pub fn is_hung_up_on(self, code: ErrorCode) -> bool {
+        use ErrorCode::{CoordinatorLoadInProgress, CoordinatorNotAvailable, NotCoordinator};
+        match code {
+            // It hangs at any error in the answer to its offsets. And it leaves a connection open
+            // when it goes on to another.
+            NotCoordinator | CoordinatorNotAvailable | CoordinatorLoadInProgress => {
+                self == Self::KafkaPython2
+            }
+            _ => code == MAY_BE_LATE,
+        }
+    }
 }
 
 #[derive(Debug, Default)]

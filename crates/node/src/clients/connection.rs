@@ -7,7 +7,7 @@ use std::net::IpAddr;
 
 use bytes::BytesMut;
 use hawser_access::User;
-use hawser_broker::{ConnectionId, Event, RequestId};
+use hawser_broker::{ConnectionId, Event, Greeting, RequestId};
 use hawser_protocol::kafka::messages::ApiKey;
 use hawser_protocol::kafka::{Header, RequestBody, Response};
 use parking_lot::Mutex;
@@ -75,7 +75,7 @@ impl Connection<'_> {
         &self,
         stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
         certificate: Option<Vec<u8>>,
-    ) -> Option<(User, Option<login::Software>)> {
+    ) -> Option<(User, Option<Greeting>)> {
         let Some(authenticator) = &self.clients.authenticator else {
             return Some((User::anonymous(), None));
         };
@@ -94,7 +94,7 @@ impl Connection<'_> {
 
     pub(super) async fn converse(
         &self,
-        (user, software): (User, Option<login::Software>),
+        (user, software): (User, Option<Greeting>),
         input: impl AsyncRead + Unpin,
         output: impl AsyncWrite + Unpin,
     ) {
@@ -113,8 +113,8 @@ impl Connection<'_> {
             client: self.client,
             user,
         });
-        if let Some((name, version)) = software {
-            self.clients.events.send(Event::Software { connection: self.id, name, version });
+        if let Some(greeting) = software {
+            self.clients.events.send(Event::Software { connection: self.id, greeting });
         }
         // In this order, a response that is ready is written before the reading half ends the
         // connection.

@@ -13,6 +13,7 @@ use std::time::Duration;
 use bytes::{Bytes, BytesMut};
 use hawser_access::User;
 use hawser_access::sasl::{Mechanism, Step};
+use hawser_broker::Greeting;
 use hawser_protocol::kafka::messages::{ApiKey, SaslAuthenticateResponse, SaslHandshakeResponse};
 use hawser_protocol::kafka::{ErrorCode, Header, Request, RequestBody, Response, api_versions};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -44,9 +45,6 @@ pub enum Failure {
     Nameless,
 }
 
-/// The name and the version of a client's software.
-pub type Software = (String, String);
-
 /// Finds out who the client is: by its certificate if it has shown one, or else by a SASL login.
 /// Sets `software` if the client names its software meanwhile.
 pub async fn identify(
@@ -54,7 +52,7 @@ pub async fn identify(
     certificate: Option<Vec<u8>>,
     authenticator: &Arc<Authenticator>,
     client: IpAddr,
-    software: &mut Option<Software>,
+    software: &mut Option<Greeting>,
 ) -> Result<User, Failure> {
     if let Some(certificate) = certificate {
         return authenticator.certified(&certificate).ok_or(Failure::Nameless);
@@ -67,7 +65,7 @@ struct Login<'a, S> {
     stream: &'a mut S,
     authenticator: &'a Arc<Authenticator>,
     client: IpAddr,
-    software: &'a mut Option<Software>,
+    software: &'a mut Option<Greeting>,
     /// After a SaslHandshake of version 0, messages have a length and no header.
     is_bare: bool,
 }
@@ -108,8 +106,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Login<'_, S> {
             let asked = match body {
                 RequestBody::SaslHandshake(asked) => asked,
                 RequestBody::ApiVersions(asked) => {
-                    let name = asked.client_software_name.to_string();
-                    *self.software = Some((name, asked.client_software_version.to_string()));
+                    *self.software = Some(Greeting::new(&asked, header.version));
                     api_versions_left =
                         api_versions_left.checked_sub(1).ok_or(Failure::OutOfTurn)?;
                     self.respond(&header, api_versions(header.version)).await?;

@@ -40,6 +40,8 @@ struct State {
     /// task moves to another thread.
     task: Option<Waker>,
     wants_room: bool,
+    /// Whether a request has begun to arrive, and has no slot yet.
+    is_reading: bool,
     is_abandoned: bool,
     hangs_up_when_empty: bool,
 }
@@ -77,6 +79,7 @@ impl Pipeline {
     pub async fn room_for(&self, key: Option<ApiKey>, max_in_flight: usize) {
         let is_fetch = key == Some(ApiKey::Fetch);
         self.when(|state| {
+            state.is_reading = true;
             state.wants_room = state.slots.len() >= max_in_flight
                 || state.waiting_bytes > LARGE_BYTES
                 || state.slots.iter().any(|slot| slot.holds_up(key))
@@ -90,6 +93,7 @@ impl Pipeline {
     pub fn ask(&self, header: &Header, pass: Option<Pass>) -> u64 {
         let header = Header { client_id: None, ..*header };
         let mut state = self.state.lock();
+        state.is_reading = false;
         state.slots.push_back(Slot {
             header,
             answer_bytes: 0,
@@ -132,6 +136,7 @@ impl Pipeline {
         }
     }
 
+    /// A request that waits to be read is answered first too.
     pub fn hang_up_when_empty(&self) {
         let mut state = self.state.lock();
         state.hangs_up_when_empty = true;
@@ -143,7 +148,7 @@ impl Pipeline {
     pub async fn next_answer(&self) -> (Header, Response) {
         self.when(|state| {
             state.large.retain(|(serial, _)| *serial >= state.first);
-            if state.hangs_up_when_empty && state.slots.is_empty() {
+            if state.hangs_up_when_empty && state.slots.is_empty() && !state.is_reading {
                 let key = ApiKey::ApiVersions;
                 let nothing = Header { key, version: 0, correlation_id: 0, client_id: None };
                 return Some((nothing, Response::HangUp));

@@ -409,6 +409,22 @@ async fn a_broker_that_has_stopped_closes_each_connection_behind_its_last_answer
 }
 
 #[tokio::test]
+async fn a_connection_that_is_to_be_closed_first_gets_the_answer_to_a_request_that_was_held_up() {
+    let mut rig = Rig::new(|_| {}).await;
+    let requests = [0, 1].map(|number| frame(&DeleteRecordsRequest::default(), 1, number));
+    let mut client = rig.client_sending(&requests.concat()).await;
+    let (first, _) = rig.request().await;
+    rig.expect_no_request().await;
+
+    Outbox::new(Arc::clone(&rig.clients)).close(first.connection);
+    rig.respond(first, Response::Silence);
+    let (held_up, _) = rig.request().await;
+    rig.answer(held_up);
+    assert_eq!(next_answer(&mut client).await, Some(1));
+    assert_eq!(next_answer(&mut client).await, None);
+}
+
+#[tokio::test]
 async fn connections_over_the_limit_are_closed_until_one_leaves() {
     let total = Rig::new(|limits| limits.max_connections = 1).await;
     let per_address = Rig::new(|limits| limits.max_connections_per_address = Some(1)).await;

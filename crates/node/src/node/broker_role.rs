@@ -104,7 +104,7 @@ impl Node<'_> {
     }
 
     /// Opens the Kafka port once the returned `Notify` is signalled. Until then, and once the
-    /// broker has stopped, connections are refused, so that clients try another broker at once.
+    /// broker is stopping, connections are refused, so that clients try another broker at once.
     fn admit_when_ready(&self, clients: Arc<Clients>, port: Port) -> Arc<Notify> {
         let disks = self.config.disks.len();
         let (lifecycle, address) = (self.lifecycle.clone(), self.config.listen.kafka.clone());
@@ -119,7 +119,7 @@ impl Node<'_> {
                     let spare_files = move || open_files::for_kafka_clients(disks);
                     tokio::select! {
                         () = clients.accept(listener, spare_files) => {}
-                        _ = lifecycle.until(|state| state.broker == Some(Phase::Stopped)) => {}
+                        _ = lifecycle.until(|state| state.broker >= Some(Phase::Stopping)) => {}
                     }
                 }
                 Err(error) => lifecycle.fail(format!("{error:#}")),

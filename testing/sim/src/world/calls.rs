@@ -155,7 +155,7 @@ impl Sim {
     /// Connects, and waits until the broker has answered once, as stock clients do.
     pub fn open(&mut self, node: NodeId) -> Connection {
         let connection = self.new_connection(node);
-        self.request_on(&connection, &ApiVersionsRequest::default(), 0).expect("an answer");
+        self.request_on(&connection, &ApiVersionsRequest::default(), 2).expect("an answer");
         connection
     }
 
@@ -166,11 +166,16 @@ impl Sim {
         connection
     }
 
-    /// Connects like [`Self::open`], as a client with this `client.id`.
-    pub fn open_with_id(&mut self, node: NodeId, client_id: &'static str) -> Connection {
+    /// Connects like [`Self::open`], as a client with this `client.id` and this version of ApiVersions.
+    pub fn open_with_id(
+        &mut self,
+        node: NodeId,
+        client_id: &'static str,
+        version: i16,
+    ) -> Connection {
         let connection = self.new_connection(node);
         self.connections.names.insert(connection.ends.0, client_id);
-        self.request_on(&connection, &ApiVersionsRequest::default(), 0).expect("an answer");
+        self.request_on(&connection, &ApiVersionsRequest::default(), version).expect("an answer");
         connection
     }
 

@@ -78,6 +78,7 @@ struct Session {
     node: NodeId,
     life: u64,
     closed: bool,
+    hangs_up_when_empty: bool,
     unread: Unread,
     admitted: u64,
     /// The latest of the requests admitted, back to the oldest whose answer has not been sent.
@@ -180,6 +181,7 @@ impl Sim {
                 node,
                 life,
                 closed: false,
+                hangs_up_when_empty: false,
                 unread,
                 admitted: 0,
                 exchanges,
@@ -333,8 +335,7 @@ impl Sim {
 
     pub(super) fn hang_up_after_answers(&mut self, id: ConnectionId) {
         if let Some(session) = self.connections.sessions.get_mut(&id).filter(|it| !it.closed) {
-            session.admitted += 1;
-            session.exchanges.push_back(Exchange::HangUp);
+            session.hangs_up_when_empty = true;
             self.send_answers(id);
         }
     }
@@ -343,7 +344,11 @@ impl Sim {
         let (now, arrival) = (self.now(), self.arrival_time());
         let Some(session) = self.connections.sessions.get_mut(&id) else { return };
         let ready = session.exchanges.iter().take_while(|it| !matches!(it, Exchange::Open(_)));
-        let answers: Vec<Exchange> = session.exchanges.drain(..ready.count()).collect();
+        let mut answers: Vec<Exchange> = session.exchanges.drain(..ready.count()).collect();
+        let is_empty = session.exchanges.is_empty() && session.unread.requests.is_empty();
+        if is_empty && std::mem::take(&mut session.hangs_up_when_empty) {
+            answers.push(Exchange::HangUp);
+        }
         session.last_arrival = session.last_arrival.max(arrival);
         let (client, node, delay) = (session.client, session.node, session.last_arrival - now);
         if session.closed && session.exchanges.is_empty() {

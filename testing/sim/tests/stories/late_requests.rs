@@ -317,20 +317,6 @@ fn a_client_that_never_repeats_its_offsets_sends_them_after_an_abort() {
     }
 }
 
-// A known bug: journal/bugs/kafka-python-2-hangs-at-a-new-coordinator.md
-#[test]
-#[should_panic(expected = "the only try to send offsets is refused")]
-fn a_client_that_never_repeats_its_offsets_sends_them_to_a_coordinator_that_has_returned() {
-    let mut client = Unnamed::new(KAFKA_PYTHON_2);
-    client.send_offset(72).unwrap();
-    client.end(Commit);
-    let offsets = coordinate(&mut client.sim, Topic::GROUPS);
-    lead_elsewhere(&mut client.sim, offsets, |_| {});
-    client.control = connect(&mut client.sim, client.truck.log);
-
-    assert_eq!(client.send_offset(73), Ok(()), "the only try to send offsets is refused");
-}
-
 #[test]
 fn late_offsets_are_kept_out_although_earlier_ones_were_answered_on_their_connection() {
     let ends_before: fn(&mut Unnamed) = |client| client.end(Commit);

@@ -72,6 +72,22 @@ fn a_client_that_asks_for_no_leaders_is_sent_away_too_after_ten_seconds() {
 }
 
 #[test]
+fn aiokafka_gets_its_answer_before_it_is_sent_elsewhere() {
+    let mut sim = Sim::with(setup());
+    let offsets = coordinate(&mut sim, Topic::GROUPS);
+    let old = sim.leader(offsets).unwrap();
+    let kept = sim.open_with_id(old, "billing", 0);
+    cut_off_from_controllers(&mut sim, old);
+    sim.run_until_led_by_another_than(offsets, old);
+    sim.run_for(seconds(5));
+
+    let found = sim.request_on(&kept, &FindCoordinatorRequest::default().with_key(GROUP), 1);
+    assert!(found.is_ok(), "a lookup gets no answer");
+    sim.run_for(millis(100));
+    assert!(!sim.is_open(&kept));
+}
+
+#[test]
 fn no_client_is_sent_elsewhere_because_the_controllers_are_down() {
     let (mut sim, _, mut truck) = three_replicas();
     setup().controllers().for_each(|it| sim.kill(it, Crash));

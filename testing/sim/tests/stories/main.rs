@@ -16,6 +16,7 @@ mod empty_aborts;
 mod forgery;
 mod groups;
 mod in_sync;
+mod kafka_python;
 mod last_holder;
 mod last_replica;
 mod late_metadata;

@@ -1,0 +1,134 @@
+//! A producer of kafka-python 2 hangs at any error in the answer to its offsets. It also hangs if it
+//! is sent to a coordinator under an id whose connection it has lost.
+
+use std::collections::BTreeMap;
+
+use hawser_model::metadata::Topic;
+use hawser_protocol::batch::Outcome::{self, Abort, Commit};
+use hawser_protocol::kafka::client::Call;
+use hawser_protocol::kafka::messages::FindCoordinatorRequest;
+use hawser_sim::story::Connection;
+
+use crate::groups::{coordinate, fetch_offset};
+use crate::late_requests::{lead_elsewhere, under_way};
+use crate::stage::*;
+use crate::transactions::{Truck, result};
+
+const DEFAULT_ID: &str = "kafka-python-producer-1";
+
+/// The key types of FindCoordinator.
+const GROUP: i8 = 0;
+const TRANSACTION: i8 = 1;
+
+struct Producer {
+    truck: Truck,
+    client_id: &'static str,
+    /// By key type, the id under which the coordinator was found.
+    coordinators: BTreeMap<i8, i32>,
+    connections: BTreeMap<i32, Connection>,
+}
+
+impl Producer {
+    fn new(client_id: &'static str) -> (Sim, Self) {
+        let (mut sim, truck) = under_way();
+        coordinate(&mut sim, Topic::GROUPS);
+        let (coordinators, connections) = Default::default();
+        (sim, Self { truck, client_id, coordinators, connections })
+    }
+
+    fn look_up(&mut self, sim: &mut Sim, key_type: i8) {
+        let (key, log) = match key_type {
+            GROUP => (self.truck.offset_request(sim, 0).group_id.0, coordinate(sim, Topic::GROUPS)),
+            _ => ("truck".into(), self.truck.log),
+        };
+        let lookup = FindCoordinatorRequest::default().with_key_type(key_type).with_key(key);
+        let any = sim.open_with_id(C, self.client_id, 2);
+        let id = *sim.request_on(&any, &lookup, 2).unwrap().node_id;
+        let connect = || sim.open_with_id(sim.leader(log).unwrap(), self.client_id, 2);
+        self.connections.entry(id).or_insert_with(connect);
+        self.coordinators.insert(key_type, id);
+    }
+
+    fn call<R: Call>(&mut self, sim: &mut Sim, key_type: i8, it: &R, version: i16) -> R::Response {
+        for _ in 0..2 {
+            if !self.coordinators.contains_key(&key_type) {
+                self.look_up(sim, key_type);
+            }
+            let connection = &self.connections[&self.coordinators[&key_type]];
+            assert!(sim.is_open(connection), "the producer hangs on a closed connection");
+            match sim.request_on(connection, it, version) {
+                Ok(response) => return response,
+                Err(_) => self.coordinators.remove(&key_type),
+            };
+        }
+        panic!("a new connection was closed");
+    }
+
+    fn transact(&mut self, sim: &mut Sim, offset: i64, outcome: Outcome) {
+        let added = self.call(sim, TRANSACTION, &self.truck.add_offsets_request(), 1);
+        assert_eq!(result(added.error_code), Ok(()));
+        let stored = self.call(sim, GROUP, &self.truck.offset_request(sim, offset), 2);
+        let stored = result(stored.topics[0].partitions[0].error_code);
+        assert_eq!(stored, Ok(()), "the only try to send offsets is refused");
+        let ended = self.call(sim, TRANSACTION, &self.truck.end_request(outcome), 1);
+        assert_eq!(result(ended.error_code), Ok(()));
+        sim.run_for(seconds(1));
+    }
+
+    fn committed(&self, sim: &mut Sim) -> Result<i64, ErrorCode> {
+        let offsets = coordinate(sim, Topic::GROUPS);
+        fetch_offset(sim, sim.leader(offsets).unwrap(), self.truck.scans)
+    }
+}
+
+#[test]
+fn kafka_python_2_follows_its_coordinators_away_and_back() {
+    for topic in [Topic::GROUPS, Topic::TRANSACTIONS] {
+        let (mut sim, mut producer) = Producer::new(DEFAULT_ID);
+        producer.transact(&mut sim, 71, Commit);
+        let log = coordinate(&mut sim, topic);
+        lead_elsewhere(&mut sim, log, |sim| producer.transact(sim, 72, Commit));
+        producer.transact(&mut sim, 73, Abort);
+
+        assert_eq!(producer.committed(&mut sim), Ok(72));
+    }
+}
+
+#[test]
+fn kafka_python_2_goes_on_at_coordinators_that_have_returned() {
+    go_on_after_a_return(DEFAULT_ID, Topic::GROUPS);
+    go_on_after_a_return(DEFAULT_ID, Topic::TRANSACTIONS);
+}
+
+// A known bug: journal/bugs/kafka-python-2-hangs-at-a-new-coordinator.md
+#[test]
+#[should_panic(expected = "the only try to send offsets is refused")]
+fn kafka_python_2_goes_on_at_a_coordinator_that_has_returned_under_a_client_id_of_its_applications()
+{
+    go_on_after_a_return("billing", Topic::GROUPS);
+}
+
+fn go_on_after_a_return(client_id: &'static str, topic: &'static str) {
+    let (mut sim, mut producer) = Producer::new(client_id);
+    producer.transact(&mut sim, 72, Commit);
+    let log = coordinate(&mut sim, topic);
+    lead_elsewhere(&mut sim, log, |_| {});
+    producer.transact(&mut sim, 73, Commit);
+
+    assert_eq!(producer.committed(&mut sim), Ok(73));
+}
+
+#[test]
+fn kafka_python_2s_late_offsets_are_kept_out_of_its_next_transaction() {
+    let (mut sim, mut producer) = Producer::new(DEFAULT_ID);
+    let offsets = coordinate(&mut sim, Topic::GROUPS);
+    let abandoned = sim.open_with_id(sim.leader(offsets).unwrap(), DEFAULT_ID, 2);
+    let late = producer.truck.offset_request(&sim, 73);
+    producer.transact(&mut sim, 73, Abort);
+    producer.call(&mut sim, TRANSACTION, &producer.truck.add_offsets_request(), 1);
+
+    assert!(sim.request_on(&abandoned, &late, 2).is_err());
+    producer.call(&mut sim, TRANSACTION, &producer.truck.end_request(Commit), 1);
+    sim.run_for(seconds(1));
+    assert_eq!(producer.committed(&mut sim), Ok(-1));
+}
