@@ -198,6 +198,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A full disk with a damaged journal did not open, if its standby file was used up](damaged-full-disk-does-not-open.md)
 - [Records were kept longer if the cluster time went back twice](date-outlives-a-second-restore.md)
 - [A broker's restart or death could hang librdkafka's transactions and consumers](dead-broker-leaves-metadata-at-once.md)
+- [Removing a dead broker after a blackout could hang librdkafka's transactions](removed-broker-hangs-librdkafka.md)
 - [A dead broker that was listed under a live one's address hung kcat](dead-broker-under-a-live-address.md)
 - [A dead group member stayed while coordinators kept changing](dead-member-outlives-coordinator-changes.md)
 - [Requests that waited took far more memory than they were charged for](decoded-requests-escape-the-budget.md)
@@ -326,7 +327,6 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [In data of feature level 2, a record can pass for the frames behind its own corrupt header](record-of-level-2-passes-for-frames-behind-damage.md)
 - [A broker whose clocks have all stood still serves a revoked user until it hears another node](frozen-broker-serves-a-revoked-user.md)
 - [A broker's death can still hang a librdkafka client that asks for all topics](dead-broker-leaves-a-listing-of-all-topics.md)
-- [Removing a dead broker after a blackout can hang librdkafka's transactions](removed-broker-hangs-librdkafka.md)
 - [Deleting a topic does not free a full disk if uncommitted batches that exceed a journal file are spread over many](emergency-file-runs-out.md)
 - [Creating one huge topic, and some large Metadata requests, each hold up writes for one long step](large-changes-and-listings-take-one-step.md)
 - [Two histories of the metadata that both changed topics cannot be joined](diverged-metadata.md)

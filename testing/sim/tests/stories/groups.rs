@@ -493,9 +493,7 @@ fn librdkafkas_consumer_with_a_pattern_is_told_of_a_dead_broker_too() {
     assert_eq!(brokers.len(), 3, "the dead broker has left the answer");
 }
 
-// A known bug: journal/bugs/removed-broker-hangs-librdkafka.md
 #[test]
-#[should_panic(expected = "the removed broker has left the answer")]
 fn librdkafka_is_told_of_a_coordinator_that_was_removed_after_a_blackout() {
     let mut setup = short_memory(4);
     setup.broker.coordinator.partitions = 1;

@@ -9,10 +9,9 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use hawser_model::NodeId;
 use hawser_protocol::kafka::Response;
 
-use super::describe::{Question, describe};
+use super::describe::{Listed, Question, describe};
 use crate::view::View;
 
 const MOST_BYTES: usize = 16 << 20;
@@ -20,7 +19,7 @@ const MOST_ANSWERS: usize = 256;
 pub const ENCODES: &str = "it sets no field that a version lacks";
 
 /// A request's version and topics, and the brokers that are listed although they are down.
-pub type Key = (i16, Question, Vec<NodeId>);
+pub type Key = (i16, Question, Vec<Listed>);
 
 #[derive(Default)]
 pub struct MetadataCache {

@@ -14,27 +14,33 @@ use std::time::Duration;
 
 use hawser_model::{Instant, NodeId};
 
+use super::describe::Listed;
 use crate::view::View;
 
 /// Longer than librdkafka keeps a leader or a coordinator without asking again, by default.
 const LISTED_FOR: Duration = Duration::from_secs(15 * 60);
 
-/// When each broker that is down was first seen to be.
+/// Each broker that is down or has since been removed, and when it was first seen to be down.
 #[derive(Default)]
-pub struct Departed(BTreeMap<NodeId, Instant>);
+pub struct Departed(BTreeMap<NodeId, (Listed, Instant)>);
 
 impl Departed {
     pub fn review(&mut self, view: &View) {
-        let (up, mut down): (Vec<_>, Vec<_>) = view.cluster.brokers().partition(|it| it.is_up());
-        down.retain(|dead| up.iter().all(|live| live.kafka != dead.kafka));
-        let since = |id| *self.0.get(&id).unwrap_or(&view.now());
-        self.0 = down.iter().map(|it| (it.id, since(it.id))).collect();
+        let (up, down): (Vec<_>, Vec<_>) = view.cluster.brokers().partition(|it| it.is_up());
+        for dead in down {
+            let since = self.0.get(&dead.id).map_or(view.now(), |&(_, since)| since);
+            self.0.insert(dead.id, (Listed::from(dead), since));
+        }
+        self.0.retain(|&id, (dead, since)| {
+            let is_replaced = up.iter().any(|live| live.id == id || live.kafka == dead.address);
+            !is_replaced && (view.cluster.broker(id).is_some() || view.now() - *since < LISTED_FOR)
+        });
     }
 
     /// `is_told` says that the request is librdkafka's, and names topics.
-    pub fn listed(&self, is_told: bool, now: Instant) -> Vec<NodeId> {
-        let recent = self.0.iter().filter(|(_, since)| is_told && now - **since < LISTED_FOR);
-        recent.map(|(id, _)| *id).collect()
+    pub fn listed(&self, is_told: bool, now: Instant) -> Vec<Listed> {
+        let recent = self.0.values().filter(|(_, since)| is_told && now - *since < LISTED_FOR);
+        recent.map(|(dead, _)| dead.clone()).collect()
     }
 }
 
@@ -63,6 +69,7 @@ mod tests {
 
         departed.review(&view);
 
-        assert_eq!(departed.listed(true, view.now()), [NodeId::new(8)]);
+        let listed = departed.listed(true, view.now());
+        assert_eq!(Vec::from_iter(listed.iter().map(|it| it.id)), [NodeId::new(8)]);
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_model::NodeId;
-use hawser_model::metadata::{Cluster, DiskState, Partition, Replica, Topic};
+use hawser_model::metadata::{Address, Broker, Cluster, DiskState, Partition, Replica, Topic};
 use hawser_protocol::kafka::messages::metadata_response::{
     MetadataResponseBroker, MetadataResponsePartition, MetadataResponseTopic,
 };
@@ -16,12 +16,26 @@ use crate::view::View;
 /// The topics that a Metadata request asks for. `None` means all topics.
 pub type Question = Option<BTreeSet<TopicRef>>;
 
+/// What a Metadata response says of a broker.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Listed {
+    pub id: NodeId,
+    pub address: Address,
+    rack: Option<String>,
+}
+
+impl From<&Broker> for Listed {
+    fn from(broker: &Broker) -> Self {
+        Self { id: broker.id, address: broker.kafka.clone(), rack: broker.rack.clone() }
+    }
+}
+
 /// `creation_errors` has the error for each topic that could not be auto-created. The
 /// brokers in `departed` are listed although they are down.
 pub fn describe(
     view: &View,
     question: &Question,
-    departed: &[NodeId],
+    departed: &[Listed],
     creation_errors: &BTreeMap<String, ErrorCode>,
 ) -> MetadataResponse {
     let cluster = &view.cluster;
@@ -41,13 +55,14 @@ pub fn describe(
 
 pub fn describe_brokers(
     view: &View,
-    departed: &[NodeId],
+    departed: &[Listed],
 ) -> impl Iterator<Item = MetadataResponseBroker> {
-    view.cluster.brokers().filter(|it| it.is_up() || departed.contains(&it.id)).map(|it| {
+    let up = view.cluster.brokers().filter(|it| it.is_up()).map(Listed::from);
+    up.chain(departed.iter().filter(|it| !view.cluster.is_up(it.id)).cloned()).map(|it| {
         MetadataResponseBroker::default()
             .with_node_id(broker_id(it.id))
-            .with_host(text(&it.kafka.host))
-            .with_port(it.kafka.port.into())
+            .with_host(text(&it.address.host))
+            .with_port(it.address.port.into())
             .with_rack(it.rack.as_ref().map(text))
     })
 }
