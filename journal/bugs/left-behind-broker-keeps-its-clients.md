@@ -11,7 +11,7 @@ A leader that knew that it was deposed did neither, and nor did a coordinator's 
 
 **Fix.** The timer is gone. A broker without a controller closes the connection of a client that asks for leaders or coordinators for as long as one of these holds: one of its leaders is deposed or stuck,
 most of its links to other brokers are broken, or a broker with later metadata has told it that it is fenced. A connection that is under a second old is still answered, since its client may reach no other broker.
-In the last two cases, any request closes a connection that is ten seconds old, so it no longer matters which error a client was given.
+In the last two cases, any request that concerns more than this broker closes a connection that is ten seconds old, so it no longer matters which error a client was given.
 
 **Cost.** One more message between brokers, at feature level 3. Below that level, a broker that leads nothing and has lost only the controllers does not find out.
 If the controllers and most of the other brokers are dead, a client that keeps asking the survivor loses its connection about once a second, and the others every ten seconds.

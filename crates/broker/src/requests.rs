@@ -109,7 +109,8 @@ impl Requests {
         }
         self.connections.note_use(cx, id.connection, &request);
         let reviewed = self.connections.review(id.connection, cx.view.cluster.access());
-        let Some((sender, rights)) = reviewed.filter(|(it, _)| !has_stayed_too_long(cx, it)) else {
+        let reviewed = reviewed.filter(|(it, _)| !has_stayed_too_long(cx, it, &request.body));
+        let Some((sender, rights)) = reviewed else {
             return self.purgatory.begin(cx, id, |_| respond(Response::HangUp));
         };
         let version = request.header.version;
@@ -316,8 +317,14 @@ fn should_send_elsewhere(cx: &Context, connection: &Connection) -> bool {
 }
 
 /// After many retriable errors a client tries the same broker again, and asks no other for metadata.
-fn has_stayed_too_long(cx: &Context, connection: &Connection) -> bool {
+fn has_stayed_too_long(cx: &Context, connection: &Connection, request: &RequestBody) -> bool {
+    use RequestBody::*;
+    let concerns_only_this_broker = matches!(
+        request,
+        ApiVersions(_) | SaslHandshake(_) | SaslAuthenticate(_) | DescribeLogDirs(_)
+    );
     cx.view.standing == Standing::LeftBehind
+        && !concerns_only_this_broker
         && cx.view.now() - connection.source.opened_at >= OLD_CONNECTION_AGE
 }
 

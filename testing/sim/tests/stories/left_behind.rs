@@ -3,7 +3,7 @@
 
 use hawser_model::metadata::Topic;
 use hawser_protocol::kafka::messages::{
-    ApiVersionsRequest, FindCoordinatorRequest, MetadataRequest,
+    ApiVersionsRequest, FindCoordinatorRequest, HeartbeatRequest, MetadataRequest,
 };
 
 use crate::groups::{GROUP, coordinate, setup};
@@ -62,12 +62,13 @@ fn so_does_a_broker_that_leads_nothing() {
 fn a_client_that_asks_for_no_leaders_is_sent_away_too_after_ten_seconds() {
     for cut in [cut_off, cut_off_from_controllers] {
         let (mut sim, _, _) = three_replicas();
-        let connection = sim.open(A);
+        let (connection, heartbeat) = (sim.open(A), HeartbeatRequest::default());
         cut(&mut sim, A);
         sim.run_for(seconds(9));
-        assert!(sim.request_on(&connection, &ApiVersionsRequest::default(), 0).is_ok());
+        assert!(sim.request_on(&connection, &heartbeat, 0).is_ok());
         sim.run_for(seconds(1));
-        assert!(sim.request_on(&connection, &ApiVersionsRequest::default(), 0).is_err());
+        assert!(sim.request_on(&connection, &ApiVersionsRequest::default(), 0).is_ok());
+        assert!(sim.request_on(&connection, &heartbeat, 0).is_err());
     }
 }
 
