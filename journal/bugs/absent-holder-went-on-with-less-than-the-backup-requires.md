@@ -1,6 +1,6 @@
 # Restored controllers use offsets again that one absent broker committed after min ISR was lowered
 
-Open. Lost data. What is left of [one absent holder](one-absent-holder-may-have-gone-on.md), now that [added brokers are allowed for](absent-broker-became-a-holder-after-the-backup.md).
+Open. Lost data. What is left of [one absent holder](one-absent-holder-may-have-gone-on.md), now that [added brokers are allowed for](absent-broker-became-a-holder-after-the-backup.md). A fix is left to try.
 
 **How it shows.** Two of a partition's three brokers are stopped, and the controllers are backed up. An operator lowers `min.insync.replicas` to 1, and the third broker acknowledges a record.
 After a blackout all the controllers are restored, and started with only the two stopped brokers. Those acknowledge another record at the same offset.

@@ -1,6 +1,6 @@
 # An offset is used again if every holder's last write is damaged, and its outline is cut short or deleted
 
-Open. A wrong answer. What is left of [damage at the end of both files](damaged-outline-hides-a-damaged-end.md).
+Open. A wrong answer. What is left of [damage at the end of both files](damaged-outline-hides-a-damaged-end.md). A fix is left to try for an outline that lacks two or more frames. For the rest there is none, short of making every write wait for the controllers.
 
 **How it shows.** A record is acknowledged, and its holders crash before they write again. On each, that group commit is damaged or blank, and the outline has lost its length: it is cut short or deleted.
 Every disk reopens shorter and reports nothing, and the next record gets the same offset. So it may if the last intact frame of the outline lies before group commits that were never given one, as on a disk that has been full.

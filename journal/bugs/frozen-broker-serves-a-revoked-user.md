@@ -1,6 +1,6 @@
 # A broker whose clocks have all stood still serves a revoked user until it hears another node
 
-Open. Security. What [telling a fenced broker the version of the users](thawed-broker-shows-later-records.md) has left.
+Open. Security. What [telling a fenced broker the version of the users](thawed-broker-shows-later-records.md) has left. One fix is left to try, a round trip before every answer, which was judged worse than the bug.
 
 **How it showed.** In a test, a broker is frozen with all its clocks, as a paused virtual machine may be, and a user's loss of her rights is acknowledged. The broker thaws, hears nobody, and acknowledges her write to a partition of one replica.
 
