@@ -1,6 +1,7 @@
 //! Three replicas of one partition, with the test in the place of streams, disks and controller.
 
 mod aborted;
+mod archive;
 mod log_start;
 mod rereading;
 

@@ -1,0 +1,56 @@
+//! Replicas archive their producers at their own pace, and each still knows all of them.
+
+use super::*;
+
+/// [`A`] has archived producer 7 after `before`, and [`C`] has not. Then `C` jumps over `missed`.
+fn after_a_jump(before: Vec<Submitted>, missed: Submitted) -> Trio {
+    let mut trio = Trio::led_by_a();
+    before.into_iter().for_each(|it| trio.commit(it));
+    trio.commit(batch(8, 0, 0));
+    trio.replicas[A].log.archive_idle_producers();
+    assert_eq!(trio.log(A).producer(ProducerId::new(7)), None);
+    trio.commit(batch(8, 0, 1));
+
+    trio.set_replica_state(C, ReplicaState::Behind);
+    let (leader, log) = trio.replicas[A].as_leader().unwrap();
+    leader.append(log, missed, trio.wall);
+    trio.sync(&[A, B]);
+    trio.leave_c_behind([]);
+    let page = trio.written[A].iter().find_map(|change| match change {
+        Change::SavePage { page, .. } => Some(page.clone()),
+        _ => None,
+    });
+    let page = page.unwrap();
+    trio.feed(C);
+    let (leader, log) = trio.replicas[A].as_leader().unwrap();
+    leader.take_page(log, 0, &page);
+    trio.feed(C);
+    assert_eq!(trio.log(C).committed(), trio.committed());
+
+    trio.elect(C);
+    trio.replicas[C].log.want_archived(0, ProducerId::new(7));
+    trio.replicas[C].log.take_page(0, &page);
+    trio
+}
+
+#[test]
+fn a_follower_that_jumps_still_knows_the_batches_that_only_its_leader_had_archived() {
+    let trio = after_a_jump(vec![scan(0)], scan(1));
+    assert_eq!(trio.judge(&scan(0)), Verdict::Duplicate(at(0)));
+}
+
+#[test]
+fn a_follower_that_jumps_still_knows_the_marker_that_only_its_leader_had_archived() {
+    let serial = TransactionSerial::default().next();
+    let stamp = |sequence| scan(sequence).contents.producer.unwrap();
+    let write = |sequence| {
+        let builder = Builder::new().transactional(stamp(sequence));
+        builder.record(Timestamp::new(0), None, Some(b"scan")).finish()
+    };
+    let marker =
+        Submitted::marker(stamp(0).id, stamp(0).epoch, Outcome::Commit, serial, Timestamp::new(0));
+    let trio = after_a_jump(vec![write(0), marker], write(1));
+
+    let ends_the_next = trio.log(C).awaits_marker(stamp(0).id, serial);
+    assert!(!ends_the_next, "a late copy of the marker would end the next transaction");
+}
