@@ -1,11 +1,16 @@
 //! What counts as a retry, and how a producer goes on after a send has failed.
 
+use hawser_model::Sequence;
+use hawser_protocol::batch::Outcome::Abort;
 use hawser_protocol::kafka::messages::describe_producers_request::TopicRequest;
 use hawser_protocol::kafka::messages::{DescribeProducersRequest, ProduceRequest};
+use hawser_protocol::peer::transaction::Protocol;
 use hawser_sim::clients::requests;
+use hawser_storage::WorkQueue;
 use hawser_storage::fs::Damage;
 
 use crate::stage::*;
+use crate::transactions;
 
 const OUT_OF_ORDER: Result<u64, ErrorCode> = Err(ErrorCode::OutOfOrderSequenceNumber);
 /// The newest version of Produce that KafkaJS and aiokafka send.
@@ -379,6 +384,33 @@ fn on_a_new_connection_a_reused_sequence_is_believed_only_of_other_records() {
     let next = truck.pack("next").in_version(OLD);
     sim.checks.expect_out_of_turn(scans, next.stamp());
     assert_eq!(sim.write_at(A, &next), Ok(1));
+}
+
+#[test]
+fn a_write_whose_search_of_the_log_outlasts_an_abort_opens_no_transaction() {
+    let (mut sim, mut truck) = transactions::truck(Protocol::V1);
+    truck.begin(&mut sim);
+    truck.write(&mut sim, "in doubt").unwrap();
+    sim.run_for(seconds(5));
+    let leader = sim.leader(truck.scans).unwrap();
+    let (abandoned, disk) = (sim.open(leader), sim.disk_holding(truck.scans, leader));
+    let mut reuse_the_sequence = |sim: &mut Sim, value| {
+        truck.sequence = Sequence::ZERO;
+        let request = truck.write_request(sim, value);
+        sim.begin_on(&abandoned, &request, OLD)
+    };
+    let refused = reuse_the_sequence(&mut sim, "refused");
+    assert_eq!(sim.receipt(&refused), OUT_OF_ORDER);
+
+    let pace = std::mem::replace(&mut sim.drive(disk).pace, Pace::WorkQueueHung(WorkQueue::Reads));
+    let late = reuse_the_sequence(&mut sim, "aborted");
+    sim.run_for(millis(100));
+    truck.end(&mut sim, Abort).unwrap();
+    assert!(!late.is_answered());
+    sim.drive(disk).pace = pace;
+    _ = sim.receipt(&late);
+
+    assert_eq!(truck.bounds(&mut sim), [2, 2], "a transaction was opened after its marker");
 }
 
 #[test]

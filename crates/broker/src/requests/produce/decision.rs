@@ -71,6 +71,11 @@ pub fn decide(
         }
         verdict => verdict,
     };
+    // The transaction may have ended during the search, so the batch must be admitted anew.
+    let is_used = matches!(verdict, Verdict::Duplicate(_) | Verdict::SequenceUsed);
+    if search.is_some() && batch.contents.kind == Kind::Transactional && !is_used {
+        return Err(ErrorCode::RequestTimedOut);
+    }
     let attempt = Attempt::of(batch, named.id, origin.connection)
         .filter(|_| origin.version < UNCHANGED_RETRIES_VERSION);
     let reusing = attempt.filter(|_| verdict == Verdict::Forgotten || log.has_passed(stamp));
