@@ -118,8 +118,10 @@ impl Consumer {
         let lost = self.members.iter().filter(|(_, member)| member.due_at() <= scope.now.instant);
         let lost: Vec<_> = lost.map(|(id, _)| id.clone()).collect();
         lost.iter().for_each(|id| self.remove(scope, id));
-        if !lost.is_empty() || self.advance_at.is_some() {
+        if !lost.is_empty() {
             self.advance(scope);
+        } else if self.is_assigning() {
+            self.advance_if_due(scope);
         } else if self.is_postponed {
             self.follow_topics(scope);
         }
@@ -191,9 +193,18 @@ impl Consumer {
     }
 
     /// Starts a new group epoch because the members, their subscriptions or their assignors have
-    /// changed. This is postponed if the assignor has run too recently, or the workload does not
-    /// admit it.
+    /// changed. The time is written even if the epoch must wait, since offsets expire by it.
     fn advance(&mut self, scope: &mut Scope) {
+        self.advance_if_due(scope);
+        if self.is_assigning() {
+            self.revision.changed_at = scope.now.latest;
+            record::save_epoch(scope, &self.revision);
+        }
+    }
+
+    /// The new epoch is postponed if the assignor has run too recently, or the workload does not
+    /// admit it.
+    fn advance_if_due(&mut self, scope: &mut Scope) {
         let partitions: usize = self.members.values().map(|it| it.profile.target.len()).sum();
         let rest = Duration::from_millis((partitions / PARTITIONS_PER_MILLISECOND_OF_REST) as u64);
         let rested_at = self.reassigned_at.map(|at| at + rest);

@@ -12,7 +12,7 @@ use hawser_protocol::kafka::messages::consumer_group_heartbeat_request::TopicPar
 use proptest::prelude::*;
 
 use crate::classic::{self, GROUP};
-use crate::offsets::{CLIENT, producer};
+use crate::offsets::{CLIENT, NOBODY, producer};
 use crate::stage::{METADATA_LOG_ID, SECOND, Stage, at, client, text};
 
 /// Reads every topic whose name begins with "scans", and may take 30 s to revoke a partition.
@@ -290,4 +290,34 @@ proptest! {
         shares.sort();
         prop_assert_eq!(shares, [2, 2, 2, 2, 3]);
     }
+}
+
+#[test]
+fn offsets_are_kept_from_when_a_member_left_although_a_busy_coordinator_put_off_its_assignor() {
+    let mut stage = stage_with(2000);
+    stage.settings.offset_retention = 3600 * SECOND;
+    let quiet = at(stage.topic("quiet", 1), 0);
+    stage.commit(CLIENT, NOBODY, quiet, 10).unwrap();
+    let (mut stayer, mut leaver) = (Member::new("stayer"), Member::new("leaver"));
+    let mut stay = |stage: &mut Stage<Groups>| {
+        stage.call_in(&mut stayer).unwrap();
+        stage.pass(20 * SECOND);
+    };
+    for _ in 0..200 {
+        let request = leaver.request().with_subscribed_topic_regex(Some(text("quiet")));
+        stage.send(&mut leaver, &request).unwrap();
+        stay(&mut stage);
+    }
+
+    (stage.commits_nothing, stage.workload.uncommitted_bytes) = (true, 8 << 20);
+    leaver.epoch = -1;
+    stage.call_in(&mut leaver).unwrap();
+    assert_eq!(stage.state(), "Assigning");
+    stage.commits_nothing = false;
+    stage.fail_over();
+
+    (0..175).for_each(|_| stay(&mut stage));
+    assert_eq!(stage.position(quiet).0, Some(10));
+    (0..50).for_each(|_| stay(&mut stage));
+    assert_eq!(stage.position(quiet).0, None);
 }

@@ -40,7 +40,7 @@ impl Stage<Groups> {
     }
 
     /// The offset, and whether a transaction may replace it.
-    fn position(&self, partition: PartitionId) -> (Option<i64>, bool) {
+    pub fn position(&self, partition: PartitionId) -> (Option<i64>, bool) {
         let position = self.machine.position(GROUP, partition, &self.cluster);
         (position.committed.map(|committed| committed.offset), position.pending)
     }
