@@ -33,6 +33,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [`hawser remove-broker` removed the last intact replica, if the others were severed](last-intact-replica-removed-beside-severed-ones.md)
 - [A waiting move dropped the last intact replica](move-drops-last-intact-replica.md)
 - [A committed offset expired as soon as its topic's subscriber was briefly away](offset-expires-during-a-short-absence.md)
+- [Offsets expired early if a busy coordinator was replaced just after their topic's subscriber had left](postponed-epoch-expires-offsets-early.md)
 - [Old disks led while the intact ones were away](old-disks-lead-without-the-intact-one.md)
 - [Restored controllers used offsets again that a single absent holder had gone on to commit](one-absent-holder-may-have-gone-on.md)
 - [Restored controllers used offsets again that an absent holder had committed with a follower whose disk was then lost](emptied-follower-of-an-absent-holder.md)
@@ -81,6 +82,8 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Fixed: wrong answers
 
+- [A follower that jumped forgot what only its leader had archived of a producer](jump-overwrites-an-unarchived-producer.md)
+- [A transactional write was appended after its abort marker, if its search of the log took that long](write-is-appended-after-a-search-and-its-marker.md)
 - [The retry of a given-up batch set an archived producer's sequence back, and its next retry was stored twice](given-up-retry-sets-back-an-archived-sequence.md)
 - [A Metadata request that named a deleted topic could be answered without a row for it](listing-answers-a-request-by-name.md)
 - [Under ACLs, librdkafka's admin client was told of a dead broker when it asked for all topics](dead-broker-is-listed-under-acls.md)
