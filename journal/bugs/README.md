@@ -85,6 +85,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A follower that jumped forgot what only its leader had archived of a producer](jump-overwrites-an-unarchived-producer.md)
 - [A transactional write was appended after its abort marker, if its search of the log took that long](write-is-appended-after-a-search-and-its-marker.md)
 - [The retry of a given-up batch set an archived producer's sequence back, and its next retry was stored twice](given-up-retry-sets-back-an-archived-sequence.md)
+- [The second retry of a given-up batch was refused, although the first had stored it](second-retry-of-a-given-up-batch-refused.md)
 - [A Metadata request that named a deleted topic could be answered without a row for it](listing-answers-a-request-by-name.md)
 - [Under ACLs, librdkafka's admin client was told of a dead broker when it asked for all topics](dead-broker-is-listed-under-acls.md)
 - [`hawser cluster down` in a copy of a folder stopped the original](cluster-down-in-a-copy.md)
@@ -120,6 +121,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [An unclean election exposed an aborted record that had been repaired while the producer state was rebuilt](repair-behind-the-scan-exposes-aborted-records.md)
 - [Restored controllers used offsets again once an absent holder came back empty, or its follower was removed](emptied-rival-leaves-no-skip.md)
 - [Damage at the end of both the journal and its outline passed for a torn write](damaged-outline-hides-a-damaged-end.md)
+- [An aborted record was exposed if its sector was read again just after an unclean election](batch-read-again-after-its-election-is-exposed.md)
 - [After two skips in a coordinator's log, the next transaction decided one whose record the second had lost](second-skip-reuses-a-serial.md)
 - [A lost commit marker counted as an abort, if its producer had since used many partitions and its coordinator had skipped offsets too](commit-counts-as-aborted-after-two-skips.md)
 - [A lost commit marker counted as an abort, if its producer had since used many partitions and got a new producer id](former-ids-commit-counts-as-aborted.md)
@@ -197,6 +199,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [When every disk was slow, a follower that had a run of bad luck left the ISR](unlucky-follower-leaves-the-isr.md)
 - [A producer kept retrying at a leader that was cut off, and never looked for its successor](cut-off-leader-keeps-a-retrying-producer.md)
 - [A broker that had lost the controllers kept naming itself as the coordinator](left-behind-broker-keeps-its-clients.md)
+- [Two brokers that were left behind together kept their clients](brokers-left-behind-together-keep-their-clients.md)
 - [A controller that the brokers could not reach took over, and stayed](cut-off-standby-stays.md)
 - [A full disk with a damaged journal did not open, if its standby file was used up](damaged-full-disk-does-not-open.md)
 - [Records were kept longer if the cluster time went back twice](date-outlives-a-second-restore.md)

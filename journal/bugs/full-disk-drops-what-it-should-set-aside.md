@@ -10,6 +10,8 @@ They may be the last copy of records that were acknowledged before a skip.
 **Fix.** The file may take three eighths of the `emergency` file, as the journal may. If that is too little, the group commit waits for space like any other.
 
 **Cost.** While it waits, nothing else is written to that disk. Deletions and trims still free it.
-If the replica is being deleted and not cut, the waiting disk frees its space too, so a crash before the file is written can still lose the batches.
 
 **Tests.** `a_full_disk_still_sets_batches_aside` and `batches_that_cannot_be_set_aside_are_kept_until_a_deletion_has_made_space`. Both failed without the fix, the second with fewer batches than it has now.
+
+**Review.** A deletion that waits frees only its replica's committed batches early, and the uncommitted ones stay in the journal. After a crash at each of the first 20 ticks of the wait
+they were in the recovered log or in the file: see `they_outlive_a_crash_although_the_deletion_of_their_replica_has_freed_its_segments`. That the broker then sets them aside again was only read.

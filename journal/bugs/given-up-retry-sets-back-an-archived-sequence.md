@@ -12,6 +12,8 @@ On one that had archived the producer, the batch began a new entry, with the seq
 
 **Cost.** In a partition with given-up offsets, a leader reads the archive for a producer that has come back and written fewer than five batches since. That costs the producer a retry.
 
-**Not covered, by reading.** If a transaction marker follows such a batch, the producer's next batch of that epoch is refused as out of order. No retry crosses a marker, so none is stored twice.
-
 **Test.** `nor_does_that_retry_set_back_the_sequence_of_a_producer_that_is_archived_meanwhile` failed before the fix.
+
+**Review.** A marker behind such a batch would leave the sequence set back, but a producer with an open transaction is never archived:
+`a_producer_in_a_transaction_is_not_archived_so_its_sequence_outlasts_that_retry`. That leaves only a client that writes outside transactions under a transactional producer's id, which was not tried.
+A second retry of the batch, behind the producer's next one, [was refused](second-retry-of-a-given-up-batch-refused.md), which is fixed.

@@ -18,3 +18,5 @@ If the controllers and most of the other brokers are dead, a client that keeps a
 
 **Tests.** `a_coordinator_that_has_lost_the_controllers_sends_its_clients_elsewhere`, `so_does_a_broker_that_leads_nothing` and `a_client_that_asks_for_no_leaders_is_sent_away_too_after_ten_seconds` fail without the fix.
 `no_client_is_sent_elsewhere_because_the_controllers_are_down` shows that an outage of the controllers closes nothing.
+
+**Review.** A broker judged by its few links alone, [and erred both ways](brokers-left-behind-together-keep-their-clients.md), which is fixed. Start-up, salvage, overload and level 2 were only read.

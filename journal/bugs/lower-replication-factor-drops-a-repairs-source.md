@@ -12,3 +12,6 @@ the intact replica was deleted, and every fetch of that offset failed from then 
 **Cost.** Such a move waits for the repair, or for an operator to give up a batch that no replica has. Corruption that nobody has found yet holds up nothing. Nor does a leader of the previous release wait.
 
 **Test.** `a_lower_replication_factor_drops_no_replica_that_another_is_being_repaired_from` failed before the fix.
+
+**Review.** With the batch corrupt in both replicas the move waited, and ended after the unclean election. No endless wait was found:
+a new replica had to be complete to join the ISR anyway, and replicas with different gaps repair one another.

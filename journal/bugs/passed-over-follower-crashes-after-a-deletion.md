@@ -13,3 +13,5 @@ leader's. The follower's log ended in the middle of a batch of the skip. Its pro
 **Cost.** None worth naming: such a follower nearly always had to jump anyway.
 
 **Test.** `a_replica_that_was_passed_over_follows_again_once_its_offsets_are_deleted` failed before the fix.
+
+**Review.** Read only.

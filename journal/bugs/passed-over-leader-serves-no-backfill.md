@@ -12,3 +12,5 @@ No new replica was ever filled, so the partition took no writes.
 **Cost.** None.
 
 **Test.** `a_replica_that_was_passed_over_is_copied_once_it_leads` fails without the fix.
+
+**Review.** Read only.

@@ -12,7 +12,8 @@ leads only once its scan is over and no chunk is under way (`broker/replica_mana
 
 **Cost.** One more scan of the log for each scan during which something was repaired. The unclean election waits for that.
 
-**Not covered, by reading.** A sector that becomes readable again in the moment between the start of leadership and the write-off of its gap still returns batches that no scan has seen.
-
 **Tests.** `a_batch_that_is_repaired_behind_the_scan_counts_in_the_rebuilt_producer_state` failed before the fix.
 `so_does_one_whose_repair_crosses_with_the_unclean_election` fails without the wait for a chunk.
+
+**Review.** In 42 stories the elected replica lost its power within 300 ms of the election. Each ended with the partition in sync and no aborted record shown.
+A sector that was read again just after leadership had begun [still exposed one](batch-read-again-after-its-election-is-exposed.md), which is fixed.

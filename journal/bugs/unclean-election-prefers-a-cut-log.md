@@ -12,3 +12,5 @@ was lost, and on the other that record was corrupt. The unclean election chose t
 **Cost.** None. Batches of an earlier epoch that no replica knows to be committed still do not count, since they may have been replaced.
 
 **Test.** `an_unclean_election_prefers_known_commits_to_a_later_epoch_whose_log_was_cut` failed before the fix.
+
+**Review.** Read only.

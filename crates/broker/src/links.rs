@@ -2,8 +2,8 @@
 //!
 //! A broker pings each broker that it replicates with, or has sent a transaction message or a
 //! request for backfill. Its heartbeats name those that do not answer, so that the controller can
-//! choose leaders and ISRs that do without the broken links. The answers also show a broker without a
-//! controller whether the others go on without it.
+//! choose leaders and ISRs that do without the broken links. A broker without a controller pings all the
+//! others, since their answers show whether the cluster goes on without it.
 //!
 //! # Invariant
 //!
@@ -83,9 +83,9 @@ impl Links {
         peers(env.view).into_iter().for_each(|node| _ = self.links.entry(node).or_default());
         if !env.controller.is_unreachable(env.view.now()) {
             self.fenced_by = None;
-        } else if self.links.is_empty() {
+        } else {
             let others = env.view.cluster.brokers().filter(|it| it.id != env.view.config.id);
-            self.links.extend(others.map(|it| (it.id, Link::default())));
+            others.for_each(|it| _ = self.links.entry(it.id).or_default());
         }
         let timeout = STALL_TIMEOUTS_UNTIL_BROKEN * env.view.config.settings.stall_timeout;
         self.links.retain(|&node, link| {

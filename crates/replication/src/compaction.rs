@@ -87,7 +87,7 @@ impl Compaction {
     }
 
     /// Decides the next step for a replica that has no gaps. `stable` is its last stable offset.
-    /// The caller must add the aborted transactions to an order.
+    /// The caller must add the aborted transactions and the given-up offsets to an order.
     pub fn step(
         &mut self,
         stable: Offset,
@@ -147,7 +147,7 @@ impl Compaction {
         }
         (marks.purged, self.pass) = (marks.clean, Pass::Underway { purges: true });
         let dirty = marks.clean..marks.clean;
-        CompactionStep::Order(CompactionOrder { dirty, purge_before, aborted: Vec::new() })
+        CompactionStep::Order(CompactionOrder { dirty, purge_before, ..CompactionOrder::default() })
     }
 
     pub fn finish(&mut self, done: Option<Compacted>, now: Instant) {

@@ -91,6 +91,9 @@ pub struct CompactionOrder {
     pub dirty: Range<Offset>,
     /// The aborted transactions that reach into `dirty`, from their first batch to their marker.
     pub aborted: Vec<(ProducerId, Range<Offset>)>,
+    /// The offsets that unclean elections have given up. A transaction's batch that has been read
+    /// again there counts as aborted, since its outcome may be unknown.
+    pub written_off: Vec<Range<Offset>>,
     /// Tombstones before this offset are dropped, as are markers that have no record left. It is at
     /// most the start of `dirty`. The last record before the end of `dirty` is kept even so.
     pub purge_before: Offset,

@@ -57,6 +57,7 @@ impl Log {
             self.save_beyond(order.dirty.end);
             let aborted = self.producer_state.transactions.aborted_within(order.dirty.clone());
             order.aborted = aborted.iter().map(|it| (it.producer, it.first..it.marker)).collect();
+            order.written_off = self.written_off.clone();
         }
         if self.marks() != earlier {
             self.note_marks();

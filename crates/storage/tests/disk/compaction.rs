@@ -69,7 +69,7 @@ fn order(dirty: Range<u64>, purge_before: u64) -> CompactionOrder {
     CompactionOrder {
         dirty: offsets(dirty),
         purge_before: Offset::new(purge_before),
-        aborted: vec![],
+        ..CompactionOrder::default()
     }
 }
 

@@ -145,6 +145,26 @@ fn batches_that_cannot_be_set_aside_are_kept_until_a_deletion_has_made_space() {
 }
 
 #[test]
+fn they_outlive_a_crash_although_the_deletion_of_their_replica_has_freed_its_segments() {
+    let mut rig = shared_disk(32 * MIB);
+    (0..20).for_each(|n| rig.append(1000 * n..1000 * n + 1000));
+    rig.checkpoint();
+    let (replica_id, committed, tail) = (REPLICA, Offset::new(20_000), batches(20_000..32_000));
+    for part in tail.chunks(1000) {
+        rig.write(Change::Append { replica_id, batches: part.to_vec(), committed });
+    }
+    rig.take_all_free_space();
+    rig.submit(Command::SetAside { replica_id, batches: tail.clone() });
+    rig.write(Change::Delete { replica_id });
+    rig.pass(rig.options.tick);
+
+    let left = rig.restart().replicas.into_iter().find(|it| it.replica_id == REPLICA).unwrap();
+
+    assert_eq!(left.missing, [Offset::ZERO..committed]);
+    assert!(left.uncommitted == tail);
+}
+
+#[test]
 fn retention_goes_on_from_a_trim_that_could_not_be_journaled() {
     let mut rig = Rig::new();
     rig.append(0..200);

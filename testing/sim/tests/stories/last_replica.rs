@@ -13,8 +13,10 @@ use hawser_protocol::peer::transaction::Protocol;
 use hawser_sim::clients::requests::{self, NO_EPOCH, Want};
 use hawser_storage::fs::FileSystem;
 
+use crate::compaction::EAGER;
 use crate::stage::*;
 use crate::transactions::Truck;
+use crate::write_offs::find;
 
 /// What the last replica, which is on [`C`], was before the other two were lost.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -498,6 +500,17 @@ fn so_does_one_whose_repair_crosses_with_the_unclean_election() {
 
         let operation = Operation::ElectUnclean(story.scans);
         let is_elected = story.sim.operate(operation).is_ok();
+        if let Some(gap) = story
+            .sim
+            .partition(story.scans)
+            .written_off
+            .iter()
+            .flat_map(|it| &it.gaps)
+            .next()
+            .cloned()
+        {
+            story.sim.checks.expect_loss_before(story.scans, gap.end);
+        }
         story.sim.run_for(seconds(3));
         if !is_elected {
             story.do_as_the_status_says();
@@ -505,5 +518,56 @@ fn so_does_one_whose_repair_crosses_with_the_unclean_election() {
 
         story.sim.run_until_settled();
         story.check_what_readers_see();
+    }
+}
+
+/// [`C`] has lost its producer state, and could not read an aborted batch while it scanned its log.
+/// The sector works again, and the disk has yet to retry it.
+fn scanned_before_a_sector_healed() -> Story {
+    let (role, discovery) = (Role::Leader, Discovery::CleanRestart);
+    let case = Case { role, flips: vec![], discovery, has_state_file: true, is_sorted: true };
+    let mut story = Story::new(&case, 0);
+    let (scans, disk) = (story.scans, story.sim.disk_holding(story.scans, C));
+    story.write_from_many_producers();
+    story.write_transactions();
+    let aborted = story.sim.consume_batches(scans).into_iter().nth_back(BATCHES - 1).unwrap();
+    story.sim.run_for(seconds(5));
+    story.lose_the_other_disks();
+    story.stop(C, true);
+    story.flip(Flip::State, &[]);
+    let (name, position) = find(&mut story.sim, disk, ".segment", &aborted.body);
+    let files = story.sim.drive(disk).files.clone();
+    let flip = || [1, 2].map(|back| files.flip_bit(&name, 8 * (position - back) as u64));
+    story.sim.checks.expect_loss_before(scans, aborted.header.end());
+    flip();
+    start_all(&mut story.sim);
+    story.sim.run_for(seconds(3));
+    flip();
+    story
+}
+
+#[test]
+fn an_aborted_batch_that_is_read_again_just_after_the_unclean_election_stays_hidden() {
+    let Story { mut sim, scans, .. } = scanned_before_a_sector_healed();
+    let files = sim.drive(sim.disk_holding(scans, C)).files.clone();
+    let segments = || files.files().iter().filter(|(name, _)| name.ends_with(".segment")).count();
+    let (healed_at, before) = (sim.now(), segments());
+    sim.run_until(|_| segments() > before);
+    let until_read_again = sim.now() - healed_at;
+
+    for earlier in [5, 10, 20, 40, 80].map(millis) {
+        let mut story = scanned_before_a_sector_healed();
+        story.sim.run_for(until_read_again - earlier);
+
+        story.elect_unclean();
+
+        story.sim.run_for(seconds(3));
+        story.sim.run_until_settled();
+        story.check_what_readers_see();
+        // Nor does compaction take it for committed, and let it replace its key's earlier value.
+        EAGER.iter().for_each(|(name, value)| configure(&mut story.sim, C, scans, name, value));
+        story.sim.run_for(seconds(10));
+        let left = story.sim.consume_batches(scans);
+        assert!(!left.iter().any(|it| story.given_up.contains(&it.header.base.get())));
     }
 }

@@ -57,6 +57,21 @@ fn so_does_a_broker_that_leads_nothing() {
     }
 }
 
+#[test]
+fn so_do_a_leader_and_its_follower_that_are_cut_off_together() {
+    let mut sim = Sim::with(Setup { brokers: 4, ..Setup::default() });
+    let scans = sim.create_partition([A, B, C]);
+    sim.run_for(seconds(1));
+    sim.lose(|packet| {
+        let ends = [packet.from, packet.to];
+        let is_outside = |it| [C, D].contains(&it) || setup().controllers().any(|id| id == it);
+        ends.iter().any(|it| [A, B].contains(it)) && ends.into_iter().any(is_outside)
+    });
+    sim.run_until(|sim| sim.leader(scans) == Some(C));
+
+    assert_eq!([A, B].map(|it| sends_clients_elsewhere(&mut sim, it)), [true; 2]);
+}
+
 /// A transaction's write, for one, is refused with a code that makes no client look for a leader.
 #[test]
 fn a_client_that_asks_for_no_leaders_is_sent_away_too_after_ten_seconds() {
@@ -97,4 +112,14 @@ fn no_client_is_sent_elsewhere_because_the_controllers_are_down() {
 
     sim.kill(C, Crash);
     assert!(!sends_clients_elsewhere(&mut sim, B));
+}
+
+#[test]
+fn nor_because_the_only_broker_that_one_replicates_with_is_down_too() {
+    let mut sim = Sim::with(Setup { brokers: 4, ..Setup::default() });
+    sim.create_partition([A, B]);
+    sim.run_for(seconds(1));
+    setup().controllers().chain([B]).for_each(|it| sim.kill(it, Crash));
+
+    assert!(!sends_clients_elsewhere(&mut sim, A));
 }

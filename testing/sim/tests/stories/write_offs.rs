@@ -208,8 +208,30 @@ fn the_retry_of_a_batch_that_was_given_up_is_stored_anew_and_once() {
     assert_eq!(sim.consume(scans), ["kept", "first", "second", "third"]);
 }
 
-#[test]
-fn nor_does_that_retry_set_back_the_sequence_of_a_producer_that_is_archived_meanwhile() {
+/// Two other producers' batches commit, and overfill the table, while the retry is on its way.
+fn overfill_the_table_during(
+    sim: &mut Sim,
+    scans: PartitionId,
+    retry: impl FnOnce(&mut Sim) -> Pending,
+) -> Pending {
+    let others = ["one", "two"].map(|value| sim.sender(scans).pack(value));
+    let unheard = sim.hold(is_pull);
+    for (parcel, end) in others.iter().zip(3..) {
+        sim.send(A, parcel);
+        sim.run_until(|sim| [B, C].iter().all(|&node| sim.on_disk(scans, node) == end));
+    }
+    let unfed = sim.hold(is_feed);
+    let retry = retry(sim);
+    sim.run_until(|sim| sim.on_disk(scans, A) == 5);
+    sim.clear(unheard);
+    sim.run_for(millis(50));
+    sim.clear(unfed);
+    retry
+}
+
+/// The first of a producer's two batches is given up, and its retry brings the producer back from
+/// the archive.
+fn back_from_the_archive_by_a_retry() -> (Sim, PartitionId, Sender, [Parcel; 2]) {
     let mut setup = crate::groups::setup();
     setup.broker.table_producers = 2;
     let mut sim = Sim::with(setup);
@@ -221,21 +243,14 @@ fn nor_does_that_retry_set_back_the_sequence_of_a_producer_that_is_archived_mean
     give_up(&mut sim, scans, &batches[0], &[0]);
     sim.checks.expect_again(scans, first.stamp());
 
-    // Two other producers' batches commit, and overfill the table, while the retry is on its way.
-    let others = ["one", "two"].map(|value| sim.sender(scans).pack(value));
-    let unheard = sim.hold(is_pull);
-    for (parcel, end) in others.iter().zip(3..) {
-        sim.send(A, parcel);
-        sim.run_until(|sim| [B, C].iter().all(|&node| sim.on_disk(scans, node) == end));
-    }
-    let unfed = sim.hold(is_feed);
-    let retry = sim.send(A, &first);
-    sim.run_until(|sim| sim.on_disk(scans, A) == 5);
-    sim.clear(unheard);
-    sim.run_for(millis(50));
-    sim.clear(unfed);
-
+    let retry = overfill_the_table_during(&mut sim, scans, |sim| sim.send(A, &first));
     assert_eq!(sim.receipt(&retry), Ok(4));
+    (sim, scans, truck, [first, kept])
+}
+
+#[test]
+fn nor_does_that_retry_set_back_the_sequence_of_a_producer_that_is_archived_meanwhile() {
+    let (mut sim, scans, mut truck, [first, kept]) = back_from_the_archive_by_a_retry();
     for node in [A, B] {
         assert_eq!([&kept, &first].map(|it| sim.write(it)), [1, 4]);
         sim.kill(node, Crash);
@@ -244,6 +259,46 @@ fn nor_does_that_retry_set_back_the_sequence_of_a_producer_that_is_archived_mean
     }
     assert_eq!([&truck.pack("next"), &kept].map(|it| sim.write(it)), [5, 1]);
     assert_eq!(sim.consume(scans), ["kept", "one", "two", "first", "next"]);
+}
+
+#[test]
+fn nor_is_it_refused_if_it_is_repeated_behind_that_producers_next_batch() {
+    let (mut sim, scans, mut truck, [first, kept]) = back_from_the_archive_by_a_retry();
+    let next = truck.pack("next");
+    assert_eq!(sim.write(&next), 5);
+
+    for node in [A, B] {
+        assert_eq!([&first, &kept, &next].map(|it| sim.write(it)), [4, 1, 5]);
+        sim.kill(node, Crash);
+        sim.start(node);
+        sim.run_until_settled();
+    }
+    assert_eq!(sim.consume(scans), ["kept", "one", "two", "first", "next"]);
+}
+
+#[test]
+fn a_producer_in_a_transaction_is_not_archived_so_its_sequence_outlasts_that_retry() {
+    let mut setup = crate::groups::setup();
+    setup.broker.table_producers = 2;
+    let mut sim = Sim::with(setup);
+    let scans = sim.create_partition([A, B, C]);
+    let mut truck = Truck::new(&mut sim, "truck", Protocol::V1, scans);
+    truck.begin(&mut sim);
+    let first = truck.write_request(&sim, "first");
+    let pending = sim.begin(A, &first, 9);
+    sim.receipt(&pending).unwrap();
+    truck.write(&mut sim, "kept").unwrap();
+    let batches = sim.consume_batches(scans);
+    give_up(&mut sim, scans, &batches[0], &[0]);
+    sim.checks.expect_again(scans, batches[0].header.contents.producer.unwrap());
+
+    let retry = overfill_the_table_during(&mut sim, scans, |sim| sim.begin(A, &first, 9));
+    assert_eq!(sim.receipt(&retry), Ok(4));
+    truck.end(&mut sim, Abort).unwrap();
+    sim.run_for(millis(100));
+
+    truck.begin(&mut sim);
+    assert_eq!(truck.write(&mut sim, "next"), Ok(6));
 }
 
 #[test]

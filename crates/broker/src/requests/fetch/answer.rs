@@ -306,9 +306,10 @@ fn fetched(
         for batch in batches.iter_mut().filter(|it| it.header.contents.kind == Kind::Transactional)
         {
             let (header, offsets) = (batch.header, batch.header.base..batch.header.end());
+            // A given-up batch may have been read again, unknown to a rebuilt producer state.
             if partition
                 .zip(header.contents.producer)
-                .is_some_and(|(it, by)| it.hides(by.id, offsets))
+                .is_some_and(|(it, by)| it.hides(by.id, offsets) || it.has_written_off(header.base))
             {
                 *batch = empty(header);
             }

@@ -82,9 +82,12 @@ pub fn decide(
     let is_reused = reusing.is_some_and(|it| refusals.failed_sends.is_reused(it));
 
     let base = if let Verdict::Duplicate(base) = verdict { Some(base) } else { None };
-    if let Some(base) = base.filter(|&base| named.partition.has_written_off(base)) {
-        verdict = judge_given_up(cx, log, (batch, stamp), base);
+    let given_up = base.filter(|&base| named.partition.has_written_off(base));
+    if given_up.is_some_and(|base| may_be_appended_again(cx, log, (batch, stamp), base)) {
+        verdict = Verdict::Next;
     } else if base.is_some() || verdict == Verdict::SequenceUsed {
+        // An archived state does not show whether a given-up batch has been appended again.
+        let base = base.filter(|_| given_up.is_none());
         let unfinished = || refusals.unfinished_searches.take(named.id, stamp);
         let search = if base.is_none() { search.or_else(unfinished) } else { search };
         match find_original(log, named, (batch, stamp), base, search)? {
@@ -200,19 +203,14 @@ fn check_writable(cx: &Context, named: Named) -> Result<(), ErrorCode> {
 /// A retry of a batch that an unclean election has given up is appended again, if it is among its
 /// producer's last five. Builds from before the cluster had a secret would take it for a restart of
 /// the sequence.
-fn judge_given_up(
+fn may_be_appended_again(
     cx: &Context,
     log: &Log,
     (batch, stamp): (&Submitted, Stamp),
     base: Offset,
-) -> Verdict {
-    let is_remembered =
-        log.producer(stamp.id).is_some_and(|it| it.remembers(base, batch.fingerprints.stored()));
-    if is_remembered && cx.view.cluster.feature_level() >= ClusterSecret::SINCE {
-        Verdict::Next
-    } else {
-        Verdict::SequenceUsed
-    }
+) -> bool {
+    log.producer(stamp.id).is_some_and(|it| it.remembers(base, batch.fingerprints.stored()))
+        && cx.view.cluster.feature_level() >= ClusterSecret::SINCE
 }
 
 fn due_sequence(log: &Log, stamp: Stamp) -> Sequence {

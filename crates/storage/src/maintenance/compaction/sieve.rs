@@ -13,6 +13,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, RandomState};
+use std::ops::Range;
 
 use hawser_model::{Map, Offset, ProducerId};
 use hawser_protocol::batch::{Batch, Kind, Record};
@@ -28,6 +29,7 @@ pub struct Sieve {
     latest: Map<Digest, Offset>,
     /// Each aborted transaction's marker, by its producer and first offset.
     aborted: BTreeMap<(ProducerId, Offset), Offset>,
+    written_off: Vec<Range<Offset>>,
     dirty_start: Offset,
     purge_before: Offset,
     /// The offset of the last record that [`Self::note_keys`] has seen.
@@ -51,6 +53,7 @@ impl Sieve {
             aborted: aborted
                 .map(|(producer, range)| ((producer, range.start), range.end))
                 .collect(),
+            written_off: order.written_off,
             dirty_start: order.dirty.start,
             purge_before: order.purge_before,
             last_record: None,
@@ -140,7 +143,10 @@ impl Sieve {
         let (base, contents) = (batch.header.base, batch.header.contents);
         let stamp = contents.producer.filter(|_| contents.kind == Kind::Transactional);
         let begun = |id| self.aborted.range((id, Offset::ZERO)..=(id, base)).next_back();
-        stamp.and_then(|stamp| begun(stamp.id)).is_some_and(|(_, &marker)| base < marker)
+        stamp.is_some_and(|stamp| {
+            begun(stamp.id).is_some_and(|(_, &marker)| base < marker)
+                || self.written_off.iter().any(|gap| gap.contains(&base))
+        })
     }
 
     fn digest(&self, key: &[u8]) -> Digest {
