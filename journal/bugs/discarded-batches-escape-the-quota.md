@@ -11,3 +11,5 @@ Fixed. A broken promise. Caused by [the answer to an oversized Produce](large-re
 **Cost.** A producer with a quota pays for a batch that is refused as too large.
 
 **Tests.** `a_batch_that_is_discarded_as_too_large_counts_toward_the_quota` failed before the fix.
+
+**Review.** Read only, and no fault found. A muted connection holds only the frame's beginning, and a change of the quota ends its wait.

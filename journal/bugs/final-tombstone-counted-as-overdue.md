@@ -15,3 +15,5 @@ No bug of the broker's. The check was wrong. Seed 426359572 showed it, on `d277c
 
 **Review.** The old check was wrong: in that seed, the only tombstone left was the last of 67 records. With the purging of tombstones switched off, the new check still fails that seed.
 The check's own tombstone is never the last record, so there is always one to purge. A final tombstone that only transaction markers follow still raised a false alarm, since a marker is no record to compaction. Hence the present fix, which excuses no tombstone.
+
+**Second review.** The present check is stricter than the first fix: it counts every tombstone, and writes only where the last record is one, or is a marker. It raised no false alarm in 2,000 further seeds.

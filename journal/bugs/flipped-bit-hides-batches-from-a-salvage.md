@@ -17,3 +17,5 @@ Being followed by the next batch now counts as well. `nor_does_it_hide_the_next_
 
 **Second review.** Both rules guessed which of two batches to keep, and a corrupt header still displaced the last batch of a log, or any of an earlier leader epoch. The guess is gone.
 `nor_the_last_batch_or_one_of_an_earlier_epoch` failed until then. `no_flipped_bit_in_a_truncation_or_beside_it_hides_a_batch_from_a_salvage` checks the rule that is left.
+
+**Third review.** Read only, and no fault found. A reused journal file can show a stale truncation late, but that hides a batch only if a rival of the same or a later epoch is left.

@@ -1,21 +1,25 @@
 # A reader saw the rest of a committed transaction of which a batch was given up
 
-Fixed, within the partition. A wrong answer. What was left of the review's K9. [Its other partitions](torn-transaction-shows-in-other-partitions.md) are an open bug.
+Fixed in part. A wrong answer. What was left of the review's K9. [Its other partitions](torn-transaction-shows-in-other-partitions.md) are an open bug, and so is [a transaction that is open, or whose loss is in doubt](torn-transaction-is-not-always-hidden.md).
 
 **How it showed.** Two disks were lost, and a batch of a committed transaction was damaged in more than one bit on the third. Once an operator had given it up,
 a `read_committed` consumer got the transaction's other records.
 
 **Cause.** Readers pass over a range that was given up, and nothing recorded which transaction it belonged to.
 
-**Fix.** Before an unclean election, the replica reads its headers back and reports each transaction that may have a batch in a gap (`replication/log/torn.rs`). `hawser elect-unclean` names them, also before `--accept-loss`,
-and the write-off keeps them. A `read_committed` fetch gets empty batches in their place. Nothing is deleted, so `read_uncommitted` still reads them. One that is still open is given an abort marker in this partition when it ends.
+**Fix.** Before an unclean election, the replica reads its headers back and reports each committed transaction that certainly has a batch in a gap (`replication/log/torn.rs`). `hawser elect-unclean` names them, also before `--accept-loss`,
+and the write-off keeps them. A `read_committed` fetch gets empty batches in their place. Nothing is deleted, so `read_uncommitted` still reads them.
 
 **Cost.** The metadata and the heartbeats have a new field at feature level 3, and nothing is hidden below that. An unclean election of a replica with gaps waits for a read of its log, and for a second if the first finds more corruption.
 
-Where a batch's header is lost too, a transaction that was open there is hidden unless its next batch has the sequence number that was due. So is a producer's first transaction after that place, if its sequence has skipped.
-These may have been whole, and are then shown only in their other partitions. A producer whose open transaction is hidden is not told so, even if it has sent the lost batch again.
+Only the first 1,000 of a replica are hidden. None is in a topic that has been compacted, since a hidden record would still replace its key's earlier value. One that was hidden before that is shown again.
 
-Only the first 1,000 of a replica are hidden. None is in a topic that has been compacted, since a hidden record would still replace its key's earlier value.
-
-**Tests.** The stories in `torn_transactions.rs` fail without the fix. `a_corrupt_batch_at_any_position_costs_only_itself` and its neighbours used to demand that the rest is shown. They now demand that exactly the torn transactions are named,
+**Tests.** `only_the_transaction_that_has_lost_a_batch_is_hidden_and_none_of_it_is_deleted` fails without the fix. `a_corrupt_batch_at_any_position_costs_only_itself` and its neighbours used to demand that the rest is shown. They now demand that no whole transaction is named, that each torn one is unless a header is lost,
 that those are hidden and still stored, and that all else is shown. `a_corrupt_batch_found_at_a_restart_costs_only_its_transaction` has seven stock consumers read past a hidden batch. The script that first showed the bug passes, and has been removed.
+
+**Review.** The fix hid too much, and so lost data in three ways. It aborted an open transaction in this partition while its producer was told that it had committed, even one that had sent the lost batch again.
+It hid a whole transaction that was open where another producer's header, or its own marker's, was lost. And a key vanished if its topic was compacted later. By reading, a failover could also put a later transaction into an open one's range.
+Now a range ends with the last batch of a transaction whose commit marker is in the log, and no marker is changed. `a_transaction_that_sends_its_lost_batch_again_and_commits_is_shown`, `a_lost_header_hides_no_transaction_that_is_whole`
+and `a_key_does_not_vanish_behind_a_hidden_record_if_the_topic_is_compacted_later` failed until then.
+
+The changed stories had excused the hiding of whole transactions at a lost header, and no longer do. The stock clients' test only gained a batch. The removed script's case, a corrupt last batch, is among the stories.

@@ -20,3 +20,5 @@ It now demands the later files too, and excuses only the gap that a lossy disk r
 
 **Review.** The same change had stopped the search when an index is rebuilt, which cost the rest of an older file too, and had made that test excuse it. [That is undone](record-of-level-2-passes-for-frames-behind-damage.md).
 Going on in a later file stands: each log begins a new segment there, so no read reaches the part that was left out.
+
+**Second review.** Read only. The test compares every file of the two disks, apart from trailing zeros and the outlines, which the previous release does not write. So no recovery can both serve those batches and refuse the forgery.

@@ -11,3 +11,5 @@ Fixed. A stop. Caused by [the check of configs that have no effect](config-witho
 **Cost.** None.
 
 **Tests.** `such_a_value_from_an_earlier_release_holds_up_no_other_change` failed before the fix.
+
+**Review.** Read only, and no fault found. A value passes unchecked only if the topic has that very value, and it has no effect.

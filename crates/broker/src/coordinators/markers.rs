@@ -12,7 +12,6 @@ use std::time::Duration;
 use hawser_coordinator::{Entry, Groups};
 use hawser_model::metadata::Topic;
 use hawser_model::{NodeId, PartitionId};
-use hawser_protocol::batch;
 use hawser_protocol::peer::transaction::{Delivery, EarlierMarker, Marker, Message};
 use slab::Slab;
 
@@ -176,22 +175,15 @@ impl Markers {
         replicas: &mut ReplicaManager,
         groups: &mut Shards<Groups>,
         partition: PartitionId,
-        (mut marker, offset_adds): (Marker, Option<u32>),
+        (marker, offset_adds): (Marker, Option<u32>),
         waiter: Waiter,
     ) {
-        let (view, failure) = (env.view, Outcome::Committed(Err(InDoubt::Unknown)));
+        let (view, entry, failure) =
+            (env.view, Entry::Marker(marker), Outcome::Committed(Err(InDoubt::Unknown)));
         let leading =
             leading(view, replicas, partition).filter(|it| shard::can_commit(replicas, *it));
         let Some(leading) = leading else { return env.out.wake(waiter, failure) };
-        let (replica_id, id) = (leading.replica_id, marker.producer.id);
-        if view
-            .cluster
-            .partition(partition)
-            .is_some_and(|it| leading.log.is_open_and_hidden(id, it))
-        {
-            marker.outcome = batch::Outcome::Abort;
-        }
-        let entry = Entry::Marker(marker);
+        let replica_id = leading.replica_id;
         if view.cluster.topic(partition.topic).is_some_and(|topic| topic.name == Topic::GROUPS) {
             match groups.serving(view, replicas, partition.index, Intent::Write) {
                 Ok(shard) => shard.apply_marker(&entry),
@@ -211,6 +203,7 @@ fn leading<'a>(view: &View, replicas: &'a ReplicaManager, id: PartitionId) -> Op
 #[cfg(test)]
 mod tests {
     use hawser_model::ProducerIdentity;
+    use hawser_protocol::batch;
 
     use super::*;
     use crate::fixtures::{OWN, SCANS, manager, shared};

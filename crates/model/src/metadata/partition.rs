@@ -67,12 +67,12 @@ pub struct WriteOff {
     pub gaps: Vec<Range<Offset>>,
     /// The latest election of a replica that may have lacked the log's last batches.
     pub truncation: Option<Truncation>,
-    /// The transactions that may have lost a batch in the gaps. Their other records stay in the
+    /// The transactions that have lost a batch in the gaps. Their other records stay in the
     /// log, but `read_committed` consumers are not shown them.
     pub hidden: Vec<TornTransaction>,
 }
 
-/// A transaction that may have a batch in a gap.
+/// A committed transaction that has a batch in a gap.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct TornTransaction {
     pub producer: ProducerId,

@@ -3,15 +3,16 @@
 //!
 //! # Invariant
 //!
-//! A transaction is found unless the headers show that it has no batch in a gap, or that it aborted.
+//! A transaction is found only if the headers prove that it has a batch in a gap, and show its commit
+//! marker. So no transaction is hidden that is whole, and no record that is written later.
 //! Each range that is found overlaps a gap. A result is given only for the gaps that the log has now.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use hawser_model::metadata::{Partition, TornTransaction};
+use hawser_model::metadata::TornTransaction;
 use hawser_model::{Offset, ProducerEpoch, ProducerId, Sequence};
-use hawser_protocol::batch::{Batch, BatchHeader, Contents, Kind, Outcome, Stamp};
+use hawser_protocol::batch::{BatchHeader, Kind, Outcome, Stamp};
 use hawser_storage::Headers;
 
 use super::Log;
@@ -23,8 +24,8 @@ pub(super) struct TornSearch {
     gaps: Gaps,
     next: Offset,
     has_reached_end: bool,
-    /// The latest offset so far that is in a gap, and whose header is lost too.
-    unknown: Option<Offset>,
+    /// How many offsets before `next` have no header.
+    unknown: u64,
     latest: BTreeMap<ProducerId, Latest>,
     open: BTreeMap<ProducerId, Open>,
     torn: Vec<TornTransaction>,
@@ -34,14 +35,19 @@ pub(super) struct TornSearch {
 #[derive(Clone, Copy, Debug, Default)]
 struct Latest {
     end: Offset,
-    /// What its next batch would have, if none were lost.
-    due: Option<(ProducerEpoch, Sequence)>,
+    /// How many offsets before it have no header.
+    unknown: u64,
+    epoch: Option<ProducerEpoch>,
+    /// What its next batch in that epoch would have if none were lost, if that is known.
+    due: Option<Sequence>,
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Debug)]
 struct Open {
-    first: Offset,
+    offsets: Range<Offset>,
     is_torn: bool,
+    /// A marker may be lost among its batches, which would then be those of several transactions.
+    may_be_several: bool,
 }
 
 impl Log {
@@ -57,7 +63,7 @@ impl Log {
         self.torn_search.take_if(|it| it.next >= read_end && it.gaps != gaps);
         let begin = || TornSearch { gaps, ..TornSearch::default() }.into();
         let search = self.torn_search.get_or_insert_with(begin);
-        search.next = search.next.max(self.start);
+        search.pass_over(self.start);
         search.has_reached_end = search.next >= read_end;
         if !search.has_reached_end {
             return Some(search.next..read_end);
@@ -76,36 +82,14 @@ impl Log {
         }
     }
 
-    /// `None` until the search is over. A transaction that is open reaches to the end of the log.
+    /// `None` until the search is over.
     pub fn torn_transactions(&self) -> Option<Vec<TornTransaction>> {
         let gaps = self.gaps_with_severed();
         if gaps.ranges().is_empty() {
             return Some(Vec::new());
         }
-        let search =
-            self.torn_search.as_ref().filter(|it| it.has_reached_end && it.gaps == gaps)?;
-        let lacking = |id, open: &Open| open.is_torn || search.unknown_since_latest(id).is_some();
-        let seen = search.open.iter().filter(|(id, open)| lacking(**id, open));
-        let unseen = self.producer_state.transactions.open();
-        let unseen = unseen.filter(|(id, first)| {
-            gaps.contains(*first) && search.latest.get(id).is_none_or(|it| it.end <= *first)
-        });
-        let open = seen.map(|(&id, open)| (id, open.first)).chain(unseen);
-        let open =
-            open.map(|(producer, first)| TornTransaction { producer, offsets: first..search.next });
-        Some(search.torn.iter().cloned().chain(open).collect())
-    }
-
-    /// Whether an unclean election has hidden the beginning of the producer's open transaction. It
-    /// must then abort in this partition, or the rest would be shown.
-    pub fn is_open_and_hidden(&self, id: ProducerId, partition: &Partition) -> bool {
-        let ends_it = |it: &Batch| {
-            let Contents { producer, kind, .. } = it.header.contents;
-            matches!(kind, Kind::Marker { .. }) && producer.is_some_and(|stamp| stamp.id == id)
-        };
-        let first = self.producer_state.transactions.open_since(id).unwrap_or(self.committed);
-        partition.hides(id, first..Offset::MAX)
-            && !self.tail.within(self.committed..self.end()).any(ends_it)
+        let search = self.torn_search.as_ref()?;
+        (search.has_reached_end && search.gaps == gaps).then(|| search.torn.clone())
     }
 
     fn gaps_with_severed(&self) -> Gaps {
@@ -118,56 +102,58 @@ impl Log {
 impl TornSearch {
     /// Moves on to `end`, past offsets that have no header.
     fn pass_over(&mut self, end: Offset) {
-        let last_gap = self.gaps.ranges().iter().rfind(|gap| gap.start < end);
-        let unknown_end = last_gap.map(|gap| gap.end.min(end)).filter(|&it| it > self.next);
-        self.unknown = unknown_end.map(|end| Offset::new(end.get() - 1)).or(self.unknown);
+        self.unknown += end.get().saturating_sub(self.next.get());
         self.next = self.next.max(end);
-    }
-
-    fn unknown_since_latest(&self, id: ProducerId) -> Option<Offset> {
-        self.unknown.filter(|&it| self.latest.get(&id).is_none_or(|latest| latest.end <= it))
     }
 
     fn apply(&mut self, header: &BatchHeader) {
         if header.end() <= self.next {
             return;
         }
-        if header.base > self.next {
-            self.pass_over(header.base);
-        }
+        self.pass_over(header.base);
         self.next = header.end();
         match (header.contents.producer, header.contents.kind) {
             (Some(stamp), Kind::Transactional) => self.apply_batch(header, stamp),
             (Some(stamp), Kind::Marker { outcome, .. }) => {
-                self.close(stamp.id, header.base, outcome);
-                self.latest.entry(stamp.id).or_default().end = header.end();
+                self.apply_marker(header, stamp, outcome)
             }
             _ => {}
         }
     }
 
     fn apply_batch(&mut self, header: &BatchHeader, Stamp { id, epoch, sequence }: Stamp) {
-        let unknown = self.unknown_since_latest(id);
-        let due = self.latest.get(&id).and_then(|it| it.due).filter(|it| it.0 == epoch);
-        // A transaction has one epoch, so the marker of the one that seems open is lost.
-        if let Some(unknown) = unknown.filter(|_| due.is_none()) {
-            self.close(id, unknown, Outcome::Commit);
-        }
-        let lost = unknown.filter(|_| sequence != Some(due.map_or(Sequence::ZERO, |it| it.1)));
-        let first = lost.unwrap_or(header.base);
-        let open = self.open.entry(id).or_insert(Open { first, is_torn: false });
-        open.is_torn |= lost.is_some() || self.gaps.contains(header.base);
-        let due = sequence.map(|it| (epoch, it.plus(header.contents.span)));
-        self.latest.insert(id, Latest { end: header.end(), due });
+        let latest = self.latest.get(&id).copied().unwrap_or_default();
+        let due = if latest.epoch == Some(epoch) { latest.due } else { Some(Sequence::ZERO) };
+        let unknown = self.unknown - latest.unknown;
+        // If the sequence has skipped as many records as there are unknown offsets, none of those is
+        // a marker or another producer's.
+        let skipped_to = due.zip(u32::try_from(unknown).ok()).map(|(due, count)| due.plus(count));
+        let are_own = unknown > 0 && skipped_to.is_some() && skipped_to == sequence;
+        let is_in_gap = |it: &Range<Offset>| it.start < header.base && latest.end < it.end;
+        let has_lost = are_own && self.gaps.ranges().iter().any(is_in_gap);
+        let first = if has_lost { latest.end } else { header.base };
+        let begun = Open { offsets: first..first, is_torn: false, may_be_several: false };
+        let open = self.open.entry(id).or_insert(begun);
+        open.may_be_several |= !open.offsets.is_empty() && unknown > 0 && !are_own;
+        open.is_torn |= has_lost || self.gaps.contains(header.base);
+        open.offsets.end = header.end();
+        let (epoch, due) = (Some(epoch), sequence.map(|it| it.plus(header.contents.span)));
+        self.latest.insert(id, Latest { end: header.end(), unknown: self.unknown, epoch, due });
     }
 
     /// A marker has no sequence number, so nothing shows whether a batch was lost just before it.
-    fn close(&mut self, producer: ProducerId, marker: Offset, outcome: Outcome) {
-        let Some(Open { first, is_torn }) = self.open.remove(&producer) else { return };
-        // An abort marker may end a later transaction, if one was lost.
-        let has_aborted = outcome == Outcome::Abort && self.unknown < Some(first);
-        if !has_aborted && (is_torn || self.unknown_since_latest(producer).is_some()) {
-            self.torn.push(TornTransaction { producer, offsets: first..marker + 1 });
+    fn apply_marker(&mut self, header: &BatchHeader, stamp: Stamp, outcome: Outcome) {
+        let latest = self.latest.entry(stamp.id).or_default();
+        if latest.unknown < self.unknown {
+            (latest.epoch, latest.due) = (Some(stamp.epoch), None);
+        }
+        (latest.end, latest.unknown) = (header.end(), self.unknown);
+        if let Some(open) = self.open.remove(&stamp.id)
+            && outcome == Outcome::Commit
+            && open.is_torn
+            && !open.may_be_several
+        {
+            self.torn.push(TornTransaction { producer: stamp.id, offsets: open.offsets });
         }
     }
 }

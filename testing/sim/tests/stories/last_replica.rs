@@ -221,8 +221,8 @@ impl Story {
         self.told += &told;
     }
 
-    /// The operator must have been told of each committed transaction that has lost a batch. Another
-    /// is named only if it was open at a batch of which nothing is known.
+    /// The operator must have been told of each committed transaction that has lost a batch whose
+    /// header survives, and of none that is whole.
     fn check_naming(&mut self, batches: &[Batch], is_header_lost: bool) {
         let by = |batch: &Batch| batch.header.contents.producer.map(|stamp| stamp.id);
         let is_marker = |batch: &&Batch| matches!(batch.header.contents.kind, Kind::Marker { .. });
@@ -238,13 +238,7 @@ impl Story {
             let mut named = self.told.split(&name).skip(1).map(range_at_start_of);
             let is_named = named.any(|it| it.contains(&base));
             let is_torn = self.committed.contains(&base) && !records.is_disjoint(&self.given_up);
-            let is_right = match is_header_lost {
-                true if is_named => {
-                    self.given_up.iter().any(|it| span.contains(it) || *it == span.end)
-                }
-                true => !is_torn || records.is_subset(&self.given_up),
-                false => is_named == is_torn,
-            };
+            let is_right = is_named == is_torn || (is_header_lost && is_torn);
             assert!(is_right, "offset {base}: {}", self.told);
             self.torn.extend((is_named && !self.given_up.contains(&base)).then_some(base));
         }

@@ -302,7 +302,10 @@ fn fetched(
     let empty =
         |header: BatchHeader| Batch::empty_at(Offset::new(header.end().get() - 1), header.epoch);
     if committed_only {
-        let partition = cx.view.cluster.partition(records.partition);
+        // In a compacted topic, a hidden record may have replaced its key's earlier value.
+        let can_hide =
+            cx.view.cluster.topic(records.partition.topic).is_some_and(|it| !it.ever_compacted);
+        let partition = cx.view.cluster.partition(records.partition).filter(|_| can_hide);
         for batch in batches.iter_mut().filter(|it| it.header.contents.kind == Kind::Transactional)
         {
             let (header, offsets) = (batch.header, batch.header.base..batch.header.end());
