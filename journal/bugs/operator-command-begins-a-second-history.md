@@ -12,3 +12,5 @@ But all of an operator's commands were exempt, for the sake of those that deal w
 **Cost.** While fewer than half of the brokers are back after a restart of the quorum, the other commands time out, as a topic's creation does. That lasts at most five minutes, and `remove-broker` shortens it.
 
 **Tests.** `nor_does_an_operator_begin_a_second_history_while_they_have_only_that_broker` fails without the fix.
+
+**Review.** Read only. None of the commands that now wait is needed to bring a broker or a disk back, and one dead broker of two or more holds up nothing. The exempt commands can still begin a second history.

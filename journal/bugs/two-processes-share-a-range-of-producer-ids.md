@@ -22,3 +22,6 @@ Ids that are counted from the wall clock would coincide by the thousand whenever
 
 **Tests.** `no_producer_id_comes_twice_after_restored_controllers_have_forgotten_a_restart` was the expected failure. `nor_if_the_brokers_have_gone_back_with_them` has no salvage. Each draws 150,000 ids on both branches.
 See also `a_range_that_a_broker_epoch_or_an_earlier_term_has_used_is_passed_over`, `a_salvage_passes_over_the_ranges_of_every_branch_that_it_knows` and `every_range_is_used_before_any_comes_again`.
+
+**Review.** A salvage that kept metadata of level 2 beside a diverged branch of level 3 took over that branch's ranges, and panicked when it wrote them. It now leaves them out, so those ids too are kept apart only by chance.
+`a_branch_of_level_2_takes_nothing_of_level_3_from_one_that_has_diverged` fails without that. Reading found no flaw in the rise from level 2 or in the wrap-around. Data of `dbc09ee3` was not run.

@@ -147,6 +147,8 @@ impl Branches {
             for (&id, disk) in known.disks.iter().filter(|it| !theirs.disks.contains_key(it.0)) {
                 broker.disks.entry(id).or_insert_with(|| disk.clone()).state = DiskState::Absent;
             }
+            // The other branch may have a higher feature level. The process knows its own range.
+            broker.chosen_range.take_if(|_| !self.chosen.keeps_history());
             Some(broker)
         };
         let find = |known| self.others.iter().rev().find_map(|other| of_branch(other, known));
@@ -182,8 +184,11 @@ impl Branches {
 
 #[cfg(test)]
 mod tests {
-    use hawser_model::metadata::Replica;
-    use hawser_model::{DiskId, FeatureLevel, MetadataLogId, ReplicaId, TopicId};
+    use hawser_model::metadata::{Address, BrokerState, Replica};
+    use hawser_model::{
+        BrokerEpoch, DiskId, FeatureLevel, FeatureLevels, MetadataLogId, ProducerRange, ReplicaId,
+        TopicId,
+    };
 
     use super::*;
     use crate::image::Decisions;
@@ -216,6 +221,23 @@ mod tests {
         Record::Topic { id: TopicId::new(id), name: name.into(), settings: Box::default() }
     }
 
+    /// A registration of broker 3. Only the one in epoch 2 is of the process that testifies.
+    fn broker(epoch: u32, chosen_range: Option<ProducerRange>) -> Record {
+        let address = Address { host: "localhost".into(), port: 9092 };
+        Record::Broker(Box::new(Broker {
+            id: NodeId::new(3),
+            broker_epoch: BrokerEpoch::new(epoch),
+            boot: if epoch == 2 { Nonce::default() } else { Nonce::new(1) },
+            chosen_range,
+            state: BrokerState::Live,
+            rack: None,
+            kafka: address.clone(),
+            peer: address,
+            disks: BTreeMap::new(),
+            feature_levels: FeatureLevels::SUPPORTED,
+        }))
+    }
+
     /// A common beginning in term 1, and then one entry in `term`.
     fn branch(term: u64, record: Record) -> MetadataImage {
         let beginning = vec![
@@ -224,8 +246,12 @@ mod tests {
             topic(1, "scans"),
             scans(1, [ReplicaState::Eligible; 3]),
         ];
+        image_of([(1, beginning), (term, vec![record])])
+    }
+
+    fn image_of(entries: [(u64, Vec<Record>); 2]) -> MetadataImage {
         let mut image = MetadataImage::default();
-        for (term, index, records) in [(1, 1, beginning), (term, 2, vec![record])] {
+        for (index, (term, records)) in (1..).zip(entries) {
             let data = Decisions { records, ..Decisions::default() }.encode(FeatureLevel::NEWEST);
             image.apply(Position { term, index }, &data);
         }
@@ -282,5 +308,20 @@ mod tests {
             assert_eq!(seen.map(|it| image.accounts_for(it)), [true, false]);
             assert!(!image.may_reconcile(seen[1]));
         }
+    }
+
+    #[test]
+    fn a_branch_of_level_2_takes_nothing_of_level_3_from_one_that_has_diverged() {
+        let level = |it| Record::FeatureLevel(FeatureLevel::new(it));
+        let branch = |term, records: Vec<Record>| {
+            let beginning = vec![Record::Genesis(MetadataLogId::new(7)), level(2), broker(1, None)];
+            image_of([(1, beginning), (term, records)])
+        };
+        let own = branch(50, vec![topic(1, "audit")]);
+        let theirs = branch(1, vec![level(3), broker(2, Some(ProducerRange::new(500)))]);
+
+        let (image, _) = salvage(own, &theirs);
+
+        assert!(MetadataImage::restore(&image.snapshot()).cluster.topic_named("audit").is_some());
     }
 }

@@ -9,14 +9,15 @@
 //! While min ISR of a partition's brokers have missed an arrival, and so could go on by themselves
 //! under a backup from before it, the partition regains its min ISR only if as many earlier brokers
 //! have that arrival on their disks. Those either start, and show the restore, or are absent.
+//!
+//! A full disk can store nothing, and added brokers are its cure, so it holds up nothing.
 
-use hawser_model::metadata::{EVIDENCE_LEVEL, Partition, Replica, count_brokers};
-use hawser_model::{BrokerEpoch, NodeId};
+use hawser_model::metadata::{DiskState, EVIDENCE_LEVEL, Replica, count_brokers};
+use hawser_model::{BrokerEpoch, NodeId, PartitionId};
 
-use super::index::place;
 use super::pending::PendingImage;
 use crate::notes::{Arrival, Note};
-use crate::rules::Health;
+use crate::rules::{Environment, Health};
 
 pub fn note_arrival(pending: &mut PendingImage, broker: NodeId, epoch: BrokerEpoch) {
     if pending.cluster().feature_level() >= EVIDENCE_LEVEL {
@@ -34,16 +35,20 @@ pub fn hear(pending: &mut PendingImage, broker: NodeId, stored_before: BrokerEpo
 }
 
 /// The replicas for whose brokers the partition must wait before any replica joins its ISR.
-pub fn awaited_replicas(pending: &PendingImage, partition: &Partition) -> Vec<Replica> {
+pub fn awaited_replicas(pending: &PendingImage, id: PartitionId) -> Vec<Replica> {
+    let partition = pending.partition(id);
     let (notes, min_isr) = (pending.notes(), usize::from(partition.min_isr));
     // With a minimum of one, the absent holder alone is enough to be suspected.
     if min_isr == 1 || partition.meets_min_isr() {
         return Vec::new();
     }
+    let view = pending.view(id);
+    let is_full =
+        |it| pending.is_running(it) && pending.cluster().disk_state(it) == Some(DiskState::Full);
+    let counted =
+        partition.replicas.iter().filter(|it| view.health(it) > Health::Gone && !is_full(it));
     let awaited_for = |arrival: BrokerEpoch| {
-        let missed = partition.replicas.iter().filter(|it| {
-            notes.arrival(it.node).last_stored < arrival && pending.health(place(it)) > Health::Gone
-        });
+        let missed = counted.clone().filter(|it| notes.arrival(it.node).last_stored < arrival);
         let all = pending.cluster().brokers().map(|broker| notes.arrival(broker.id));
         let witnesses = all.filter(|it| it.epoch < arrival && arrival <= it.last_stored);
         (count_brokers(missed.clone()) >= min_isr && witnesses.count() < min_isr)

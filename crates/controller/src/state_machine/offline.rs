@@ -89,7 +89,7 @@ pub fn awaited_rivals(pending: &PendingImage, id: PartitionId) -> Option<String>
 
 /// Names the brokers that keep replicas out of the ISR because they have missed another's arrival.
 pub fn awaited_for_arrival(pending: &PendingImage, id: PartitionId) -> Option<String> {
-    let awaited = awaited_replicas(pending, pending.partition(id));
+    let awaited = awaited_replicas(pending, id);
     let brokers = Vec::from_iter(awaited.iter().map(|it| it.node.to_string())).join(" or ");
     let commands = Vec::from_iter(awaited.iter().map(|it| removal_command(pending, it)));
     (!awaited.is_empty()).then(|| {

@@ -18,7 +18,7 @@ pub fn consider_proposal(pending: &mut PendingImage, from: NodeId, proposal: &Pr
     }
     // The leader repeats its proposal, and commits nothing meanwhile.
     if !rules::possible_rivals(partition, &pending.view(proposal.partition)).is_empty()
-        || !awaited_replicas(pending, partition).is_empty()
+        || !awaited_replicas(pending, proposal.partition).is_empty()
     {
         return;
     }

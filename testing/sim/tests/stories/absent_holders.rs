@@ -3,6 +3,7 @@
 use hawser_model::Offset;
 
 use crate::restored_controllers::{back_up_controllers, restore_controllers, start};
+use crate::retention::fill_every_disk;
 use crate::salvage::{CONTROLLERS, black_out_brokers};
 use crate::stage::*;
 
@@ -125,7 +126,7 @@ fn move_to_d(sim: &mut Sim, scans: PartitionId) {
 /// [`C`]. Returns the offset that was acknowledged before that, if any, and the one after.
 fn offsets_on_both_branches(
     (mut sim, scans): (Sim, PartitionId),
-    go_on: fn(&mut Sim, PartitionId),
+    go_on: impl FnOnce(&mut Sim, PartitionId),
 ) -> (Option<u64>, u64) {
     let backups = back_up_controllers(&mut sim);
     go_on(&mut sim, scans);
@@ -193,4 +194,92 @@ fn a_broker_whose_arrival_two_others_have_stored_stands_in_for_two_replicas_unai
     reassign(&mut sim, scans, [A, B, D]);
 
     sim.write(&Parcel::plain(scans, "first"));
+}
+
+/// Each broker has one disk. [`D`] is unknown to the cluster, and so is [`E`] unless it `stays`.
+fn brokers_with_one_disk(stays: bool) -> (Sim, PartitionId) {
+    let mut sim = Sim::with(Setup { brokers: 5, disks_per_broker: 1, ..Setup::default() });
+    let scans = sim.create_partition([A, B, C]);
+    for node in [D, E].into_iter().filter(|&node| node == D || !stays) {
+        stop(&mut sim, node);
+        sim.run_until(|sim| !sim.cluster().broker(node).unwrap().is_up());
+        sim.operate(Operation::RemoveBroker(node)).unwrap();
+        sim.wipe(Bay::Data(node, 0));
+    }
+    (sim, scans)
+}
+
+#[test]
+fn a_partition_whose_disks_are_all_full_takes_writes_on_brokers_that_were_added_for_it() {
+    let (mut sim, scans) = brokers_with_one_disk(false);
+    sim.write(&Parcel::plain(scans, "first"));
+    fill_every_disk(&mut sim, scans);
+    sim.run_until(|sim| !sim.partition(scans).meets_min_isr());
+
+    start(&mut sim, &[D, E]);
+    sim.run_for(seconds(3));
+    reassign(&mut sim, scans, [D, E, A]);
+
+    sim.run_until(|sim| [D, E].iter().all(|&node| sim.state(scans, node) == Some(InSync)));
+    sim.write(&Parcel::plain(scans, "second"));
+}
+
+#[test]
+fn a_failed_disk_that_comes_back_has_missed_an_added_broker_like_any_other() {
+    let (mut sim, scans) = brokers_with_one_disk(false);
+    [B, C].into_iter().for_each(|node| stop(&mut sim, node));
+
+    let (first, second) = offsets_on_both_branches((sim, scans), |sim, scans| {
+        sim.break_disk(Bay::Data(B, 0), Fault::Eio);
+        sim.start(B);
+        sim.run_for(seconds(20));
+        move_to_d(sim, scans);
+        sim.kill(B, Crash);
+        sim.heal_disk(Bay::Data(B, 0));
+    });
+
+    assert!(first != Some(second), "an offset was used again");
+}
+
+// A known bug: journal/bugs/added-broker-leaves-no-trace.md
+#[test]
+#[should_panic(expected = "an offset was used again")]
+fn restored_controllers_suspect_an_added_broker_that_a_full_disk_could_not_record() {
+    let (mut sim, scans) = brokers_with_one_disk(false);
+    let files = sim.drive(Bay::Data(B, 0)).files.clone();
+    files.set_capacity(Some(0));
+    sim.run_until(|sim| sim.state(scans, B) != Some(InSync));
+    sim.write(&Parcel::plain(scans, "without B"));
+    stop(&mut sim, C);
+
+    let (first, second) = offsets_on_both_branches((sim, scans), |sim, scans| {
+        move_to_d(sim, scans);
+        sim.kill(B, Crash);
+        files.set_capacity(None);
+    });
+
+    assert!(first != Some(second), "an offset was used again");
+}
+
+// A known bug: journal/bugs/added-broker-leaves-no-trace.md
+#[test]
+#[should_panic(expected = "an offset was used again")]
+fn restored_controllers_suspect_an_added_broker_although_its_witness_has_lost_its_disk() {
+    let (mut sim, scans) = brokers_with_one_disk(true);
+    [B, C].into_iter().for_each(|node| stop(&mut sim, node));
+    let backups = back_up_controllers(&mut sim);
+    move_to_d(&mut sim, scans);
+    let first = sim.write(&Parcel::plain(scans, "first"));
+    [A, D, E].into_iter().for_each(|node| sim.kill(node, PowerLoss));
+    restore_controllers(&mut sim, &backups);
+    sim.wipe(Bay::Data(E, 0));
+
+    start(&mut sim, &CONTROLLERS);
+    start(&mut sim, &[B, C, E]);
+    sim.checks.expect_loss_from(scans, Offset::new(first));
+    sim.run_for(seconds(20));
+
+    let parcel = Parcel::plain(scans, "second");
+    let second = [B, C].into_iter().find_map(|node| sim.write_at(node, &parcel).ok());
+    assert!(second != Some(first), "an offset was used again");
 }

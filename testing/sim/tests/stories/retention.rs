@@ -17,7 +17,7 @@ fn take_all_room(sim: &mut Sim, partition: PartitionId) {
 }
 
 /// A full disk makes room by sorting its journal. That room is taken too.
-fn fill_every_disk(sim: &mut Sim, partition: PartitionId) {
+pub fn fill_every_disk(sim: &mut Sim, partition: PartitionId) {
     let all_are_full = |sim: &Sim| {
         let mut replicas = sim.partition(partition).replicas.iter();
         replicas.all(|replica| sim.cluster().disk_state(replica) == Some(DiskState::Full))

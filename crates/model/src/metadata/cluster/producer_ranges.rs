@@ -56,7 +56,7 @@ impl Cluster {
     }
 
     pub(super) fn skip_producer_ranges_of(&mut self, other: &Self) {
-        if !other.used_ranges.runs.is_empty() {
+        if self.feature_level >= CHOSEN_SINCE && !other.used_ranges.runs.is_empty() {
             self.used_ranges = self.used_ranges();
             other.used_ranges.runs.iter().for_each(|run| self.used_ranges.add(run.clone()));
         }
