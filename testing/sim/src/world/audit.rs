@@ -12,7 +12,7 @@ use hawser_storage::{
     Command, Completion, Disk, METADATA_COPY, Priority, ReadId, RecoveredReplica, WorkQueue,
 };
 
-use super::{Bay, Sim};
+use super::{Bay, Pace, Sim};
 use crate::checks::{Entry, History, describe};
 use crate::setup::owner;
 
@@ -48,7 +48,9 @@ pub fn is_settled(sim: &Sim) -> Result<(), String> {
 pub fn replicas_agree(sim: &mut Sim) -> Result<(), String> {
     for node in sim.setup.brokers() {
         for bay in sim.bays(node) {
-            if sim.is_in_use(bay) && !sim.drive(bay).is_beyond_repair {
+            let drive = sim.drive(bay);
+            let never_opens = drive.is_beyond_repair && drive.pace == Pace::Hung;
+            if sim.is_in_use(bay) && !never_opens {
                 audit_disk(sim, bay).map_err(|lack| format!("on {bay:?}, {lack}"))?;
             }
         }
