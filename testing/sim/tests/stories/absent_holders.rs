@@ -105,14 +105,15 @@ fn two_of_three_replicas_stopped(is_known: bool) -> (Sim, PartitionId) {
     let scans = sim.create_partition([A, B, C]);
     [B, C, D].into_iter().for_each(|node| stop(&mut sim, node));
     if !is_known {
-        forget_d(&mut sim);
+        forget(&mut sim, D);
     }
     (sim, scans)
 }
 
-fn forget_d(sim: &mut Sim) {
-    sim.operate(Operation::RemoveBroker(D)).unwrap();
-    Vec::from_iter(sim.bays(D)).into_iter().for_each(|bay| sim.wipe(bay));
+fn forget(sim: &mut Sim, node: NodeId) {
+    sim.run_until(|sim| !sim.cluster().broker(node).unwrap().is_up());
+    sim.operate(Operation::RemoveBroker(node)).unwrap();
+    Vec::from_iter(sim.bays(node)).into_iter().for_each(|bay| sim.wipe(bay));
 }
 
 fn move_to_d(sim: &mut Sim, scans: PartitionId) {
@@ -186,7 +187,7 @@ fn a_broker_whose_arrival_two_others_have_stored_stands_in_for_two_replicas_unai
     let mut sim = Sim::with_brokers(4);
     let scans = sim.create_partition([A, B, C]);
     [C, D].into_iter().for_each(|node| stop(&mut sim, node));
-    forget_d(&mut sim);
+    forget(&mut sim, D);
     sim.start(D);
     sim.run_for(seconds(3));
     stop(&mut sim, B);
@@ -202,9 +203,7 @@ fn brokers_with_one_disk(stays: bool) -> (Sim, PartitionId) {
     let scans = sim.create_partition([A, B, C]);
     for node in [D, E].into_iter().filter(|&node| node == D || !stays) {
         stop(&mut sim, node);
-        sim.run_until(|sim| !sim.cluster().broker(node).unwrap().is_up());
-        sim.operate(Operation::RemoveBroker(node)).unwrap();
-        sim.wipe(Bay::Data(node, 0));
+        forget(&mut sim, node);
     }
     (sim, scans)
 }
