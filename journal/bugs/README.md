@@ -326,6 +326,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A change of coordinator hangs a transactional producer of kafka-python 2.2 or 2.3, if its application has set the client id](kafka-python-2-hangs-at-a-new-coordinator.md)
 - [Restored controllers use offsets again that one absent broker committed after min ISR was lowered](absent-holder-went-on-with-less-than-the-backup-requires.md)
 - [Restored controllers use offsets again if the disks that should show an added broker were full or have been emptied](added-broker-leaves-no-trace.md)
+- [Restored controllers stop waiting for a holder as soon as another disk of its broker has opened](holder-is-heard-by-another-disk.md)
 - [Restored controllers commit batches that a removed holder had replaced](removed-rival-replaced-uncommitted-batches.md)
 - [An offset is used again if every holder's last write is damaged, and its outline is cut short or deleted](cut-outline-hides-a-damaged-end.md)
 - [Equal records are acknowledged and dropped if a client of Produce version 7 restarts its sequence after one batch](equal-first-batch-dropped-in-old-versions.md)

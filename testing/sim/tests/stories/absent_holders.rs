@@ -75,8 +75,7 @@ pub fn stop(sim: &mut Sim, node: NodeId) {
 }
 
 /// To the nodes that are present this is the known bug in which a stopped and a crashed replica wait.
-#[test]
-fn restored_controllers_wait_for_an_absent_holder_whose_follower_was_restored_with_them() {
+fn restored_with_a_follower() -> (Sim, PartitionId) {
     let (mut sim, scans, _) = three_replicas();
     sim.stop(B);
     sim.run_until(|sim| !sim.is_running(B));
@@ -93,8 +92,29 @@ fn restored_controllers_wait_for_an_absent_holder_whose_follower_was_restored_wi
     sim.run_for(seconds(40));
     let parcel = Parcel::plain(scans, "second");
     assert!([B, C].into_iter().all(|node| sim.write_at(node, &parcel).is_err()));
+    (sim, scans)
+}
+
+#[test]
+fn restored_controllers_wait_for_an_absent_holder_whose_follower_was_restored_with_them() {
+    let (mut sim, scans) = restored_with_a_follower();
 
     sim.start(A);
+    sim.run_for(seconds(30));
+    assert_eq!(sim.consume(scans), ["first"]);
+}
+
+// A known bug: journal/bugs/holder-is-heard-by-another-disk.md
+#[test]
+#[should_panic(expected = "which is committed")]
+fn restored_controllers_wait_for_the_disk_of_a_holder_whose_other_disk_opens_first() {
+    let (mut sim, scans) = restored_with_a_follower();
+    let disk = sim.disk_holding(scans, A);
+    sim.drive(disk).pace = Pace::Hung;
+    sim.start(A);
+    sim.run_for(seconds(5));
+
+    sim.drive(disk).pace = Pace::Normal;
     sim.run_for(seconds(30));
     assert_eq!(sim.consume(scans), ["first"]);
 }
