@@ -88,6 +88,11 @@ impl Tls {
         shake_hands(&self.peer_handshakes, self.for_peers().0.accept(stream)).await
     }
 
+    /// Runs `work` on the thread for peers' handshakes, after those that are ready to go on.
+    pub async fn behind_peers(&self, work: impl Future<Output = ()> + Send + 'static) {
+        self.peer_handshakes.spawn(work).await.expect("the thread never ends");
+    }
+
     /// The peer's certificate must name `host`.
     pub async fn connect_to_peer(
         &self,
@@ -145,7 +150,7 @@ pub fn names_host(certificate: &[u8], host: &str) -> bool {
 }
 
 #[cfg(test)]
-mod tests {
+pub mod tests {
     use std::io::Read;
     use std::pin::pin;
     use std::task::{Context, Waker};
@@ -158,7 +163,7 @@ mod tests {
     use super::*;
 
     /// Its certificate names `localhost`, and is its own authority.
-    fn tls() -> Tls {
+    pub fn tls() -> Tls {
         let own = rcgen::generate_simple_self_signed(["localhost".to_owned()]).unwrap();
         let file = tempfile::NamedTempFile::new().unwrap();
         std::fs::write(&file, own.signing_key.serialize_pem() + &own.cert.pem()).unwrap();
@@ -166,6 +171,13 @@ mod tests {
         let pems = Pems::read(&TlsFiles { certificate, key, client_ca, peer_ca }).unwrap();
         let alternatives = Alternatives { passwords: false, node_secret: true };
         Tls::new(pems.credentials(alternatives).unwrap()).unwrap()
+    }
+
+    pub fn client_hello(tls: &Tls) -> Vec<u8> {
+        let (config, mut hello) = (Arc::clone(tls.for_peers().1.config()), Vec::new());
+        let mut client = ClientConnection::new(config, "localhost".try_into().unwrap()).unwrap();
+        client.write_tls(&mut hello).unwrap();
+        hello
     }
 
     async fn connection() -> (std::net::TcpStream, Socket) {

@@ -50,7 +50,13 @@ impl Peers {
         let eviction_pool = Arc::new(EvictionPool::default());
         loop {
             let (stream, from) = socket::accept(&listener, &eviction_pool).await;
-            eviction_pool.make_room(open_files::for_side_port()).await;
+            let pool = Arc::clone(&eviction_pool);
+            let make_room = async move { pool.make_room(open_files::for_side_port()).await };
+            match &self.tls {
+                // If callers came in faster than they are answered, each would evict one that waits.
+                Some(tls) => tls.behind_peers(make_room).await,
+                None => make_room.await,
+            }
             let (pool_entry, eviction) = eviction_pool.enter(from.ip().to_canonical());
             let greeting = Arc::clone(&self).greet(stream, from);
             tokio::spawn(async move {

@@ -1,6 +1,8 @@
 //! Links over real sockets, with the test in the place of each node's controller.
 
 use std::collections::VecDeque;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::mpsc;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
@@ -9,15 +11,18 @@ use hawser_model::{FeatureLevel, FeatureLevels, TopicId};
 use hawser_protocol::peer::Greeting;
 use hawser_protocol::peer::admin::Request;
 use hawser_protocol::peer::control::{AskId, FromBroker, FromController};
-use tokio::io::AsyncWriteExt;
-use tokio::net::{TcpListener, TcpStream};
-use tokio::time::timeout;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::time::{sleep, timeout};
 
 use super::*;
+use crate::{open_files, tls};
 
 const TEST_TIMEOUT: Duration = Duration::from_secs(60);
 /// Long enough for something that should not happen to show itself.
 const A_WHILE: Duration = Duration::from_millis(200);
+/// More than the port holds unproven.
+const BACKLOG: u32 = 1024;
 const A: NodeId = NodeId::new(1);
 const B: NodeId = NodeId::new(2);
 
@@ -33,6 +38,10 @@ impl Node {
     }
 
     async fn knowing(secret: Option<&str>, cluster: &str, id: NodeId) -> Self {
+        Self::with(None, secret, cluster, id).await
+    }
+
+    async fn with(tls: Option<Arc<Tls>>, secret: Option<&str>, cluster: &str, id: NodeId) -> Self {
         let secret = secret.map(|text| NodeSecret::new(&hawser_access::Secret::new(text)).unwrap());
         let (listener, address) = listen().await;
         let mut config = Config { cluster: cluster.to_owned(), id, ..Config::default() };
@@ -50,7 +59,7 @@ impl Node {
             live: IoThreads::of_one(here.clone()),
             bulk: here,
         };
-        let peers = Peers::new(&config, roles, threads, None, secret, Arc::default());
+        let peers = Peers::new(&config, roles, threads, tls, secret, Arc::default());
         tokio::spawn(Arc::clone(&peers).accept(listener));
         Self { peers, events, unseen: VecDeque::new() }
     }
@@ -82,7 +91,9 @@ impl Node {
 }
 
 async fn listen() -> (TcpListener, Address) {
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.bind((Ipv4Addr::LOCALHOST, 0).into()).unwrap();
+    let listener = socket.listen(BACKLOG).unwrap();
     let port = listener.local_addr().unwrap().port();
     (listener, Address { host: "127.0.0.1".to_owned(), port })
 }
@@ -156,6 +167,26 @@ async fn a_peer_that_dies_is_reported_once_though_the_link_was_idle() {
     assert!(matches!(event, Event::BrokerDown { node: B, address } if address.port == port));
     a.say(B, "anyone there?");
     a.expect_nothing().await;
+}
+
+#[tokio::test]
+async fn a_caller_that_waits_for_its_handshake_is_not_evicted_by_those_behind_it() {
+    let tls = Arc::new(tls::tests::tls());
+    let node = Node::with(Some(Arc::clone(&tls)), None, "depot", A).await;
+    let (hello, (release, released)) = (tls::tests::client_hello(&tls), mpsc::channel::<()>());
+    let busy = tls.behind_peers(async move { _ = released.recv() });
+    assert!(timeout(Duration::ZERO, busy).await.is_err());
+
+    let address = SocketAddr::from((Ipv4Addr::LOCALHOST, node.peers.address.port));
+    let mut first = TcpStream::connect(address).await.unwrap();
+    first.write_all(&hello).await.unwrap();
+    let others =
+        (0..open_files::for_side_port()).map(|_| tokio::spawn(TcpStream::connect(address)));
+    let _others = Vec::from_iter(others);
+    sleep(A_WHILE).await;
+    drop(release);
+
+    assert!(timeout(TEST_TIMEOUT, first.read_u8()).await.unwrap().is_ok(), "it was evicted");
 }
 
 #[tokio::test]
