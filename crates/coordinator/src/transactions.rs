@@ -30,7 +30,7 @@ use hawser_protocol::peer::transaction::Delivery;
 use self::late_calls::LateCalls;
 use self::state::State;
 use self::transaction::{Caller, Shared, Transaction, memory_size};
-use crate::memory_budget::Charge;
+use crate::memory_budget::{Charge, of_listed};
 use crate::{Context, Entry, Machine, Name, Reply, Ticket, Unreadable};
 
 #[derive(Debug, Default)]
@@ -78,7 +78,10 @@ impl Transactions {
             return Reply::Refused(ErrorCode::CoordinatorLoadInProgress);
         }
         let moment = (context.settings, context.now.instant);
-        if !self.shared.memory_budget.admits(moment, (id, context.user.as_ref()), charge) {
+        let (whose, listed) = ((id, context.user.as_ref()), of_listed(id.len()));
+        if !self.shared.memory_budget.admits(moment, whose, charge)
+            || !self.shared.listing_budget.admits(moment, whose, Charge { bytes: listed, ..charge })
+        {
             return Reply::Refused(ErrorCode::PolicyViolation);
         }
         let id = Name::from(id);

@@ -31,6 +31,8 @@ const MARKER_WAIT_TIMEOUT: Duration = Duration::from_secs(2);
 pub struct Shared {
     pub alarms: Alarms,
     pub memory_budget: MemoryBudget,
+    /// Refuses only new ids, since an earlier release may have taken more than it has room for.
+    pub listing_budget: MemoryBudget,
     pub window: MarkerWindow,
     /// The ids that this event has made of former producer ids.
     pub retired: Vec<(Name, Transaction)>,
@@ -63,6 +65,7 @@ pub struct Transaction {
     offset_adds: BTreeMap<PartitionId, u32>,
     flight: Flight,
     account: Account,
+    listing_account: Account,
 }
 
 impl Transaction {
@@ -80,6 +83,7 @@ impl Transaction {
             offset_adds,
             flight,
             account,
+            listing_account: Account::default(),
         }
     }
 
@@ -266,6 +270,8 @@ impl Transaction {
             + state.partition_count() * TRANSACTION_PARTITION_BYTES
             + state.markers.partition_count() * REMEMBERED_MARKER_BYTES;
         shared.memory_budget.recharge(&mut self.account, state.owner.as_ref(), bytes);
+        let listed = of_listed(id.len());
+        shared.listing_budget.recharge(&mut self.listing_account, state.owner.as_ref(), listed);
         let timed_since = self.timed_since.take();
         let wait = match &state.phase {
             Phase::Open { since, .. } => {
@@ -290,6 +296,7 @@ impl Transaction {
 
     pub fn release(&mut self, shared: &mut Shared) {
         shared.memory_budget.recharge(&mut self.account, None, 0);
+        shared.listing_budget.recharge(&mut self.listing_account, None, 0);
     }
 
     /// Handles the alarm, and returns whether the id has expired.
@@ -335,5 +342,5 @@ impl Transaction {
 }
 
 pub fn memory_size(id: &str) -> usize {
-    (TRANSACTION_BYTES + id.len()).max(of_listed(id.len()))
+    TRANSACTION_BYTES + id.len()
 }

@@ -116,6 +116,29 @@ fn transactional_ids_are_refused_until_some_expire() {
 }
 
 #[test]
+fn long_transactional_ids_that_an_earlier_release_had_room_for_go_on_and_give_their_room_back() {
+    const ID_BYTES: usize = 200;
+    let mut stage = Stage::<Transactions>::new();
+    let partitions = vec![at(stage.topic("scans", 1), 0)];
+    let call = |stage: &mut Stage<Transactions>, number: usize, call| {
+        let id = format!("{number:0ID_BYTES$}");
+        let ticket = stage.ask(|ids, context, ticket| ids.call(context, &id, ticket, None, call));
+        if let Some(Reply::Granted(it)) = stage.reply(ticket) { Some(it.producer) } else { None }
+    };
+    let init = || Call::Init { timeout: SECOND, former: None };
+    let fitted = BUDGET_BYTES / (512 + ID_BYTES);
+    let producers = Vec::from_iter((0..fitted).map(|it| call(&mut stage, it, init()).unwrap()));
+    stage.settings.memory_bytes = BUDGET_BYTES;
+    stage.fail_over();
+
+    let add = Call::Add { producer: producers[0], partitions };
+    assert!(call(&mut stage, 0, add).is_some(), "no transaction can begin");
+
+    stage.pass(8 * DAY);
+    assert!(call(&mut stage, fitted, init()).is_some());
+}
+
+#[test]
 fn requests_that_leave_nothing_behind_take_no_memory() {
     let (mut stage, scans) = small_coordinator();
     let [member] = stage.form([classic::Member::new()]);
