@@ -20,7 +20,7 @@ use self::cache::MetadataCache;
 use self::departed::Departed;
 pub use self::departed::is_librdkafka;
 use self::describe::{Question, describe, refusal};
-use self::slices::{SharedAnswer, Slices};
+use self::slices::{Asking, SharedAnswer, Slices};
 use super::context::{Context, Progress, respond};
 use super::wire::text;
 use crate::clock::Every;
@@ -82,11 +82,14 @@ impl Responder {
         let may_create =
             request.allow_auto_topic_creation && view.config.settings.auto_create_topics;
         let question = question(version, request.topics);
-        let is_for_all = question.is_none();
         let names_topics = question.as_ref().is_some_and(|it| !it.is_empty());
+        let asking = Asking {
+            is_for_all: question.is_none(),
+            is_told_of_departed: is_librdkafka && names_topics,
+        };
         let (question, denied) = remove_denied(view, &rights, question, may_create);
         let names = if may_create { missing_topics(view, &question) } else { Vec::new() };
-        let departed = self.departed.listed(is_librdkafka && names_topics, view.now());
+        let departed = self.departed.listed(asking.is_told_of_departed, view.now());
         let extras = Extras {
             rights,
             denied,
@@ -99,7 +102,7 @@ impl Responder {
             let key = (version, question, departed);
             if let Some(known) = self.cache.get(&key) {
                 respond(Response::Encoded(known))
-            } else if let Some(shared) = self.slices.wait_for(cx, &key, is_for_all) {
+            } else if let Some(shared) = self.slices.wait_for(cx, &key, asking) {
                 Progress::Wait(Awaiting::Slices(shared))
             } else {
                 respond(Response::Encoded(self.cache.build(view, key)))
@@ -142,7 +145,7 @@ impl Responder {
         match request {
             Awaiting::Creation(it) => respond(self.after_creation(cx.view, it, outcome.answer())),
             Awaiting::Slices(it) => {
-                self.slices.resume(cx, &mut self.cache, it).map(Awaiting::Slices)
+                self.slices.resume(cx, &mut self.cache, &self.departed, it).map(Awaiting::Slices)
             }
         }
     }

@@ -19,6 +19,7 @@ use hawser_protocol::kafka::messages::{BrokerId, MetadataResponse};
 use hawser_protocol::kafka::{Response, Rows, TopicRef};
 
 use super::cache::{ENCODES, Key, MetadataCache};
+use super::departed::Departed;
 use super::describe::{Question, describe_brokers, describe_topic, refusal, without_topics};
 use crate::requests::context::{Context, Progress, respond};
 use crate::view::View;
@@ -42,10 +43,17 @@ pub struct Slices(VecDeque<Answer>);
 #[derive(Clone, Debug, Default)]
 pub struct SharedAnswer(Arc<OnceLock<Bytes>>);
 
+/// What a key does not say of a request.
+#[derive(Clone, Copy, PartialEq)]
+pub struct Asking {
+    /// The key may name topics all the same: those that the client may see.
+    pub is_for_all: bool,
+    pub is_told_of_departed: bool,
+}
+
 struct Answer {
     key: Key,
-    /// The key may name topics all the same: those that the client may see.
-    is_for_all: bool,
+    asking: Asking,
     shared: SharedAnswer,
     /// The requests that wait for it, but for the one whose timer runs the slices.
     requests: Vec<RequestItem>,
@@ -71,12 +79,12 @@ impl Slices {
         &mut self,
         cx: &mut Context,
         key: &Key,
-        is_for_all: bool,
+        asking: Asking,
     ) -> Option<SharedAnswer> {
-        if !is_for_all && key.1.as_ref().is_some_and(|named| named.len() <= FEW_TOPICS) {
+        if !asking.is_for_all && key.1.as_ref().is_some_and(|named| named.len() <= FEW_TOPICS) {
             return None;
         }
-        let is_same = |it: &Answer| it.is_for_all == is_for_all && it.key == *key;
+        let is_same = |it: &Answer| it.asking == asking && it.key == *key;
         let is_current = |it: &Answer| it.draft.as_ref().is_none_or(|it| !it.spans_a_change);
         if let Some(answer) = self.0.iter_mut().find(|it| is_same(it) && is_current(it)) {
             answer.requests.push(cx.begin_wait(0));
@@ -88,7 +96,7 @@ impl Slices {
         let (shared, requests) = (SharedAnswer::default(), vec![cx.begin_wait(0)]);
         self.0.push_back(Answer {
             key: key.clone(),
-            is_for_all,
+            asking,
             shared: shared.clone(),
             requests,
             draft: None,
@@ -103,13 +111,18 @@ impl Slices {
         &mut self,
         cx: &mut Context,
         cache: &mut MetadataCache,
+        departed: &Departed,
         shared: SharedAnswer,
     ) -> Progress<SharedAnswer> {
         if let Some(body) = shared.0.get() {
             return respond(Response::Encoded(body.clone()));
         }
         let mut answer = self.0.pop_front().expect("a request runs the slices of the first answer");
-        let mut draft = answer.draft.take().unwrap_or_else(|| Draft::new(cx.view, &answer.key));
+        let mut draft = answer.draft.take().unwrap_or_else(|| {
+            // A broker may have died while the answer waited for its turn.
+            answer.key.2 = departed.listed(answer.asking.is_told_of_departed, cx.view.now());
+            Draft::new(cx.view, &answer.key)
+        });
         draft.add_slice(cx.view, &answer);
         if draft.remaining.len() > 0 {
             self.0.push_front(Answer { draft: Some(draft), ..answer });
@@ -145,11 +158,7 @@ impl Draft {
         Self { remaining, rows, brokers: BTreeMap::new(), spans_a_change: false }
     }
 
-    fn add_slice(
-        &mut self,
-        view: &View,
-        Answer { key: (_, _, departed), is_for_all, .. }: &Answer,
-    ) {
+    fn add_slice(&mut self, view: &View, Answer { key: (_, _, departed), asking, .. }: &Answer) {
         self.brokers.extend(describe_brokers(view, departed).map(|it| (it.node_id, it)));
         let mut items = 0;
         while items < ITEMS_PER_STEP
@@ -160,7 +169,7 @@ impl Draft {
             match topic {
                 Ok(topic) => self.rows.push(&describe_topic(&view.cluster, topic)).expect(ENCODES),
                 // It has been deleted since the request came.
-                Err(_) if *is_for_all => self.spans_a_change = true,
+                Err(_) if asking.is_for_all => self.spans_a_change = true,
                 Err(code) => self.rows.push(&refusal(&named, code)).expect(ENCODES),
             }
         }
@@ -186,34 +195,70 @@ fn is_large(view: &View, question: &Question) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use hawser_model::metadata::Record;
-    use hawser_model::{PartitionId, TopicId};
+    use hawser_model::metadata::{Address, Broker, BrokerState, Record};
+    use hawser_model::{NodeId, PartitionId, TopicId};
 
     use super::*;
     use crate::coordinators::Coordinators;
-    use crate::fixtures::{SCANS, manager, partition, shared};
+    use crate::fixtures::{OWN, SCANS, manager, partition, shared};
+
+    fn add_vast_topic(view: &mut View) {
+        let (id, cluster) = (TopicId::new(2), &mut view.cluster);
+        cluster.apply(&Record::Topic { id, name: "vast".to_owned(), settings: Box::default() });
+        for index in 0..ITEMS_PER_STEP as u32 {
+            cluster.apply(&Record::Partition(PartitionId { topic: id, index }, partition()));
+        }
+    }
 
     #[test]
     fn a_listing_that_lost_a_topic_while_it_waited_is_not_given_to_a_client_that_names_the_topic() {
         let mut shared = shared();
         let mut manager = manager(&mut shared);
         let mut coordinators = Coordinators::new(shared.view.config.producer_id_key);
-        let (id, cluster) = (TopicId::new(2), &mut shared.view.cluster);
-        cluster.apply(&Record::Topic { id, name: "vast".to_owned(), settings: Box::default() });
-        for index in 0..ITEMS_PER_STEP as u32 {
-            cluster.apply(&Record::Partition(PartitionId { topic: id, index }, partition()));
-        }
+        add_vast_topic(&mut shared.view);
         let visible = ["scans", "vast"].map(|name| TopicRef::Name(name.into()));
         let key = (12, Some(visible.into()), Vec::new());
         let (mut slices, mut cache) = (Slices::default(), MetadataCache::default());
 
         let cx = &mut Context::new(shared.env(), &mut manager, &mut coordinators);
-        let answer = slices.wait_for(cx, &key, true).expect("it is large");
+        let asking = Asking { is_for_all: true, is_told_of_departed: false };
+        let answer = slices.wait_for(cx, &key, asking).expect("it is large");
         shared.view.cluster.apply(&Record::RemoveTopic(SCANS.topic));
         slices.note_change();
         let cx = &mut Context::new(shared.env(), &mut manager, &mut coordinators);
-        assert!(matches!(slices.resume(cx, &mut cache, answer), Progress::Respond(_)));
+        let progress = slices.resume(cx, &mut cache, &Departed::default(), answer);
+        assert!(matches!(progress, Progress::Respond(_)));
 
         assert!(cache.get(&key).is_none(), "it lacks the row that says that the topic is unknown");
+    }
+
+    #[test]
+    fn librdkafka_is_still_told_of_a_broker_that_has_died_while_its_request_waited() {
+        let mut shared = shared();
+        let mut manager = manager(&mut shared);
+        let mut coordinators = Coordinators::new(shared.view.config.producer_id_key);
+        add_vast_topic(&mut shared.view);
+        let kafka = Address { host: "doomed".to_owned(), port: 9092 };
+        let own = shared.view.cluster.broker(OWN).unwrap().clone();
+        let other = Broker { id: NodeId::new(2), kafka, ..own };
+        shared.view.cluster.apply(&Record::Broker(other.clone().into()));
+        let names = (0..FEW_TOPICS).map(|it| it.to_string()).chain(["vast".to_owned()]);
+        let key = (12, Some(names.map(|it| TopicRef::Name(it.into())).collect()), Vec::new());
+        let (mut slices, mut departed) = (Slices::default(), Departed::default());
+
+        let cx = &mut Context::new(shared.env(), &mut manager, &mut coordinators);
+        let asking = Asking { is_for_all: false, is_told_of_departed: true };
+        let answer = slices.wait_for(cx, &key, asking).expect("it is large");
+        let dead = Broker { state: BrokerState::Fenced, ..other };
+        shared.view.cluster.apply(&Record::Broker(dead.into()));
+        departed.review(&shared.view);
+        slices.note_change();
+        let cx = &mut Context::new(shared.env(), &mut manager, &mut coordinators);
+        let mut cache = MetadataCache::default();
+        slices.resume(cx, &mut cache, &departed, answer.clone());
+
+        let body = answer.0.get().expect("it takes one slice");
+        assert!(body.windows(6).any(|it| it == b"doomed"), "the dead broker is not listed");
+        assert!(cache.get(&key).is_none(), "other clients would be told of it");
     }
 }
