@@ -223,7 +223,10 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A full disk kept deleted records that were under an eighth of its journal](full-disk-keeps-small-deletions.md)
 - [Answers that were still being gathered were charged to no budget](gathered-answers-escape-the-budgets.md)
 - [A stranger's TLS handshakes on the peer port got a broker fenced](handshakes-on-the-peer-port-hold-up-heartbeats.md)
+- [Hundreds of TLS links that opened together evicted each other](links-that-open-together-evict-each-other.md)
 - [One user's long names could get everybody's listings of groups or transactions refused](huge-listing-is-refused.md)
+- [An upgrade could stop all transactions of a coordinator that held many long ids](long-ids-stop-transactions-after-an-upgrade.md)
+- [librdkafka was not told of a broker that died while its request for many topics waited](broker-dies-while-metadata-waits.md)
 - [A test of the benchmark failed now and then in a figure's last digit](generators-disagree-in-the-last-digit.md)
 - [A test of librdkafka failed now and then on a delivery without an offset](librdkafka-acknowledges-without-an-offset.md)
 - [Long group ids made one scrape of `/metrics` take hundreds of megabytes](group-names-blow-up-metrics.md)

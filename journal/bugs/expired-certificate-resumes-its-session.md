@@ -12,3 +12,5 @@ So was a node's on the peer port. With TLS 1.3 each resumed session gave tickets
 **Cost.** A client that reconnects always makes a full handshake. That was not measured. As in Kafka, a connection that is open outlives its certificate.
 
 **Tests.** `a_caller_that_comes_again_has_its_certificate_checked_again`, seen to fail without the fix. The attack was run again, and each attempt was refused.
+
+**Review.** Read, and the tests with TLS on real processes were run. Nothing was found. 150 full handshakes at once, with RSA keys of 4,096 bits, took a node 1 to 3 s on a busy machine.

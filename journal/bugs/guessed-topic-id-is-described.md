@@ -11,3 +11,5 @@ Fixed. Security. Found by reading [the fix for a cached listing](listing-answers
 **Cost.** Such answers are not cached.
 
 **Tests.** `a_request_that_waits_for_its_own_topic_is_not_shown_anothers_whose_id_it_has_guessed`, seen to fail without the fix.
+
+**Review.** Read. A known id keeps its name, so no slice can show a topic that was not checked. Nothing was found.

@@ -12,3 +12,5 @@ Within 10 s a partition lost its leader, both when the target was a broker and w
 **Cost.** One more thread with TLS. Such a flood still takes a core, and slows new links.
 
 **Tests.** `a_handshake_on_the_peer_port_takes_no_time_of_the_thread_that_accepts_it`, seen to fail without the fix. In one more run of each flood, it took 2% of that thread, and no leader changed.
+
+**Review.** The fix made [honest links evict each other](links-that-open-together-evict-each-other.md) when hundreds opened together. An open link moves to its own thread, and so does not feel a flood.

@@ -12,3 +12,6 @@ Metadata is built at once if it names at most 100 topics, one that is denied or 
 None was built for one topic. It must appear with all its partitions, or producers would hash their keys differently, so the metadata would need topics that are hidden while they grow. Refusing a large topic would take away what works today.
 
 **Tests.** `the_many_partitions_of_one_new_topic_are_taken_up_in_slices` is expected to fail. `the_metadata_of_many_named_topics_is_listed_in_slices` was too, and passes unchanged. Also `so_are_those_of_a_few_large_topics`.
+
+**Review.** The slices for named topics [could leave out a broker that had just died](broker-dies-while-metadata-waits.md). By reading, each row is of one moment and every leader has an address.
+Each part of a CreateTopics takes its author's rights anew, while a Metadata request keeps those that it came with. A request that names many topics can now wait behind 15 listings.
