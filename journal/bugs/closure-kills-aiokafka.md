@@ -35,3 +35,7 @@ In 14 restarts 12 died, each on a connection to the broker that was stopping. Th
 
 **Review.** aiokafka 0.15 was read again. It has one write in flight to a broker, closes the connection at any timeout, and ends a transaction only once its batches and offsets are settled. So a connection carries at most one late copy.
 That copy is no repeat of a write that was refused before the abort, which `aiokafkas_late_write_is_no_repeat_of_one_that_was_refused_before_the_abort` now checks. No fault was found.
+
+The rule for other client ids was read too. It trusts no write that was not trusted before. `aiokafka_gets_its_answer_before_it_is_sent_elsewhere` fails without it. With SASL, none of eight such producers died in 20 restarts and rounds of elections.
+The simulator's random clients that give no name asked in version 0, so the rule had taken them all for aiokafka, and no seed met the rules for other unnamed clients. They now ask in version 2, as KafkaJS does.
+`Sim::open` greets in version 2 for the same reason, so its stories meet the same rules as before. The expected failure is as strict: it still demands that the connection stay open.

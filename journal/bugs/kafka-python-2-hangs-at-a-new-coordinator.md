@@ -13,12 +13,17 @@ A new coordinator must refuse or close a connection that is older than its elect
 `NOT_COORDINATOR`, `COORDINATOR_NOT_AVAILABLE` or `COORDINATOR_LOAD_IN_PROGRESS`. The client then looks the coordinator up, and repeats the request on a new connection. No request is trusted that was not before.
 
 **Why the rest is open.** These versions send no ApiVersions after their first connection, so only the client id tells them apart. Their versions are also KafkaJS's or sarama's, which take the node id for a broker's.
-To take their requests on trust would [commit aborted offsets](late-request-acts-on-next-transaction.md), which is worse. Let the application's `client_id` begin with `kafka-python-producer`, or use kafka-python 3.
+To take their requests on trust would [commit aborted offsets](late-request-acts-on-next-transaction.md), which is worse. Let the producer's `client_id` begin with `kafka-python-producer`, or use kafka-python 3.
 
 Under any id they still hang if their coordinator's broker stops or dies while they have no request in flight there. That needs no answer from a broker.
+They also hang if they are sent to a coordinator that refuses the connection, as a dead one does until it is fenced.
 
-**Cost.** Such a producer logs node ids that no broker has, and has a connection of its own to each of its two coordinators. No other client that gives no name may have a client id that begins with `kafka-python-producer`.
+**Cost.** Such a producer logs node ids that no broker has, and has a connection of its own to each of its two coordinators. No other client that gives no name may have a client id that begins with `kafka-python-producer`:
+an admin client of kafka-python 2 takes the made-up id for a broker's, and hangs when it asks about a group. Its lookup cannot be told from a producer's.
 
 **Tests.** `kafka_python_2_follows_its_coordinators_away_and_back` and `kafka_python_2_goes_on_at_coordinators_that_have_returned` fail without the fix. Their control is `kafka_python_2s_late_offsets_are_kept_out_of_its_next_transaction`.
 `kafka_python_2_goes_on_at_a_coordinator_that_has_returned_under_a_client_id_of_its_applications` is expected to fail.
 After the fix, none of six producers hung in 32 rounds of elections with version 2.3.3, in 12 with 2.2.21, or in ten with 3.0.12. Four hung in six restarts, and all six in elections under another client id.
+
+**Review.** Consumers and admin clients of 2.2, 2.3 and 3 ran beside a producer that changed between four groups, through six rounds of elections. None hung under its default client id, and no connections piled up.
+With one id for all three, the admin client of 2.3 hung, as the cost now says. No ids piled up in 25 s under min ISR. Four of four producers hung when their coordinator died while the controllers had no majority. Four producers with SASL survived 12 rounds.

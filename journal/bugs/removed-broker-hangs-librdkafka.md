@@ -14,3 +14,6 @@ Its debug log shows that it destroys its handle of that broker, and then waits f
 **Cost.** That of [listing a dead broker](dead-broker-leaves-metadata-at-once.md), which a removal no longer ends. A broker that starts after the removal does not know the removed one, and cannot list it.
 
 **Tests.** `librdkafka_is_told_of_a_coordinator_that_was_removed_after_a_blackout` fails without the fix. The three runs that showed the hang now pass.
+
+**Review.** By reading only. An entry ends for good when a live broker takes its id or its address, and the cache of responses is keyed by the listed addresses. No fault was found.
+A broker that learns of the fencing and the removal in one update never saw the removed one down, and does not list it.

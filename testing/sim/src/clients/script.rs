@@ -242,7 +242,8 @@ impl Actor {
         if !self.with(move |port| port.sim.is_connected((port.id, node))).await {
             self.routes.retain(|_, believed| *believed != node);
             let hello = super::requests::hello(self.software);
-            let version = if self.software.is_empty() { 0 } else { 3 };
+            // A client that gives no name in version 0 would be taken for aiokafka.
+            let version = if self.software.is_empty() { 2 } else { 3 };
             self.call(node, hello, version, self.timeout).await?;
         }
         Some(())
