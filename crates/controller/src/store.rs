@@ -475,18 +475,29 @@ mod tests {
         assert!(fs.used_bytes() > capacity);
     }
 
-    #[test]
-    fn a_full_disk_takes_metadata_that_grows() {
+    fn grow_on_a_full_disk(percent_of_store: usize) {
         let (fs, mut image) = (MemoryFileSystem::new(), MetadataImage::default());
         let (mut store, _) = open(&fs, 1).unwrap();
         fs.set_capacity(Some(fs.used_bytes()));
-        let name = "7".repeat(fs.used_bytes() as usize / 2);
+        let name = "7".repeat(fs.used_bytes() as usize * percent_of_store / 100);
         let topic = Record::Topic { id: TopicId::new(1), name, settings: Box::default() };
         let decisions = Decisions { records: vec![topic], ..Decisions::default() };
         image.apply(Position { term: 1, index: 1 }, &decisions.encode(FeatureLevel::OLDEST));
 
         let write = Write { snapshot: Some(image.snapshot()), ..Write::default() };
         store.persist(write).expect("the store has no space left to give up");
+    }
+
+    #[test]
+    fn a_full_disk_takes_metadata_that_grows() {
+        grow_on_a_full_disk(50);
+    }
+
+    // A known bug: journal/bugs/controller-outgrows-its-ballast.md
+    #[test]
+    #[should_panic(expected = "the store has no space left to give up")]
+    fn a_full_disk_takes_metadata_that_outgrows_the_ballast() {
+        grow_on_a_full_disk(100);
     }
 
     #[test]

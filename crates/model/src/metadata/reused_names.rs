@@ -79,6 +79,20 @@ mod tests {
         }
     }
 
+    // A known bug: journal/bugs/newcomer-counts-as-older-than-its-topic.md
+    #[test]
+    #[should_panic(expected = "a newcomer counts as older")]
+    fn a_producer_does_not_predate_a_topic_that_was_re_created_before_it() {
+        let mut names = ReusedNames::default();
+        for count in 1..3000 {
+            let scans = recreate(&mut names, "scans");
+            assert!(
+                !new_producer(&names).may_predate(scans),
+                "a newcomer counts as older: {count}"
+            );
+        }
+    }
+
     #[test]
     fn a_name_that_may_have_been_forgotten_counts_as_reused() {
         let mut names = ReusedNames::default();

@@ -1,6 +1,6 @@
 //! Corruption in segments, sealed journal files, indexes, saved producer state and checkpoints.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -82,6 +82,10 @@ fn an_unreadable_sector_costs_only_the_batches_in_it_and_they_are_repaired() {
 /// Has lost the sector with record 20, which then works again. That is after a restart, and after
 /// sorting has passed the gap.
 fn disk_whose_sector_has_come_back(place: &str, segment_bytes: u64) -> Rig {
+    lose_a_sector_for_a_while(place, segment_bytes, |_| {})
+}
+
+fn lose_a_sector_for_a_while(place: &str, segment_bytes: u64, meanwhile: fn(&mut Rig)) -> Rig {
     let mut rig = settled(Rig::keeping_in(place, Options { segment_bytes, ..Options::tiny() }));
     let (name, at) = rig.find(place, 20);
     let mut intact = rig.contents(&name);
@@ -90,6 +94,7 @@ fn disk_whose_sector_has_come_back(place: &str, segment_bytes: u64) -> Rig {
     assert_ne!(rig.take_corruption(), []);
     rig.save(60, b"a reason for a checkpoint");
     rig.checkpoint();
+    meanwhile(&mut rig);
     rig.options = Options::tiny();
     rig.restart();
     rig.pass(3 * A_PASS_OF_THE_SCRUB);
@@ -113,6 +118,54 @@ fn a_sector_that_can_be_read_again_costs_nothing() {
         assert_eq!(rig.read(0..60), Ok(batches(0..60)), "{place} {segment_bytes}");
         assert_eq!(rig.restart().replicas[0].missing, []);
     }
+}
+
+// A known bug: journal/bugs/only-some-bad-sectors-are-tried-again.md
+#[test]
+#[should_panic(expected = "readable batches stay missing")]
+fn any_number_of_sectors_that_can_be_read_again_cost_nothing() {
+    const END: u64 = 110 * 40;
+    for place in PLACES {
+        let options = Options { segment_bytes: 1 << 20, ..quiet() };
+        let mut rig = Rig::keeping_in(place, options);
+        (0..END).step_by(40).for_each(|from| rig.append(from..from + 40));
+        rig.save(END, &LARGE_STATE);
+        rig.checkpoint();
+        let sectors = Vec::from_iter((20..END).step_by(40).map(|it| rig.find(place, it)));
+        let intact = BTreeMap::from_iter(
+            rig.files(place).into_iter().map(|it| (it.clone(), rig.contents(&it))),
+        );
+        sectors.iter().for_each(|(name, at)| rig.memory.spoil_block(name, *at));
+        (20..END).step_by(40).for_each(|it| assert!(rig.read(it..it + 1).is_err()));
+        rig.save(END, b"a reason for a checkpoint");
+        rig.checkpoint();
+        assert!(rig.restart().replicas[0].missing.len() > 100);
+
+        for (name, mut bytes) in intact {
+            let size = bytes.len();
+            bytes.resize(size.next_multiple_of(BLOCK_BYTES), 0);
+            rig.overwrite(&name, 0, &bytes);
+            rig.shorten(&name, size as u64);
+        }
+        rig.pass(20 * A_PASS_OF_THE_SCRUB);
+
+        assert_eq!(rig.restart().replicas[0].missing, [], "readable batches stay missing");
+        assert!(rig.read(0..END) == Ok(batches(0..END)), "{place}");
+    }
+}
+
+// A known bug: journal/bugs/rebuilt-index-forgets-a-bad-sector.md
+#[test]
+#[should_panic(expected = "readable batches stay missing")]
+fn a_sector_that_can_be_read_again_costs_nothing_although_its_index_was_rebuilt() {
+    let mut rig = lose_a_sector_for_a_while(".journal", 1 << 20, |rig| {
+        rig.files(".index").iter().for_each(|name| rig.memory.remove(name).unwrap());
+        rig.memory.sync_folder().unwrap();
+    });
+
+    rig.pass(5 * A_PASS_OF_THE_SCRUB);
+
+    assert_eq!(rig.restart().replicas[0].missing, [], "readable batches stay missing");
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! What counts as a retry, and how a producer goes on after a send has failed.
 
 use hawser_model::Sequence;
-use hawser_protocol::batch::Outcome::Abort;
+use hawser_protocol::batch::Outcome::{Abort, Commit};
 use hawser_protocol::kafka::messages::describe_producers_request::TopicRequest;
 use hawser_protocol::kafka::messages::{DescribeProducersRequest, ProduceRequest};
 use hawser_protocol::peer::transaction::Protocol;
@@ -9,6 +9,7 @@ use hawser_sim::clients::requests;
 use hawser_storage::WorkQueue;
 use hawser_storage::fs::Damage;
 
+use crate::late_requests::lead_elsewhere;
 use crate::stage::*;
 use crate::transactions;
 
@@ -344,6 +345,52 @@ fn a_producer_goes_on_in_a_new_epoch_once_every_replica_has_lost_its_page() {
     sim.run_until_settled();
 }
 
+/// The truck writes its first batch, at offset 0. Every replica then loses the page that it expires into.
+fn lose_page_of(truck: fn(Sender) -> Sender) -> (Sim, Sender, Parcel) {
+    let (mut sim, scans, first_self) = three_replicas_in(quick_expiry(50));
+    let first = truck(first_self).pack("first");
+    sim.write(&first);
+    for number in 0..200 {
+        let scan = sim.sender(scans).pack(&format!("other {number}"));
+        sim.write(&scan);
+    }
+    outlast_expiry(&mut sim, scans);
+    let mut van = sim.sender(scans);
+    write_history(&mut sim, &mut van, 40);
+    sim.run_for(seconds(40));
+    for node in [A, B, C] {
+        delete_saved_state(&mut sim, scans, node, &[".state", ".twin"]);
+    }
+    (sim, first_self, first)
+}
+
+/// Sends a batch to its leader until the answer is final.
+fn final_answer(sim: &mut Sim, parcel: &Parcel) -> Result<u64, ErrorCode> {
+    let mut attempts = (0..100).map(|_| {
+        sim.run_for(millis(500));
+        let leader = sim.leader(parcel.partition).ok_or(ErrorCode::NotLeaderOrFollower)?;
+        sim.write_at(leader, parcel)
+    });
+    attempts.find(|it| !it.is_err_and(|code| code.is_retriable())).expect("no answer is final")
+}
+
+// A known bug: journal/bugs/lost-page-lets-a-first-batch-in.md
+#[test]
+#[should_panic(expected = "committed where sequence 1 was due")]
+fn a_retry_is_stored_once_although_every_replica_has_lost_its_page() {
+    let (mut sim, _, first) = lose_page_of(|it| it.reborn());
+    assert_eq!(final_answer(&mut sim, &first), Ok(0));
+}
+
+// A known bug: journal/bugs/lost-page-lets-a-first-batch-in.md
+#[test]
+#[should_panic(expected = "committed after epoch 2 had fenced it")]
+fn a_fenced_epoch_stays_fenced_although_every_replica_has_lost_its_page() {
+    let (mut sim, first_self, _) = lose_page_of(|it| it.reborn().reborn());
+    let answer = final_answer(&mut sim, &first_self.reborn().pack("zombie"));
+    assert_eq!(answer, Err(ErrorCode::InvalidProducerEpoch));
+}
+
 #[test]
 fn a_retry_from_long_before_the_last_five_batches_is_found_on_disk() {
     let (mut sim, scans, mut truck) = three_replicas_in(short_memory(3));
@@ -458,6 +505,35 @@ fn a_client_that_skips_a_sequence_goes_on_at_the_next_leader_after_one_more_fail
     }
     sim.checks.expect_out_of_turn(scans, next.stamp());
     assert_eq!(sim.write_at(leader, &next), Ok(0));
+}
+
+// A known bug: journal/bugs/transactional-aiokafka-refused-after-change-of-leader.md
+#[test]
+#[should_panic(expected = "every transaction is refused")]
+fn a_transactional_client_that_skips_a_sequence_goes_on_at_the_next_leader() {
+    let (mut sim, mut truck) =
+        transactions::truck_with(Protocol::V1, &[("max.message.bytes", "1000")]);
+    // As aiokafka does: it retries one batch, and keeps its epoch and its count through an abort.
+    let mut transact = |sim: &mut Sim, value: &str| {
+        truck.begin(sim);
+        let (request, leader) = (truck.write_request(sim, value), sim.leader(truck.scans).unwrap());
+        let mut attempts = (0..5).map(|_| {
+            let pending = sim.begin(leader, &request, OLD);
+            sim.receipt(&pending)
+        });
+        let answer = attempts.find(|it| !it.is_err_and(|code| code.is_retriable())).unwrap();
+        truck.end(sim, if answer.is_ok() { Commit } else { Abort }).unwrap();
+        sim.run_for(millis(100));
+        (answer, truck.scans)
+    };
+    let (answer, scans) = transact(&mut sim, &"x".repeat(2000));
+    assert_eq!(answer, Err(ErrorCode::MessageTooLarge));
+
+    lead_elsewhere(&mut sim, scans, |sim| {
+        sim.run_for(seconds(11));
+        let goes_on = ["failed", "next", "last"].iter().any(|it| transact(sim, it).0.is_ok());
+        assert!(goes_on, "every transaction is refused");
+    });
 }
 
 #[test]

@@ -236,6 +236,50 @@ fn a_skipped_abort_is_not_made_up_for_by_a_later_skipped_commit() {
     assert_eq!(outcomes(&mut sim, &truck), [Some(Abort)]);
 }
 
+// A known bug: journal/bugs/skipped-commit-takes-a-later-abort.md
+#[test]
+#[should_panic(expected = "a committed transaction was aborted")]
+fn a_skipped_commit_is_not_undone_by_a_later_skipped_abort() {
+    let (mut sim, mut truck) = truck_on(SPARED, HARMED);
+    begin_with(&mut sim, &mut truck, "committed");
+    lose_tail(&mut sim, truck.scans, |sim| {
+        truck.end(sim, Commit).unwrap();
+        transact(sim, &mut truck, "lost", Abort);
+    });
+    sim.clear_all();
+
+    sim.run_for(seconds(11));
+
+    assert_ne!(outcomes(&mut sim, &truck), [Some(Abort)], "a committed transaction was aborted");
+    assert_eq!(outcomes(&mut sim, &truck), [Some(Commit)]);
+}
+
+// A known bug: journal/bugs/forgotten-commit-ends-in-two-ways.md
+#[test]
+#[should_panic(expected = "one transaction has two outcomes")]
+fn a_commit_that_its_coordinator_has_lost_has_one_outcome_in_all_partitions() {
+    let (mut sim, mut truck) = truck_on(HARMED, SPARED);
+    let (debits, credits) = (truck.scans, sim.create_partition([E, D, SPARED[2]]));
+    begin_with(&mut sim, &mut truck, "debit");
+    (truck.scans, truck.sequence) = (credits, Default::default());
+    lose_tail(&mut sim, truck.log, |sim| {
+        begin_with(sim, &mut truck, "credit");
+        sim.lose(|it| {
+            it.to == E && matches!(it.message, Some(Message::Transaction(WriteMarker(_))))
+        });
+        truck.end(sim, Commit).unwrap();
+    });
+    sim.clear_all();
+
+    sim.run_for(seconds(55));
+
+    let credited = outcomes(&mut sim, &truck);
+    truck.scans = debits;
+    assert_eq!(outcomes(&mut sim, &truck), [Some(Commit)]);
+    assert_ne!(credited, [Some(Abort)], "one transaction has two outcomes");
+    assert_eq!(credited, [Some(Commit)]);
+}
+
 #[test]
 fn a_skip_that_lost_no_marker_ends_no_transaction() {
     let (mut sim, mut truck) = truck_on(SPARED, HARMED);

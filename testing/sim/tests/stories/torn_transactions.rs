@@ -12,7 +12,8 @@ use crate::last_replica::read_committed;
 use crate::late_requests::lead_elsewhere;
 use crate::stage::*;
 use crate::transactions::{Truck, truck};
-use crate::write_offs::give_up;
+use crate::unclean::elect_unclean;
+use crate::write_offs::{corrupt, give_up};
 
 const PROTOCOLS: [Protocol; 2] = [Protocol::V1, Protocol::V2];
 const CORRUPT_BODY: &[usize] = &[0];
@@ -177,4 +178,35 @@ fn a_torn_transaction_is_hidden_in_its_other_partitions_too() {
     truck.scans = debits;
     let shown = read_committed(&mut sim, &truck, 1 << 20);
     assert!(shown.is_empty(), "another partition shows its part");
+}
+
+// A known bug: journal/bugs/only-a-thousand-torn-transactions-are-hidden.md
+#[test]
+#[should_panic(expected = "torn transactions are shown")]
+fn any_number_of_torn_transactions_are_hidden() {
+    let (mut sim, first) = truck(Protocol::V2);
+    let scans = first.scans;
+    let named =
+        |number| Truck::new(&mut sim, format!("truck {number}").leak(), Protocol::V2, scans);
+    let mut trucks = Vec::from_iter((0..1001).map(named));
+    for value in ["debit", "fee", "credit"] {
+        for truck in &mut trucks {
+            truck.write(&mut sim, &format!("{value} of {}", truck.name)).unwrap();
+        }
+    }
+    trucks.iter_mut().for_each(|truck| truck.end(&mut sim, Commit).unwrap());
+    sim.run_for(seconds(5));
+    let batches = sim.consume_batches(scans);
+    sim.checks.expect_loss_before(scans, batches.last().unwrap().header.end());
+    let fees = &batches[1001..2002];
+    for node in brokers_of(&sim, scans) {
+        fees.iter().for_each(|fee| corrupt(&mut sim, scans, node, fee, &[0]));
+    }
+    sim.run_for(seconds(30));
+
+    elect_unclean(&mut sim, scans);
+    sim.run_for(seconds(3));
+
+    let shown = read_committed(&mut sim, &first, 1 << 20);
+    assert!(shown.is_empty(), "torn transactions are shown: {shown:?}");
 }

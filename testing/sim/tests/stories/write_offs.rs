@@ -32,7 +32,7 @@ pub fn find(sim: &mut Sim, disk: Bay, kind: &str, text: &[u8]) -> (String, usize
 }
 
 /// Flips two bits in each of the bytes that lie this far before the batch's body.
-fn corrupt(sim: &mut Sim, id: PartitionId, node: NodeId, batch: &Batch, before_body: &[usize]) {
+pub fn corrupt(sim: &mut Sim, id: PartitionId, node: NodeId, batch: &Batch, before_body: &[usize]) {
     let disk = sim.disk_holding(id, node);
     let (name, position) = find(sim, disk, ".segment", &batch.body);
     before_body.iter().for_each(|back| sim.corrupt_byte(disk, &name, position - back));
