@@ -348,6 +348,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A link that drops many packets gets a running broker fenced](lossy-link-fences-a-broker.md)
 - [Writes stop if every controller lacks a link to some broker that is needed](no-controller-reaches-every-needed-broker.md)
 - [Brokers whose links each work in only one direction take no writes](ring-of-one-way-links.md)
+- [A broker that is left behind together with most others keeps its clients](brokers-left-behind-with-most-others.md)
 - [After a restart of the controllers, two running replicas can wait for a dead one until an operator removes it](restarted-quorum-waits-for-a-dead-holder.md)
 - [A lost page of the producers' archive can double a batch, or let a fenced epoch write](lost-page-lets-a-first-batch-in.md)
 - [A sector of the journal that works again is not read if its file's index was rebuilt meanwhile](rebuilt-index-forgets-a-bad-sector.md)

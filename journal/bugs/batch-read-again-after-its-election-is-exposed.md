@@ -13,3 +13,6 @@ after the replica had begun to lead, before the gap was written off, and `read_c
 
 **Test.** `an_aborted_batch_that_is_read_again_just_after_the_unclean_election_stays_hidden` fails without either half of the fix.
 `so_does_one_whose_repair_crosses_with_the_unclean_election` now tells the simulator's checks of the gap that its election gives up, since that batch is served empty.
+
+**Review.** By reading, only offsets that were named to the operator are hidden or compacted away, and no later batch takes them. Replicas can differ there, as before: one has the batch, and another has written it off.
+The hiding let the crossing story pass without the wait for a chunk that it was written for, so that story now repairs a commit marker too.

@@ -9,8 +9,11 @@ And during an outage of the controllers, a broker whose only follower died close
 
 **Fix.** A broker that hears no controller pings every running broker (`broker/links.rs`).
 
-**Cost.** After 1.5 s without a controller, each broker connects to all others. It goes on pinging each twice a second, until either of the two stops.
-
-**Limit.** Brokers that still reach half of the others cannot tell this from an outage of the controllers. They send clients elsewhere only while one of their leaders is deposed or stuck.
+**Cost.** After 1.5 s without a controller, each broker connects to four more brokers every half second, and pings them until a controller answers. The connections then stay open, and idle.
+Among 150 brokers it takes 19 s to ask them all.
 
 **Tests.** `so_do_a_leader_and_its_follower_that_are_cut_off_together` and `nor_because_the_only_broker_that_one_replicates_with_is_down_too` failed before the fix.
+
+**Review.** At first a broker connected to all others at once, even in a slow failover of the controller, pinged them for good, and named their broken links in its heartbeats.
+`a_short_outage_of_the_controllers_does_not_connect_every_broker_to_every_other` and `brokers_that_share_nothing_ping_each_other_only_while_no_controller_answers` showed the first two. All three are fixed.
+[Brokers that are left behind with most others](brokers-left-behind-with-most-others.md) still keep their clients.

@@ -20,3 +20,4 @@ If the controllers and most of the other brokers are dead, a client that keeps a
 `no_client_is_sent_elsewhere_because_the_controllers_are_down` shows that an outage of the controllers closes nothing.
 
 **Review.** A broker judged by its few links alone, [and erred both ways](brokers-left-behind-together-keep-their-clients.md), which is fixed. Start-up, salvage, overload and level 2 were only read.
+The requests that are still answered on an old connection were read later, and nothing was found: none of them names a leader or a coordinator.

@@ -12,3 +12,5 @@ The first got `OUT_OF_ORDER_SEQUENCE_NUMBER`, although it was in the log.
 **Cost.** That search, before a refusal.
 
 **Test.** `nor_is_it_refused_if_it_is_repeated_behind_that_producers_next_batch` failed before the fix.
+
+**Review.** Read only. The search can only answer with a copy at an offset that was not given up, or refuse as before, so it stores nothing twice.

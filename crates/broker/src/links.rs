@@ -2,8 +2,8 @@
 //!
 //! A broker pings each broker that it replicates with, or has sent a transaction message or a
 //! request for backfill. Its heartbeats name those that do not answer, so that the controller can
-//! choose leaders and ISRs that do without the broken links. A broker without a controller pings all the
-//! others, since their answers show whether the cluster goes on without it.
+//! choose leaders and ISRs that do without the broken links. While it hears no controller, a
+//! broker pings the others too, since their answers show whether the cluster goes on without it.
 //!
 //! # Invariant
 //!
@@ -28,6 +28,8 @@ use crate::view::View;
 const PING_INTERVAL: Duration = Duration::from_millis(500);
 /// A broker that is paused or cut off altogether is fenced well before its links count as broken.
 const STALL_TIMEOUTS_UNTIL_BROKEN: u32 = 2;
+/// So that a failover of the controller does not connect every broker to every other.
+const MOST_NEW_LINKS_PER_INTERVAL: usize = 4;
 const RELAY_SINCE: FeatureLevel = FeatureLevel::new(3);
 const FENCING_IS_TOLD_SINCE: FeatureLevel = FeatureLevel::new(3);
 
@@ -45,16 +47,19 @@ struct Link {
     /// When the oldest unanswered ping was sent, and to which process.
     unanswered: Option<(Instant, BrokerEpoch)>,
     is_broken: bool,
+    /// Whether it has carried more than pings.
+    is_used: bool,
 }
 
 impl Links {
     pub fn unreachable(&self) -> Vec<NodeId> {
-        self.links.iter().filter(|(_, link)| link.is_broken).map(|(&node, _)| node).collect()
+        let broken = self.links.iter().filter(|(_, link)| link.is_broken && link.is_used);
+        broken.map(|(&node, _)| node).collect()
     }
 
     /// Whether most links are broken, or later metadata than this broker's has it fenced.
     pub fn show_exclusion(&self, view: &View) -> bool {
-        self.unreachable().len() * 2 > self.links.len()
+        self.links.values().filter(|it| it.is_broken).count() * 2 > self.links.len()
             || self.fenced_by > Some(view.cluster.position)
     }
 
@@ -63,7 +68,9 @@ impl Links {
     }
 
     pub fn take_pong(&mut self, env: &mut Env, from: NodeId) {
-        if self.links.get_mut(&from).is_some_and(|link| std::mem::take(link).is_broken) {
+        let Some(link) = self.links.get_mut(&from) else { return };
+        link.unanswered = None;
+        if std::mem::take(&mut link.is_broken) {
             tracing::info!(broker = %from, "a broker can be reached again");
             env.controller.request_heartbeat();
         }
@@ -80,12 +87,12 @@ impl Links {
         if !self.pinging.is_due(PING_INTERVAL, env.view.now()) {
             return;
         }
-        peers(env.view).into_iter().for_each(|node| _ = self.links.entry(node).or_default());
-        if !env.controller.is_unreachable(env.view.now()) {
-            self.fenced_by = None;
+        peers(env.view).into_iter().for_each(|node| _ = self.use_link(node));
+        if env.controller.is_unreachable(env.view.now()) {
+            self.reach_further(env.view);
         } else {
-            let others = env.view.cluster.brokers().filter(|it| it.id != env.view.config.id);
-            others.for_each(|it| _ = self.links.entry(it.id).or_default());
+            self.fenced_by = None;
+            self.links.retain(|_, link| link.is_used);
         }
         let timeout = STALL_TIMEOUTS_UNTIL_BROKEN * env.view.config.settings.stall_timeout;
         self.links.retain(|&node, link| {
@@ -104,6 +111,23 @@ impl Links {
         });
     }
 
+    /// Each broker begins with those after its own id, so that none is everyone's first.
+    fn reach_further(&mut self, view: &View) {
+        let own = view.config.id;
+        let running = view.cluster.brokers().filter(|it| it.is_up()).map(|it| it.id);
+        let (after, before): (Vec<_>, Vec<_>) = running
+            .filter(|it| *it != own && !self.links.contains_key(it))
+            .partition(|&it| it > own);
+        let next = after.into_iter().chain(before).take(MOST_NEW_LINKS_PER_INTERVAL);
+        self.links.extend(next.map(|node| (node, Link::default())));
+    }
+
+    fn use_link(&mut self, node: NodeId) -> &Link {
+        let link = self.links.entry(node).or_default();
+        link.is_used = true;
+        link
+    }
+
     /// Notes the links that the step has used, and has others pass on the transaction messages that
     /// met a broken one.
     pub fn relay(&mut self, env: &mut Env) {
@@ -112,11 +136,10 @@ impl Links {
             let Effect::Send { to, message } = effect else { continue };
             match message {
                 Message::Transaction(message) => {
-                    let is_due =
-                        self.links.entry(*to).or_default().is_broken && may_relay(env.view);
+                    let is_due = self.use_link(*to).is_broken && may_relay(env.view);
                     stranded.extend(is_due.then(|| (*to, Box::new(message.clone()))));
                 }
-                Message::RangeRequest(_) => _ = self.links.entry(*to).or_default(),
+                Message::RangeRequest(_) => _ = self.use_link(*to),
                 _ => {}
             }
         }
@@ -139,7 +162,7 @@ impl Links {
         let near = Vec::from_iter(running.filter(|it| *it != view.config.id && !is_cut_off(it)));
         let via = near[self.detours.checked_rem(near.len())?];
         self.detours += 1;
-        self.links.entry(via).or_default();
+        self.use_link(via);
         Some(via)
     }
 }

@@ -486,31 +486,30 @@ fn a_batch_that_is_repaired_behind_the_scan_counts_in_the_rebuilt_producer_state
     }
 }
 
+/// A transaction's batch stays hidden once it is given up, so only a marker shows what the scan has seen.
 #[test]
 fn so_does_one_whose_repair_crosses_with_the_unclean_election() {
-    for micros in (0..6000).step_by(250).chain([50_000, 1_000_000]) {
-        let (mut story, unanswered) = scanned_before_a_repair(0);
+    let (aborted_batch, commit_marker) = (0, 4);
+    let delays = (0..6000).step_by(250).chain([50_000, 1_000_000]);
+    for (place, micros) in delays.flat_map(|it| [(aborted_batch, it), (commit_marker, it)]) {
+        let (mut story, unanswered) = scanned_before_a_repair(place);
         story.sim.after(Duration::from_micros(micros), move |sim| sim.clear(unanswered));
 
-        let operation = Operation::ElectUnclean(story.scans);
-        let is_elected = story.sim.operate(operation).is_ok();
-        if let Some(gap) = story
-            .sim
-            .partition(story.scans)
-            .written_off
-            .iter()
-            .flat_map(|it| &it.gaps)
-            .next()
-            .cloned()
-        {
-            story.sim.checks.expect_loss_before(story.scans, gap.end);
-        }
+        let is_elected = story.sim.operate(Operation::ElectUnclean(story.scans)).is_ok();
+        let written_off = story.sim.partition(story.scans).written_off.clone();
+        let gap = written_off.and_then(|it| it.gaps.first().cloned());
+        gap.iter().for_each(|gap| story.sim.checks.expect_loss_before(story.scans, gap.end));
         story.sim.run_for(seconds(3));
         if !is_elected {
             story.do_as_the_status_says();
         }
 
         story.sim.run_until_settled();
+        if let Some(gap) = gap.filter(|_| place == commit_marker) {
+            let stored = story.sim.consume_batches(story.scans);
+            let mut markers = stored.iter().filter(|it| it.header.contents.producer.is_some());
+            story.hides_transactions = !markers.any(|it| it.header.base == gap.start);
+        }
         story.check_what_readers_see();
     }
 }

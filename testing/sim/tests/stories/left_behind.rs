@@ -1,6 +1,9 @@
 //! A broker that hears no controller names the leaders of the past. A stock client asks the same
 //! broker again and again, until its connection closes.
 
+use std::collections::BTreeSet;
+use std::time::Duration;
+
 use hawser_model::metadata::Topic;
 use hawser_protocol::kafka::messages::{
     ApiVersionsRequest, FindCoordinatorRequest, HeartbeatRequest, MetadataRequest,
@@ -122,4 +125,55 @@ fn nor_because_the_only_broker_that_one_replicates_with_is_down_too() {
     setup().controllers().chain([B]).for_each(|it| sim.kill(it, Crash));
 
     assert!(!sends_clients_elsewhere(&mut sim, A));
+}
+
+/// [`B`] leads nothing, and what it sees would be the same if the controllers, [`C`] and [`D`] had died.
+#[test]
+#[should_panic(expected = "it keeps its clients")]
+fn a_broker_that_is_left_behind_with_most_others_sends_its_clients_elsewhere() {
+    let mut sim = Sim::with(Setup { brokers: 5, ..Setup::default() });
+    let scans = sim.create_partition([A, C, D]);
+    sim.run_for(seconds(1));
+    sim.lose(|packet| {
+        let is_inside = |it| [A, B, E].contains(&it);
+        let is_outside = |it| [C, D].contains(&it) || setup().controllers().any(|id| id == it);
+        let ends = [packet.from, packet.to];
+        ends.into_iter().any(is_inside) && ends.into_iter().any(is_outside)
+    });
+    sim.run_until_led_by_another_than(scans, A);
+    sim.run_for(seconds(10));
+
+    assert!(sends_clients_elsewhere(&mut sim, B), "it keeps its clients");
+}
+
+/// Who pings whom, within that time.
+fn pinged_links(sim: &mut Sim, time: Duration) -> BTreeSet<(NodeId, NodeId)> {
+    let pings = sim.hold(|packet| matches!(packet.message, Some(Message::Ping)));
+    sim.run_for(time);
+    sim.take_held(pings).iter().map(|ping| (ping.from, ping.to)).collect()
+}
+
+#[test]
+fn brokers_that_share_nothing_ping_each_other_only_while_no_controller_answers() {
+    let mut sim = Sim::with(Setup { brokers: 4, ..Setup::default() });
+    sim.create_partition([A, B]);
+    setup().controllers().for_each(|it| sim.kill(it, Crash));
+    sim.run_for(seconds(3));
+    assert_eq!(pinged_links(&mut sim, seconds(1)).len(), 4 * 3);
+
+    setup().controllers().for_each(|it| sim.start(it));
+    sim.run_for(seconds(5));
+    assert_eq!(pinged_links(&mut sim, seconds(1)), [(A, B), (B, A)].into());
+}
+
+#[test]
+fn a_short_outage_of_the_controllers_does_not_connect_every_broker_to_every_other() {
+    let mut sim = Sim::with(Setup { brokers: 12, ..Setup::default() });
+    sim.create_partition([A, B]);
+    setup().controllers().for_each(|it| sim.kill(it, Crash));
+
+    let links = pinged_links(&mut sim, seconds(2)).len();
+    assert!(links < 12 * 11 * 3 / 4, "{links} links");
+    sim.run_for(seconds(1));
+    assert_eq!(pinged_links(&mut sim, seconds(1)).len(), 12 * 11);
 }
