@@ -14,3 +14,7 @@ That holds whatever the bytes are, zeros and unreadable sectors included. It is 
 
 **Tests.** `nor_does_it_if_a_bad_sector_has_the_end_of_every_outline_too` and `damage_at_the_end_of_both_the_journal_and_its_outline_does_not_pass_for_a_torn_write` failed before the fix.
 `damage_at_the_end_of_an_outline_alone_is_no_loss_wherever_the_checkpoint_lies` is the control. The simulator no longer excuses this case. Storage's model test still excuses any damage to both files.
+
+**Review.** No false report was found. `a_power_loss_is_no_damage_though_the_disk_fills_up_and_the_outline_keeps_only_its_size` cuts the power at every step of writes that fill the disk and raise its level,
+and lets the size outlast the bytes, as real file systems may. No real file system had its power cut. By reading, a damaged end is reported needlessly if a torn or damaged frame follows
+a damaged group commit that has no frame and lies before the checkpoint.

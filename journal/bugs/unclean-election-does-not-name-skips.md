@@ -12,3 +12,5 @@ The command also gave only the end of its own skip. And where it gave up the rec
 **Cost.** None.
 
 **Tests.** `an_unclean_election_names_the_offsets_that_it_skips_and_those_of_an_earlier_skip`. `a_replica_that_returns_with_a_skipped_commit_is_kept_and_reported_until_it_is_given_up` now demands both ends.
+
+**Review.** Both tests were seen to fail with the fix undone. The code was read, and nothing was found.

@@ -199,6 +199,40 @@ fn damage_at_the_end_of_an_outline_alone_is_no_loss_wherever_the_checkpoint_lies
     }
 }
 
+/// A file system may make a file's size durable before its bytes, which then read as zeros.
+#[test]
+fn a_power_loss_is_no_damage_though_the_disk_fills_up_and_the_outline_keeps_only_its_size() {
+    for (level, free) in LEVELS.into_iter().flat_map(|it| [0, 50, 500, 5000].map(|free| (it, free)))
+    {
+        for operations in 0.. {
+            let mut rig = Rig::at_level(level, one_large_file());
+            rig.memory.set_capacity(Some(rig.memory.used_bytes() + free));
+            rig.memory.die_after(operations);
+            // A frame that is larger than those after it.
+            let (batches, committed) = (batches(0..20), Offset::new(20));
+            rig.queue(vec![Change::Append { replica_id: REPLICA, batches, committed }]);
+            while rig.work(WorkQueue::Journal) {}
+            rig.submit(Command::SetLevel(FeatureLevel::NEWEST));
+            append_singly(&mut rig, 20..22);
+            rig.memory.set_capacity(None);
+            append_singly(&mut rig, 22..24);
+            let (has_died, sizes) = (rig.memory.has_died(), rig.memory.files());
+            rig.memory.power_loss(operations);
+            for (name, size) in sizes.iter().filter(|(name, _)| name.ends_with(".outline")) {
+                rig.shorten(name, *size);
+            }
+
+            for _ in 0..2 {
+                let found = rig.restart();
+                assert!(!found.damaged_end && !found.lossy, "{level}, {free}, {operations}");
+            }
+            if !has_died {
+                break;
+            }
+        }
+    }
+}
+
 // A known bug: journal/bugs/cut-outline-hides-a-damaged-end.md
 #[test]
 #[should_panic(expected = "a durable write is lost unnoticed")]

@@ -151,9 +151,8 @@ impl Checks {
         written.iter().for_each(|it| self.disks.entry(disk).or_default().traces.note(it));
     }
 
-    /// Recovery adds no group commit, but completes the outlines.
     pub(crate) fn recovery_wrote(&mut self, disk: DiskId, written: &[Written]) {
-        written.iter().for_each(|it| self.disks.entry(disk).or_default().traces.note_outline(it));
+        written.iter().for_each(|it| self.disks.entry(disk).or_default().traces.note_recovery(it));
     }
 
     /// Whether some disk of this broker has noted the latest metadata.
@@ -240,6 +239,7 @@ impl Checks {
             // It has gone on in a new file, after a checkpoint.
             shadow.traces = Traces::default();
         }
+        shadow.traces.overwritten = 0;
         shadow.last_round = (found.clone(), Vec::new());
         shadow.witnessed = recovered.witness.map(|it| it.position).unwrap_or_default();
         self.coverage.count_if(hurt, "disk: reopened with damage");

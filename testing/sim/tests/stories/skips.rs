@@ -378,6 +378,39 @@ fn nor_does_it_if_a_bad_sector_has_the_end_of_every_outline_too() {
     }
 }
 
+// A known bug: journal/bugs/cut-outline-hides-a-damaged-end.md
+#[test]
+#[should_panic(expected = "an offset was used twice")]
+fn nor_does_it_if_every_outline_is_deleted() {
+    damage_the_last_write(0, [A, B, C], Some(Damage::Deletion));
+}
+
+#[test]
+fn one_holder_whose_last_write_and_outline_are_lost_gives_its_offset_to_no_other_record() {
+    for damage in [Damage::CutAtBlock, Damage::CutToNothing, Damage::Deletion] {
+        let (mut sim, scans, _) = three_replicas();
+        let disk = sim.disk_holding(scans, A);
+        let used = sim.write(&Parcel::plain(scans, "damaged"));
+        sim.kill(A, PowerLoss);
+
+        damage_both_ends(&mut sim, disk, Some(damage));
+        sim.start(A);
+        sim.run_for(seconds(10));
+
+        assert_eq!(sim.write(&Parcel::plain(scans, "new")), used + 1);
+        sim.audit();
+    }
+}
+
+fn damage_both_ends(sim: &mut Sim, disk: Bay, of_outline: Option<Damage>) {
+    sim.corrupt_within(disk, ".journal", b"damaged");
+    let files = sim.drive(disk).files.files();
+    let outlines = files.into_iter().filter(|(name, _)| name.ends_with(".outline"));
+    if let Some(((name, size), damage)) = outlines.max().zip(of_outline) {
+        sim.damage(disk, &name, size - 1, damage);
+    }
+}
+
 fn damage_the_last_write<const N: usize>(
     number: u64,
     holders: [NodeId; N],
@@ -391,14 +424,7 @@ fn damage_the_last_write<const N: usize>(
     let used = sim.write(&Parcel::plain(scans, "damaged"));
     holders.into_iter().for_each(|node| sim.kill(node, PowerLoss));
 
-    for disk in disks {
-        sim.corrupt_within(disk, ".journal", b"damaged");
-        let files = sim.drive(disk).files.files();
-        let outlines = files.into_iter().filter(|(name, _)| name.ends_with(".outline"));
-        if let Some(((name, size), damage)) = outlines.max().zip(of_outline) {
-            sim.damage(disk, &name, size - 1, damage);
-        }
-    }
+    disks.into_iter().for_each(|disk| damage_both_ends(&mut sim, disk, of_outline));
     sim.checks.expect_loss_from(scans, Offset::new(used));
     holders.into_iter().for_each(|node| sim.start(node));
 
