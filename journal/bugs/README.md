@@ -120,6 +120,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Restored controllers used offsets again once an absent holder was removed](removed-rival-leaves-no-skip.md)
 - [An unclean election exposed an aborted record that had been repaired while the producer state was rebuilt](repair-behind-the-scan-exposes-aborted-records.md)
 - [Restored controllers used offsets again once an absent holder came back empty, or its follower was removed](emptied-rival-leaves-no-skip.md)
+- [Restored controllers used offsets again, depending on the order in which an emptied holder and the others came back](lost-rival-is-forgotten-early.md)
 - [Damage at the end of both the journal and its outline passed for a torn write](damaged-outline-hides-a-damaged-end.md)
 - [An aborted record was exposed if its sector was read again just after an unclean election](batch-read-again-after-its-election-is-exposed.md)
 - [After two skips in a coordinator's log, the next transaction decided one whose record the second had lost](second-skip-reuses-a-serial.md)
@@ -331,6 +332,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Restored controllers use offsets again if the disks that should show an added broker were full or have been emptied](added-broker-leaves-no-trace.md)
 - [Restored controllers stop waiting for a holder as soon as another disk of its broker has opened](holder-is-heard-by-another-disk.md)
 - [Restored controllers commit batches that a removed holder had replaced](removed-rival-replaced-uncommitted-batches.md)
+- [Restored controllers use offsets again if a broker that is back shows them only empty disks](empty-disk-passes-for-a-heard-broker.md)
 - [An offset is used again if every holder's last write is damaged, and its outline is cut short or deleted](cut-outline-hides-a-damaged-end.md)
 - [Equal records are acknowledged and dropped if a client of Produce version 7 restarts its sequence after one batch](equal-first-batch-dropped-in-old-versions.md)
 - [A transaction of which a batch was given up is still shown in its other partitions](torn-transaction-shows-in-other-partitions.md)

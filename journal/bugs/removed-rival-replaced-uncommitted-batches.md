@@ -19,3 +19,5 @@ Or a write could be acknowledged only once every holder has fsynced that it is c
 **What limits the harm.** Every controller must have been restored, and every disk that has seen later metadata must be gone for good.
 
 **Tests.** `restored_controllers_commit_no_batch_that_a_removed_holder_had_replaced` is expected to fail. `a_removal_keeps_an_acknowledged_batch_that_the_last_replica_does_not_know_to_be_committed` is the ordinary case.
+
+**Review.** The argument shows that no rule of the election can cure it with what is recorded today. It does not show that no fix is possible: the two cures on the other side are left to try, and only their cost speaks against them.

@@ -196,7 +196,7 @@ impl StateMachine {
         self.disks.follow(pending, id, heartbeat);
         self.sessions.follow_state(pending, id, heartbeat.stopping);
         pending.set_unreachable(id, &heartbeat.unreachable);
-        unheard::hear(pending, id, heartbeat);
+        unheard::hear(pending, &self.disks, id, heartbeat);
         arrivals::hear(pending, id, heartbeat.stored_before);
         heartbeat.proposals.iter().for_each(|it| replicas::consider_proposal(pending, id, it));
         old_disks::discredit_old_disks(pending, id, &heartbeat.candidates);

@@ -9,7 +9,7 @@ use hawser_model::{LogPosition, Offset, ReplicaId};
 use hawser_protocol::peer::control::FinalCommit;
 
 use super::links::{blocks_move, is_stranded, unless_stranded};
-use super::rivals::{is_skip_due, note_lost_rival};
+use super::rivals::{forget_lost_rival, is_skip_due, note_lost_rival};
 use super::{
     Comparison, Environment, Health, compare, holds_up_election, may_be_outrun, set_leader,
 };
@@ -60,6 +60,7 @@ pub fn review(partition: &mut Partition, environment: &impl Environment) {
             replica.state = ReplicaState::Eligible;
         }
     }
+    forget_lost_rival(partition, environment);
     forget_spent_evidence(partition);
     note_joined(partition);
 }
@@ -132,8 +133,7 @@ pub fn skip_offsets(partition: &mut Partition, from: LogPosition, is_written_off
 
 /// Commits no longer wait for a holder that was released, and one that has caught up lacks nothing.
 fn forget_spent_evidence(partition: &mut Partition) {
-    let Partition { replicas, evidence, leader, .. } = partition;
-    evidence.has_lost_rival &= leader.is_none();
+    let Partition { replicas, evidence, .. } = partition;
     let state = |id| replicas.iter().find(|replica| replica.id == id).map(|replica| replica.state);
     evidence.commit_bounds.retain(|it| state(it.holder).is_some_and(ReplicaState::is_holder));
     evidence.damaged_ends.retain(|&id| state(id) == Some(ReplicaState::Doubtful));

@@ -67,6 +67,12 @@ pub fn note_lost_rival(partition: &mut Partition, environment: &impl Environment
     partition.evidence.has_lost_rival |= is_any_lost;
 }
 
+/// A leader that is unheard may lead only in the backup, and then the election is yet to come.
+pub fn forget_lost_rival(partition: &mut Partition, environment: &impl Environment) {
+    let is_led = partition.leading_replica().is_some_and(|it| !environment.is_unheard(it.node));
+    partition.evidence.has_lost_rival &= !is_led;
+}
+
 /// Whether a replica that may be outrun is to stop waiting, and skip offsets. While an unheard holder may
 /// still come, it waits for enough replicas to take writes, since a skip cannot be undone. And it waits if
 /// it has uncommitted batches, which that holder may have replaced, and which no skip covers.

@@ -28,6 +28,8 @@ pub struct Disks {
     controller_disks: Map<NodeId, String>,
     /// The paths that each broker could not open or was still opening, as of its last heartbeat.
     unopened: Map<NodeId, Vec<(String, DiskState)>>,
+    /// The disks that the metadata did not have when this controller last attached them.
+    new: BTreeSet<DiskId>,
 }
 
 impl Disks {
@@ -85,6 +87,10 @@ impl Disks {
         for (opened, _) in opened_disks {
             let place = Place { broker: id, disk: opened.disk };
             self.positions.remove(&place);
+            match old.disks.contains_key(&opened.disk) {
+                true => self.new.remove(&opened.disk),
+                false => self.new.insert(opened.disk),
+            };
             pending.note(Note::Position(place, opened.position));
         }
         let final_commits = beat.final_commits.iter().map(|&it| (it.replica_id, it)).collect();
@@ -124,6 +130,10 @@ impl Disks {
         let known = broker.disks.values().filter(|disk| disk.state != DiskState::Replaced);
         let paths = self.unopened.get(&broker.id).into_iter().flatten();
         paths.filter(move |(path, _)| known.clone().all(|disk| disk.path != *path))
+    }
+
+    pub fn is_new(&self, disk: DiskId) -> bool {
+        self.new.contains(&disk)
     }
 
     pub fn note_positions(&mut self, pending: &mut PendingImage) {

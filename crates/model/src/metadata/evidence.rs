@@ -21,7 +21,7 @@ pub struct Evidence {
     pub joined: Vec<ReplicaId>,
     /// The doubtful holders whose log a corrupt uncommitted batch has cut short.
     pub severed: Vec<SeveredLog>,
-    /// Whether the partition is offline, and a holder's disk was gone before the restarted controllers
+    /// Whether the restarted controllers have heard no leader, and a holder's disk was gone before they
     /// had heard it. That holder may have used offsets under metadata which they have lost.
     pub has_lost_rival: bool,
 }

@@ -20,8 +20,8 @@ fn assert_that_offset_0_is_not_used_again(sim: &mut Sim, scans: PartitionId) {
     assert!(second.unwrap() > 0, "an offset was used again");
 }
 
-#[test]
-fn restored_controllers_do_not_use_the_offsets_of_a_holder_that_is_back_with_empty_disks_again() {
+/// [`A`] acknowledges a record alone after the controllers' backup. All but [`A`] start again.
+fn restored_without_a_lone_holder() -> (Sim, PartitionId) {
     let mut sim = Sim::with_brokers(3);
     let scans = sim.create_partition_with([A, B], &[("min.insync.replicas", "1")]);
     stop(&mut sim, B);
@@ -33,6 +33,12 @@ fn restored_controllers_do_not_use_the_offsets_of_a_holder_that_is_back_with_emp
     start(&mut sim, &CONTROLLERS);
     start(&mut sim, &[B, C]);
     sim.checks.expect_loss_from(scans, Offset::ZERO);
+    (sim, scans)
+}
+
+#[test]
+fn restored_controllers_do_not_use_the_offsets_of_a_holder_that_is_back_with_empty_disks_again() {
+    let (mut sim, scans) = restored_without_a_lone_holder();
 
     wipe(&mut sim, A);
     sim.start(A);
@@ -56,8 +62,8 @@ fn nor_those_of_a_holder_whose_disk_is_removed() {
     assert_that_offset_0_is_not_used_again(&mut sim, scans);
 }
 
-#[test]
-fn nor_those_of_a_holder_whose_new_follower_is_removed_before_it() {
+/// [`A`] acknowledges a record with [`D`], which the backup lists as no holder. No broker runs.
+fn restored_without_a_new_follower() -> (Sim, PartitionId) {
     let mut sim = Sim::with_brokers(4);
     let scans = sim.create_partition([A, B, C]);
     [B, C, D].into_iter().for_each(|node| stop(&mut sim, node));
@@ -70,14 +76,109 @@ fn nor_those_of_a_holder_whose_new_follower_is_removed_before_it() {
     black_out_brokers(&mut sim);
     restore_controllers(&mut sim, &backups);
     start(&mut sim, &CONTROLLERS);
-    sim.start(B);
     sim.checks.expect_loss_from(scans, Offset::ZERO);
+    (sim, scans)
+}
+
+#[test]
+fn nor_those_of_a_holder_whose_new_follower_is_removed_before_it() {
+    let (mut sim, scans) = restored_without_a_new_follower();
+    sim.start(B);
     sim.run_for(seconds(40));
 
     for node in [D, A] {
         sim.operate(Operation::RemoveBroker(node)).unwrap();
     }
     sim.start(C);
+
+    assert_that_offset_0_is_not_used_again(&mut sim, scans);
+}
+
+#[test]
+fn nor_those_of_a_holder_whose_new_follower_is_removed_while_it_still_passes_for_the_leader() {
+    let (mut sim, scans) = restored_without_a_new_follower();
+    sim.controller_settings().broker_session_timeout = seconds(9);
+    CONTROLLERS.into_iter().for_each(|node| sim.kill(node, Crash));
+    start(&mut sim, &CONTROLLERS);
+    start(&mut sim, &[B, C]);
+    sim.run_for(seconds(1));
+
+    sim.operate(Operation::RemoveBroker(D)).unwrap();
+
+    assert_that_offset_0_is_not_used_again(&mut sim, scans);
+}
+
+#[test]
+fn nor_those_of_an_absent_holder_whose_new_follower_is_removed() {
+    let (mut sim, scans) = restored_without_a_new_follower();
+    start(&mut sim, &[B, C]);
+    sim.run_for(seconds(4));
+
+    sim.operate(Operation::RemoveBroker(D)).unwrap();
+
+    assert_that_offset_0_is_not_used_again(&mut sim, scans);
+}
+
+#[test]
+fn nor_those_of_a_holder_that_is_back_with_empty_disks_before_the_leader_of_the_backup() {
+    let mut sim = Sim::with_brokers(3);
+    let scans = sim.create_partition_with([B, A], &[("min.insync.replicas", "1")]);
+    sim.kill(C, Crash);
+    let backups = back_up_controllers(&mut sim);
+    let apart = cut_off(&mut sim, B);
+    stop(&mut sim, B);
+    sim.clear(apart);
+    sim.run_until(|sim| sim.leader(scans) == Some(A));
+    sim.write(&Parcel::plain(scans, "first"));
+    black_out_brokers(&mut sim);
+    restore_controllers(&mut sim, &backups);
+    start(&mut sim, &CONTROLLERS);
+    sim.checks.expect_loss_from(scans, Offset::ZERO);
+
+    wipe(&mut sim, A);
+    sim.start(A);
+    sim.run_for(seconds(3));
+    start(&mut sim, &[B, C]);
+
+    assert_that_offset_0_is_not_used_again(&mut sim, scans);
+}
+
+#[test]
+fn nor_those_of_a_holder_whose_empty_disks_open_one_after_the_other() {
+    let (mut sim, scans) = restored_without_a_lone_holder();
+    let slow = sim.disk_holding(scans, A);
+    wipe(&mut sim, A);
+
+    sim.drive(slow).pace = Pace::Hung;
+    sim.start(A);
+    sim.run_for(seconds(8));
+    sim.drive(slow).pace = Pace::Normal;
+
+    assert_that_offset_0_is_not_used_again(&mut sim, scans);
+}
+
+// A known bug: journal/bugs/empty-disk-passes-for-a-heard-broker.md
+#[test]
+#[should_panic(expected = "an offset was used again")]
+fn nor_those_of_a_holder_that_is_back_with_an_empty_disk_and_a_dead_one() {
+    let (mut sim, scans) = restored_without_a_lone_holder();
+    let dead = sim.disk_holding(scans, A);
+
+    wipe(&mut sim, A);
+    sim.destroy_disk(dead);
+    sim.start(A);
+
+    assert_that_offset_0_is_not_used_again(&mut sim, scans);
+}
+
+// The same bug.
+#[test]
+#[should_panic(expected = "an offset was used again")]
+fn nor_those_of_a_holder_whose_new_follower_is_back_with_empty_disks() {
+    let (mut sim, scans) = restored_without_a_new_follower();
+
+    wipe(&mut sim, D);
+    start(&mut sim, &[B, C, D]);
 
     assert_that_offset_0_is_not_used_again(&mut sim, scans);
 }
@@ -103,6 +204,14 @@ fn the_removal_of_one_dead_broker_skips_no_offset_though_another_has_yet_to_star
     sim.start(C);
 
     assert_eq!(sim.write(&Parcel::plain(scans, "scan")), 0);
+
+    [B, C].into_iter().for_each(|node| stop(&mut sim, node));
+    sim.kill(B, Blackout);
+    start(&mut sim, &CONTROLLERS);
+    start(&mut sim, &[B, C]);
+    sim.run_for(seconds(3));
+
+    assert!(sim.leader(scans).is_some() && sim.partition(scans).skips.is_empty());
 }
 
 #[test]
