@@ -382,7 +382,7 @@ fn nor_does_it_if_a_bad_sector_has_the_end_of_every_outline_too() {
 #[test]
 #[should_panic(expected = "an offset was used twice")]
 fn nor_does_it_if_every_outline_is_deleted() {
-    damage_the_last_write(0, [A, B, C], Some(Damage::Deletion));
+    (0..8).for_each(|number| damage_the_last_write(number, [A, B, C], Some(Damage::Deletion)));
 }
 
 #[test]
@@ -405,7 +405,7 @@ fn one_holder_whose_last_write_and_outline_are_lost_gives_its_offset_to_no_other
 fn damage_both_ends(sim: &mut Sim, disk: Bay, of_outline: Option<Damage>) {
     sim.corrupt_within(disk, ".journal", b"damaged");
     let files = sim.drive(disk).files.files();
-    let outlines = files.into_iter().filter(|(name, _)| name.ends_with(".outline"));
+    let outlines = files.into_iter().filter(|(name, size)| name.ends_with(".outline") && *size > 0);
     if let Some(((name, size), damage)) = outlines.max().zip(of_outline) {
         sim.damage(disk, &name, size - 1, damage);
     }
