@@ -33,6 +33,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [`hawser remove-broker` removed the last intact replica, if the others were severed](last-intact-replica-removed-beside-severed-ones.md)
 - [A waiting move dropped the last intact replica](move-drops-last-intact-replica.md)
 - [A committed offset expired as soon as its topic's subscriber was briefly away](offset-expires-during-a-short-absence.md)
+- [Unreadable sectors were tried again in only 100 places of a replica](only-some-bad-sectors-are-tried-again.md)
 - [Offsets expired early if a busy coordinator was replaced just after their topic's subscriber had left](postponed-epoch-expires-offsets-early.md)
 - [Old disks led while the intact ones were away](old-disks-lead-without-the-intact-one.md)
 - [Restored controllers used offsets again that a single absent holder had gone on to commit](one-absent-holder-may-have-gone-on.md)
@@ -354,7 +355,6 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [After a restart of the controllers, two running replicas can wait for a dead one until an operator removes it](restarted-quorum-waits-for-a-dead-holder.md)
 - [A lost page of the producers' archive can double a batch, or let a fenced epoch write](lost-page-lets-a-first-batch-in.md)
 - [A sector of the journal that works again is not read if its file's index was rebuilt meanwhile](rebuilt-index-forgets-a-bad-sector.md)
-- [Unreadable sectors are tried again in only 100 places of a replica](only-some-bad-sectors-are-tried-again.md)
 - [An unclean election hides at most 1,000 torn transactions of a partition](only-a-thousand-torn-transactions-are-hidden.md)
 - [A commit that its coordinator has lost is aborted in the partitions that its markers had not reached](forgotten-commit-ends-in-two-ways.md)
 - [A committed transaction is aborted in a partition that has lost its marker and a later abort marker](skipped-commit-takes-a-later-abort.md)

@@ -28,7 +28,6 @@ use crate::state_file::names;
 
 /// Keeps the checkpoint small when much of a disk is corrupt.
 const MOST_CORRUPT_HEADERS: usize = 1000;
-const MOST_LOST_PLACES: usize = 100;
 /// A read goes through at most this many segments.
 const MOST_SOURCES: usize = 64;
 
@@ -53,6 +52,7 @@ pub struct Log {
     /// The headers of committed batches that were found corrupt, by offset. The producer state can
     /// be rebuilt from headers alone, so it need not be lost with such a batch.
     corrupt: BTreeMap<Offset, BatchHeader>,
+    /// Needs no bound of its own: each place has split or removed an extent of the history.
     pub lost: Vec<Lost>,
 }
 
@@ -305,7 +305,6 @@ impl Log {
             for range in self.history.cut(from..offsets.end, |it| it.id == segment.id) {
                 if let Some(place) = Lost::at(site, range.clone(), segment).filter(|_| remembers)
                     && !self.lost.last_mut().is_some_and(|last| last.absorb(place))
-                    && self.lost.len() < MOST_LOST_PLACES
                 {
                     self.lost.push(place);
                 }

@@ -120,9 +120,7 @@ fn a_sector_that_can_be_read_again_costs_nothing() {
     }
 }
 
-// A known bug: journal/bugs/only-some-bad-sectors-are-tried-again.md
 #[test]
-#[should_panic(expected = "readable batches stay missing")]
 fn any_number_of_sectors_that_can_be_read_again_cost_nothing() {
     const END: u64 = 110 * 40;
     for place in PLACES {
