@@ -2,6 +2,7 @@
 
 use hawser_model::Sequence;
 use hawser_protocol::batch::Outcome::{Abort, Commit};
+use hawser_protocol::batch::Stamp;
 use hawser_protocol::kafka::messages::describe_producers_request::TopicRequest;
 use hawser_protocol::kafka::messages::{DescribeProducersRequest, ProduceRequest};
 use hawser_protocol::peer::transaction::Protocol;
@@ -507,12 +508,13 @@ fn a_client_that_skips_a_sequence_goes_on_at_the_next_leader_after_one_more_fail
     assert_eq!(sim.write_at(leader, &next), Ok(0));
 }
 
-// A known bug: journal/bugs/transactional-aiokafka-refused-after-change-of-leader.md
 #[test]
-#[should_panic(expected = "every transaction is refused")]
 fn a_transactional_client_that_skips_a_sequence_goes_on_at_the_next_leader() {
     let (mut sim, mut truck) =
         transactions::truck_with(Protocol::V1, &[("max.message.bytes", "1000")]);
+    let (id, epoch) = (truck.identity.id, truck.identity.epoch);
+    let third = Stamp { id, epoch, sequence: Some(truck.sequence.plus(2)) };
+    sim.checks.expect_out_of_turn(truck.scans, third);
     // As aiokafka does: it retries one batch, and keeps its epoch and its count through an abort.
     let mut transact = |sim: &mut Sim, value: &str| {
         truck.begin(sim);

@@ -281,6 +281,25 @@ fn a_commit_that_its_coordinator_has_lost_has_one_outcome_in_all_partitions() {
 }
 
 #[test]
+fn a_transaction_that_has_lost_a_batch_in_a_skip_writes_no_more() {
+    let (mut sim, mut truck) = truck_on(SPARED, HARMED);
+    truck.begin(&mut sim);
+    lose_tail(&mut sim, truck.scans, |sim| _ = truck.write(sim, "lost").unwrap());
+    sim.run_for(seconds(10));
+
+    // Up to Produce version 7, a client may elsewhere go on after a batch that was out of order.
+    for value in ["second", "third"] {
+        let (request, leader) =
+            (truck.write_request(&sim, value), sim.leader(truck.scans).unwrap());
+        let answers = [(); 3].map(|()| {
+            let pending = sim.begin(leader, &request, 7);
+            sim.receipt(&pending)
+        });
+        assert_eq!(answers[2], Err(ErrorCode::OutOfOrderSequenceNumber), "{answers:?}");
+    }
+}
+
+#[test]
 fn a_skip_that_lost_no_marker_ends_no_transaction() {
     let (mut sim, mut truck) = truck_on(SPARED, HARMED);
     transact(&mut sim, &mut truck, "aborted", Abort);
