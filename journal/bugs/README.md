@@ -229,6 +229,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Hundreds of TLS links that opened together evicted each other](links-that-open-together-evict-each-other.md)
 - [One user's long names could get everybody's listings of groups or transactions refused](huge-listing-is-refused.md)
 - [An upgrade could stop all transactions of a coordinator that held many long ids](long-ids-stop-transactions-after-an-upgrade.md)
+- [An upgrade could stop the groups of a coordinator that held many long ids from growing](long-ids-stop-groups-after-an-upgrade.md)
 - [librdkafka was not told of a broker that died while its request for many topics waited](broker-dies-while-metadata-waits.md)
 - [A test of the benchmark failed now and then in a figure's last digit](generators-disagree-in-the-last-digit.md)
 - [A test of librdkafka failed now and then on a delivery without an offset](librdkafka-acknowledges-without-an-offset.md)
@@ -348,6 +349,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Creating one huge topic, and some large Metadata requests, each hold up writes for one long step](large-changes-and-listings-take-one-step.md)
 - [Two histories of the metadata that both changed topics cannot be joined](diverged-metadata.md)
 - [Emptied controllers found a second cluster if an emptied broker reaches them first](empty-broker-founds-a-second-cluster.md)
+- [A broker that has not heard restored controllers can put a healthy one in doubt about its users, again and again](stale-broker-raises-doubt-after-a-restore.md)
 - [A change of coordinator fails the transactions of franz-go, if it is held to Kafka 2.0](old-franz-go-fails-at-a-new-coordinator.md)
 - [A link that drops many packets gets a running broker fenced](lossy-link-fences-a-broker.md)
 - [Writes stop if every controller lacks a link to some broker that is needed](no-controller-reaches-every-needed-broker.md)

@@ -12,3 +12,5 @@ A client asks at just that moment, when its connection to the broker breaks.
 **Cost.** librdkafka shares such an answer with no other kind of client.
 
 **Tests.** `librdkafka_is_still_told_of_a_broker_that_has_died_while_its_request_waited`, seen to fail without the fix.
+
+**Review.** Read. A broker that dies after the first slice stays listed, an answer is cached under the dead brokers that it lists, and none is shared or cached across a change. Nothing was found.

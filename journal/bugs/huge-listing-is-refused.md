@@ -14,8 +14,8 @@ That also charges an empty group for its protocol type, which nothing counted. R
 The bound on a broker's memory rises by about 2 GiB, and the largest answer takes longer to copy. A listing can still exceed a frame if `broker.coordinator.memory_bytes` is about four times its default, or with names that an earlier release took. Some clients refuse an answer of over 100 MB unless they are told otherwise.
 
 **Tests.** `a_client_with_long_transactional_ids_does_not_keep_them_all_from_being_listed` was an expected failure. It now also counts the rows, and has the memory for all 4,200 ids.
-`a_listing_of_full_coordinators_takes_at_most_an_eighth_of_their_memory` replaces the test of the refusal, and fails without the fix. Also `groups_are_listed_in_every_version`. The refusal at the size of a frame has no test.
+`a_listing_of_full_coordinators_takes_at_most_an_eighth_of_their_memory` replaces the test of the refusal, and fails without the fix. Also `groups_are_listed_in_every_version`. `a_listing_is_refused_only_if_it_nearly_fills_a_frame` checks where the refusal begins, but builds no such listing.
 On real processes, one client filled all 16 coordinators with 8,286 ids, and all were listed in 253 MiB. Each of three such listings held up a write for 0.1 to 0.3 s, on a busy machine.
 
-**Review.** The new charge [could stop transactions after an upgrade](long-ids-stop-transactions-after-an-upgrade.md). Groups keep it: if ids of many hundred bytes had nearly filled a coordinator, new offsets and members are refused until `broker.coordinator.memory_bytes` is raised.
+**Review.** The new charge [could stop transactions after an upgrade](long-ids-stop-transactions-after-an-upgrade.md). It could [stop groups from growing](long-ids-stop-groups-after-an-upgrade.md) too. Both now go to a budget of their own.
 The changed tests are as strict as before, but that none shows a refusal. No name that the reviewed release took is too long to encode. All slices go by the rights that the request came with.

@@ -12,3 +12,5 @@ Fixed. A stall, in no release. It came with [the thread for peers' handshakes](h
 **Cost.** A new link waits for one more round of that thread. It also waits for all the handshakes of a flood that came before it, as it did before there was such a thread.
 
 **Tests.** `a_caller_that_waits_for_its_handshake_is_not_evicted_by_those_behind_it`, seen to fail without the fix. The flood was run again, and changed no leader. No cluster of 150 real nodes was run.
+
+**Review.** Read, and the floods were not run again. Making room never blocks the thread for handshakes, and one task still accepts, so the port's limit holds. A link that is being dialled does not use that thread. Nothing was found.

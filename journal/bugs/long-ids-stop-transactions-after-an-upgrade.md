@@ -11,3 +11,5 @@ Fixed. A stall, in no release. It came with [the charge for listings](huge-listi
 **Cost.** Three more words of memory for each id.
 
 **Tests.** `long_transactional_ids_that_an_earlier_release_had_room_for_go_on_and_give_their_room_back`, seen to fail without the fix.
+
+**Review.** Read. Both budgets are charged and released in the same places, and only a new id asks the second. [Groups had the same bug.](long-ids-stop-groups-after-an-upgrade.md)

@@ -262,6 +262,24 @@ mod tests {
         assert!(!Rig::new().doubts_within(REPORT_AFTER - SECOND, Some(later)));
     }
 
+    // A known bug: journal/bugs/stale-broker-raises-doubt-after-a-restore.md
+    #[test]
+    #[should_panic(expected = "it is in doubt again")]
+    fn a_version_that_restored_controllers_have_lost_raises_a_doubt_only_once() {
+        let Rig(Shared { mut view, mut out, .. }, mut watch) = Rig::new();
+        let lost = Message::AccessVersion(AccessVersion::default().next());
+        watch.hear(&view, &mut out, NodeId::new(2), &lost);
+        pause(&mut view, TICK);
+        watch.hear_from_controller(view.cluster.position, reading(&view));
+        watch.review(&view, &mut out);
+        assert!(!watch.is_in_doubt());
+
+        pause(&mut view, TICK);
+        watch.hear(&view, &mut out, NodeId::new(2), &lost);
+
+        assert!(!watch.is_in_doubt(), "it is in doubt again");
+    }
+
     fn finds_an_old_answer_after(sleep: fn(&mut View, Duration)) {
         let Rig(Shared { mut view, mut out, .. }, mut watch) = Rig::new();
         let asked = reading(&view);

@@ -9,7 +9,8 @@
 //! No user can take all of that. One user's state stops growing at one and a half times the limit,
 //! and a user that holds under a quarter of the limit may use the rest for new things too.
 //!
-//! A listing of all groups or transactional ids takes at most an eighth of what they are charged.
+//! A second budget, with the same limits, is charged eight times the size of a listing. It refuses only
+//! requests that would make the listing longer.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -106,7 +107,7 @@ pub fn of_item(name: &str) -> usize {
     TOPIC_NAME_BYTES + name.len()
 }
 
-/// The least that a group or transactional id is charged, if a listing shows that many bytes of its
+/// What a group or transactional id is charged for a listing that shows that many bytes of its
 /// names. A listing has no cursor, so all of them must fit one answer.
 pub fn of_listed(name_bytes: usize) -> usize {
     const REST_OF_ROW_BYTES: usize = 36;

@@ -78,11 +78,8 @@ impl Listing {
         }
         if matches!(outcome, Outcome::Due) && self.error.is_none() {
             for (index, cursor) in &mut self.cursors {
-                match self.subject.extend(cx, &self.rights, *index, cursor) {
-                    Ok(..=MOST_BYTES) => {}
-                    Ok(_) => self.error = Some(ErrorCode::PolicyViolation),
-                    Err(_) => self.error = RETRY,
-                }
+                let bytes = self.subject.extend(cx, &self.rights, *index, cursor);
+                self.error = bytes.map_or(RETRY, refusal_of_size).or(self.error);
             }
             self.cursors.retain(|(_, cursor)| *cursor != Cursor::End);
             if !self.cursors.is_empty() {
@@ -146,6 +143,22 @@ impl Subject {
     }
 }
 
+fn refusal_of_size(row_bytes: usize) -> Option<ErrorCode> {
+    (row_bytes > MOST_BYTES).then_some(ErrorCode::PolicyViolation)
+}
+
 fn passes(filter: &[StrBytes], value: &str) -> bool {
     filter.is_empty() || filter.iter().any(|wanted| wanted.trim().eq_ignore_ascii_case(value))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_listing_is_refused_only_if_it_nearly_fills_a_frame() {
+        let frame = i32::MAX as usize;
+        assert_eq!(refusal_of_size(frame - (64 << 20)), None);
+        assert_eq!(refusal_of_size(frame - (32 << 20)), Some(ErrorCode::PolicyViolation));
+    }
 }

@@ -17,7 +17,7 @@ use hawser_protocol::kafka::ErrorCode;
 use super::classic::Join;
 use super::key::{Item, TopicPartition};
 use super::membership::Membership;
-use super::memory_size::{MemberBytes, empty_group_bytes};
+use super::memory_size::{MemberBytes, empty_group_bytes, listed_group_bytes};
 use super::offsets::{Commit, Offsets, Stored};
 use super::owner::Owner;
 use super::scope::Scope;
@@ -49,6 +49,7 @@ pub struct Group {
     queued_joins: (VecDeque<Join>, usize),
     owner: Owner,
     account: Account,
+    listing_account: Account,
     sweep_at: Option<Instant>,
     /// The log says that the group's deletion has begun, and does not say that it has ended.
     is_being_deleted: bool,
@@ -103,6 +104,22 @@ impl Group {
         let charge = Charge { bytes: own + bytes, is_new: is_new || is_created };
         let user = self.owner.user().or(scope.user.as_ref());
         scope.memory_budget.admits((scope.settings, scope.now.instant), (scope.group, user), charge)
+            && (!is_created || self.fits_listing(scope, self.membership.protocol_type()))
+    }
+
+    /// What it is charged for its row in a listing.
+    fn listed_bytes(&self, scope: &Scope) -> usize {
+        let protocol_type = self.membership.protocol_type();
+        if self.is_blank() { 0 } else { listed_group_bytes(scope.group, protocol_type) }
+    }
+
+    /// Whether a listing has room for this group with that protocol type.
+    fn fits_listing(&self, scope: &mut Scope, protocol_type: &str) -> bool {
+        let (before, after) =
+            (self.listed_bytes(scope), listed_group_bytes(scope.group, protocol_type));
+        let charge = Charge { bytes: after.saturating_sub(before), is_new: self.is_blank() };
+        let whose = (&**scope.group, self.owner.user().or(scope.user.as_ref()));
+        scope.listing_budget.admits((scope.settings, scope.now.instant), whose, charge)
     }
 
     pub fn commit(
@@ -257,6 +274,8 @@ impl Group {
         let members = self.work() + self.membership.subscription_bytes() + self.queued_joins.1;
         let bytes = if is_blank { 0 } else { own + members };
         scope.memory_budget.recharge(&mut self.account, self.owner.user(), bytes);
+        let listed = self.listed_bytes(scope);
+        scope.listing_budget.recharge(&mut self.listing_account, self.owner.user(), listed);
     }
 
     /// Expires the offsets that have had neither a commit nor a subscriber to their topic for their

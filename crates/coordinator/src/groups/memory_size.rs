@@ -10,7 +10,12 @@ pub const RECORDS_PER_MEMBER: usize = 3;
 const MEMBERS_MEASURED_PER_CHANGE: usize = 64;
 
 pub fn empty_group_bytes(id: &str, protocol_type: &str) -> usize {
-    (GROUP_BYTES + id.len()).max(of_listed(id.len() + protocol_type.len()))
+    GROUP_BYTES + id.len() + protocol_type.len()
+}
+
+/// A group pays for the usual protocol types in advance, so that its first member adds nothing.
+pub fn listed_group_bytes(id: &str, protocol_type: &str) -> usize {
+    of_listed(id.len() + protocol_type.len().max("consumer".len()))
 }
 
 /// What a member takes without the data that its client supplies.

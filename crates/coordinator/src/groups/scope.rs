@@ -21,6 +21,8 @@ use crate::{Context, Entry, Name, Output, Record, Reply, Settings, Ticket, Workl
 pub struct Shared {
     pub alarms: Alarms,
     memory_budget: MemoryBudget,
+    /// Refuses only new names, since an earlier release may have taken more than it has room for.
+    listing_budget: MemoryBudget,
     member_ids_issued: u32,
 }
 
@@ -33,6 +35,7 @@ pub struct Scope<'a> {
     pub user: Option<Name>,
     pub workload: &'a mut Workload,
     pub memory_budget: &'a mut MemoryBudget,
+    pub listing_budget: &'a mut MemoryBudget,
     /// About how much work it takes to read or write all the group's members.
     pub group_work: usize,
     /// A member's request has been charged for more memory.
@@ -53,7 +56,7 @@ impl<'a> Scope<'a> {
     pub fn new(
         context: &'a mut Context,
         group: &'a Name,
-        Shared { alarms, memory_budget, member_ids_issued }: &'a mut Shared,
+        Shared { alarms, memory_budget, listing_budget, member_ids_issued }: &'a mut Shared,
         group_work: usize,
     ) -> Self {
         Self {
@@ -64,6 +67,7 @@ impl<'a> Scope<'a> {
             user: context.user.clone(),
             workload: context.workload,
             memory_budget,
+            listing_budget,
             group_work,
             has_grown: false,
             epoch: context.epoch,

@@ -89,8 +89,7 @@ fn a_groups_id_takes_memory_once_for_each_offset_whose_record_repeats_it() {
     stage.settings.memory_bytes = 1 << 20;
     let scans = stage.topic("scans", OFFSETS);
     let refused = (0..OFFSETS).find(|&index| commit(&mut stage, at(scans, index)).is_err());
-    // The group itself is charged eight times its id.
-    assert_eq!(refused, Some(23));
+    assert_eq!(refused, Some(30));
 }
 
 #[test]

@@ -22,7 +22,11 @@ fn small_coordinator() -> (Stage<Groups>, PartitionId) {
 }
 
 fn commit(stage: &mut Stage<Groups>, group: usize, read: PartitionId) -> Result<(), ErrorCode> {
-    let (group, metadata, at) = (&format!("group-{group:04}"), String::new(), stage.now.latest);
+    commit_as(stage, &format!("group-{group:04}"), read)
+}
+
+fn commit_as(stage: &mut Stage<Groups>, group: &str, read: PartitionId) -> Result<(), ErrorCode> {
+    let (metadata, at) = (String::new(), stage.now.latest);
     let offsets =
         vec![(read, Committed { offset: 1, leader_epoch: None, metadata, at, retention: None })];
     let commit = Commit { group, member: "", instance: None, generation: -1, by: CLIENT, offsets };
@@ -80,6 +84,28 @@ fn all_the_memory_comes_back_as_offsets_and_pending_member_ids_expire() {
     stage.pass(60 * SECOND);
 
     assert_eq!(fill(&mut stage, scans), groups);
+}
+
+#[test]
+fn groups_with_long_ids_that_an_earlier_release_had_room_for_can_grow_and_give_their_room_back() {
+    const ID_BYTES: usize = 2000;
+    let id = |group: usize| format!("{group:0ID_BYTES$}");
+    let mut stage = Stage::<Groups>::new();
+    let scans = stage.topic("scans", 2);
+    let fitted = BUDGET_BYTES / (2048 + 200 + 2 * ID_BYTES) - 1;
+    (0..fitted).for_each(|group| commit_as(&mut stage, &id(group), at(scans, 0)).unwrap());
+    stage.settings.memory_bytes = BUDGET_BYTES;
+    stage.fail_over();
+
+    assert_eq!(commit_as(&mut stage, &id(fitted), at(scans, 0)), Err(InvalidCommitOffsetSize));
+    assert_eq!(commit_as(&mut stage, &id(0), at(scans, 1)), Ok(()));
+    let request = classic::Member::new().join_request().with_group_id(text(&id(0)).into());
+    let ticket = stage.send_join(&request);
+    assert!(!matches!(stage.reply(ticket), Some(Reply::Refused(_))), "no member can join");
+
+    stage.pass(DAY);
+    stage.pass(8 * DAY);
+    assert_eq!(commit_as(&mut stage, &id(fitted), at(scans, 0)), Ok(()));
 }
 
 #[test]

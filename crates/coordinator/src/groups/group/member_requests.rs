@@ -66,6 +66,9 @@ impl Group {
     fn join_now(&mut self, scope: &mut Scope, join: Join) -> Result<(), ErrorCode> {
         scope.user.clone_from(&join.profile.client.user);
         scope.workload.spend(join.profile.bytes() + ITEM_WORK * self.membership.count());
+        if !self.fits_listing(scope, &join.protocol_type) {
+            return Err(ErrorCode::GroupMaxSizeReached);
+        }
         self.grow(scope, self.membership.growth_by_join(scope.group, &join))?;
         self.membership.join(scope, join)
     }
