@@ -16,3 +16,6 @@ after the replica had begun to lead, before the gap was written off, and `read_c
 
 **Review.** By reading, only offsets that were named to the operator are hidden or compacted away, and no later batch takes them. Replicas can differ there, as before: one has the batch, and another has written it off.
 The hiding let the crossing story pass without the wait for a chunk that it was written for, so that story now repairs a commit marker too.
+
+**Second review.** A later change, which stopped [the hiding of torn transactions](given-up-batch-tears-a-transaction.md) in compacted topics, stopped this too, and the aborted record was shown there until a pass removed it.
+The test now also reads before the first pass, and failed until the two were kept apart.

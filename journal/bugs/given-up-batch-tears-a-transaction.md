@@ -7,7 +7,7 @@ a `read_committed` consumer got the transaction's other records.
 
 **Cause.** Readers pass over a range that was given up, and nothing recorded which transaction it belonged to.
 
-**Fix.** Before an unclean election, the replica reads its headers back and reports each committed transaction that certainly has a batch in a gap (`replication/log/torn.rs`). `hawser elect-unclean` names them, also before `--accept-loss`,
+**Fix.** Before an unclean election, the replica reads its headers back and reports each committed transaction that has the header of a batch in a gap (`replication/log/torn.rs`). `hawser elect-unclean` names them, also before `--accept-loss`,
 and the write-off keeps them. A `read_committed` fetch gets empty batches in their place. Nothing is deleted, so `read_uncommitted` still reads them.
 
 **Cost.** The metadata and the heartbeats have a new field at feature level 3, and nothing is hidden below that. An unclean election of a replica with gaps waits for a read of its log, and for a second if the first finds more corruption.
@@ -23,3 +23,10 @@ Now a range ends with the last batch of a transaction whose commit marker is in 
 and `a_key_does_not_vanish_behind_a_hidden_record_if_the_topic_is_compacted_later` failed until then.
 
 The changed stories had excused the hiding of whole transactions at a lost header, and no longer do. The stock clients' test only gained a batch. The removed script's case, a corrupt last batch, is among the stories.
+
+**Second review.** Whole transactions were still hidden, in two ways. A sequence that skipped as many records as had lost their headers was taken for proof. But it also skips after a batch that was sent again, or refused as too large.
+That guess is gone, so a batch that is lost with its header hides nothing. Nor is a transaction hidden that has sent a batch again. And a leader's gap counted although a follower could fill it, if the transaction also lay across one that was given up.
+`a_transaction_that_has_sent_a_batch_again_is_not_hidden_by_a_later_loss_of_anothers`, `nor_is_its_producers_next_transaction`, `a_sequence_that_skips_a_refused_batch_does_not_pass_for_a_loss`
+and `a_transaction_whose_batch_a_follower_has_is_not_hidden_by_the_loss_of_anothers` failed until then. Hiding outlasts restarts, a change of leader and a rebuilt replica.
+
+The stories of `last_replica.rs` are as strict as before the fix: they excuse only the records of a transaction that the operator was told of, and that has really lost a batch. The stock clients' renamed test demands the same records as it did.

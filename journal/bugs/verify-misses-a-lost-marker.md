@@ -15,3 +15,5 @@ A record of an open transaction that one replica lacks is still not reported. Th
 **Tests.** `another_producer_or_epoch_is_a_difference_even_on_a_compacted_topic` failed before the fix. `a_replica_that_has_a_record_of_a_transaction_and_lacks_the_marker_is_suspect` tests new code, and not the fetch that confirms the suspicion.
 
 **Review.** Read against compaction, and no false alarm found. A pass keeps a marker whose transaction had a record at its start, and the record is asked for again after the marker was missed.
+
+**Second review.** Three brokers compacted 1.8 million records down to 2,751, from 58,000 transactions of five producers, of which three in ten aborted. 100 runs during and just after that raised no alarm, though a quarter were paused for seconds while they read. No broker failed meanwhile.

@@ -16,7 +16,7 @@ use hawser_model::metadata::{
 use hawser_model::{LogPosition, Offset, PartitionId, ReplicaId};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::admin::Place;
-use hawser_protocol::peer::control::{Candidate, ProducerStateCondition};
+use hawser_protocol::peer::control::{Candidate, ProducerStateCondition, ReplicaReport};
 
 use super::index::place;
 use super::mover::{Mover, Queue, staying_brokers, target_places};
@@ -190,8 +190,7 @@ fn write_off_leaders_gaps(
         return write_off_skipped_records(pending, progress, id);
     }
     let of_leader = pending.partition(id).leader.and_then(|leader| progress.report(leader));
-    let torn = of_leader.iter().flat_map(|it| &it.torn.transactions);
-    let torn = Vec::from_iter(torn.filter(|it| gaps.iter().any(|gap| it.overlaps(gap))).cloned());
+    let torn = of_leader.map_or_else(Vec::new, |report| torn_by(&gaps, report));
     let (tearing, hidden) =
         (describe_tearing(&torn), with_earlier_hidden(&torn, pending.partition(id)));
     let mut losses = vec![describe_gaps(&gaps, &pending.partition(id).skips), tearing];
@@ -208,6 +207,17 @@ fn write_off_leaders_gaps(
         written_off.hidden = hidden;
     });
     Ok(format!("{} keeps its leader, and {}", pending.name(id), losses.join("; ")))
+}
+
+/// The reported transactions that lie across no other gap than these. Another gap is yet to be filled,
+/// and may have the only batch that a transaction lacks.
+fn torn_by(gaps: &[Range<Offset>], report: &ReplicaReport) -> Vec<TornTransaction> {
+    let is_torn = |it: &&TornTransaction| {
+        let offsets = std::slice::from_ref(&it.offsets);
+        intersection(offsets, &report.gaps) == intersection(offsets, gaps)
+            && gaps.iter().any(|gap| it.overlaps(gap))
+    };
+    report.torn.transactions.iter().filter(is_torn).cloned().collect()
 }
 
 /// Gives up the committed records that a leader has skipped, and that returning replicas keep.

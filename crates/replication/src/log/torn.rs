@@ -3,15 +3,16 @@
 //!
 //! # Invariant
 //!
-//! A transaction is found only if the headers prove that it has a batch in a gap, and show its commit
-//! marker. So no transaction is hidden that is whole, and no record that is written later.
+//! A transaction is found only if the header of one of its batches is in a gap, and the log has its
+//! commit marker. So no transaction is hidden that is whole, and no record that is written later.
+//! A sequence that skips proves nothing, since a client may skip that of a batch that was refused.
 //! Each range that is found overlaps a gap. A result is given only for the gaps that the log has now.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 use hawser_model::metadata::TornTransaction;
-use hawser_model::{Offset, ProducerEpoch, ProducerId, Sequence};
+use hawser_model::{Offset, ProducerId, Sequence};
 use hawser_protocol::batch::{BatchHeader, Kind, Outcome, Stamp};
 use hawser_storage::Headers;
 
@@ -24,30 +25,21 @@ pub(super) struct TornSearch {
     gaps: Gaps,
     next: Offset,
     has_reached_end: bool,
-    /// How many offsets before `next` have no header.
-    unknown: u64,
-    latest: BTreeMap<ProducerId, Latest>,
+    /// The end of the latest offsets so far that have no header.
+    unknown_end: Offset,
     open: BTreeMap<ProducerId, Open>,
     torn: Vec<TornTransaction>,
-}
-
-/// A producer's latest batch or marker.
-#[derive(Clone, Copy, Debug, Default)]
-struct Latest {
-    end: Offset,
-    /// How many offsets before it have no header.
-    unknown: u64,
-    epoch: Option<ProducerEpoch>,
-    /// What its next batch in that epoch would have if none were lost, if that is known.
-    due: Option<Sequence>,
 }
 
 #[derive(Debug)]
 struct Open {
     offsets: Range<Offset>,
-    is_torn: bool,
-    /// A marker may be lost among its batches, which would then be those of several transactions.
-    may_be_several: bool,
+    /// The sequence that follows its latest batch.
+    due: Option<Sequence>,
+    has_batch_in_gap: bool,
+    /// It may be whole all the same: it has sent a batch again, or a marker may be lost among its
+    /// batches, which would then be those of several transactions.
+    is_in_doubt: bool,
 }
 
 impl Log {
@@ -102,8 +94,9 @@ impl Log {
 impl TornSearch {
     /// Moves on to `end`, past offsets that have no header.
     fn pass_over(&mut self, end: Offset) {
-        self.unknown += end.get().saturating_sub(self.next.get());
-        self.next = self.next.max(end);
+        if end > self.next {
+            (self.next, self.unknown_end) = (end, end);
+        }
     }
 
     fn apply(&mut self, header: &BatchHeader) {
@@ -114,46 +107,65 @@ impl TornSearch {
         self.next = header.end();
         match (header.contents.producer, header.contents.kind) {
             (Some(stamp), Kind::Transactional) => self.apply_batch(header, stamp),
-            (Some(stamp), Kind::Marker { outcome, .. }) => {
-                self.apply_marker(header, stamp, outcome)
-            }
+            (Some(stamp), Kind::Marker { outcome, .. }) => self.apply_marker(stamp.id, outcome),
             _ => {}
         }
     }
 
-    fn apply_batch(&mut self, header: &BatchHeader, Stamp { id, epoch, sequence }: Stamp) {
-        let latest = self.latest.get(&id).copied().unwrap_or_default();
-        let due = if latest.epoch == Some(epoch) { latest.due } else { Some(Sequence::ZERO) };
-        let unknown = self.unknown - latest.unknown;
-        // If the sequence has skipped as many records as there are unknown offsets, none of those is
-        // a marker or another producer's.
-        let skipped_to = due.zip(u32::try_from(unknown).ok()).map(|(due, count)| due.plus(count));
-        let are_own = unknown > 0 && skipped_to.is_some() && skipped_to == sequence;
-        let is_in_gap = |it: &Range<Offset>| it.start < header.base && latest.end < it.end;
-        let has_lost = are_own && self.gaps.ranges().iter().any(is_in_gap);
-        let first = if has_lost { latest.end } else { header.base };
-        let begun = Open { offsets: first..first, is_torn: false, may_be_several: false };
-        let open = self.open.entry(id).or_insert(begun);
-        open.may_be_several |= !open.offsets.is_empty() && unknown > 0 && !are_own;
-        open.is_torn |= has_lost || self.gaps.contains(header.base);
+    fn apply_batch(&mut self, header: &BatchHeader, Stamp { id, sequence, .. }: Stamp) {
+        let open = self.open.entry(id).or_insert(Open {
+            offsets: header.base..header.base,
+            due: sequence,
+            has_batch_in_gap: false,
+            is_in_doubt: false,
+        });
+        open.has_batch_in_gap |= self.gaps.contains(header.base);
+        open.is_in_doubt |= sequence != open.due || self.unknown_end > open.offsets.end;
         open.offsets.end = header.end();
-        let (epoch, due) = (Some(epoch), sequence.map(|it| it.plus(header.contents.span)));
-        self.latest.insert(id, Latest { end: header.end(), unknown: self.unknown, epoch, due });
+        open.due = sequence.map(|it| it.plus(header.contents.span));
     }
 
-    /// A marker has no sequence number, so nothing shows whether a batch was lost just before it.
-    fn apply_marker(&mut self, header: &BatchHeader, stamp: Stamp, outcome: Outcome) {
-        let latest = self.latest.entry(stamp.id).or_default();
-        if latest.unknown < self.unknown {
-            (latest.epoch, latest.due) = (Some(stamp.epoch), None);
-        }
-        (latest.end, latest.unknown) = (header.end(), self.unknown);
-        if let Some(open) = self.open.remove(&stamp.id)
+    fn apply_marker(&mut self, producer: ProducerId, outcome: Outcome) {
+        if let Some(open) = self.open.remove(&producer)
             && outcome == Outcome::Commit
-            && open.is_torn
-            && !open.may_be_several
+            && open.has_batch_in_gap
+            && !open.is_in_doubt
         {
-            self.torn.push(TornTransaction { producer: stamp.id, offsets: open.offsets });
+            self.torn.push(TornTransaction { producer, offsets: open.offsets });
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hawser_model::{LeaderEpoch, ProducerEpoch, Timestamp};
+    use hawser_protocol::batch::Builder;
+
+    use super::*;
+
+    /// Whether a committed transaction is found that has these offsets and sequences, if the first
+    /// is in a gap.
+    fn is_found(batches: &[(u64, u32)]) -> bool {
+        let (id, epoch, time) = (ProducerId::new(7), ProducerEpoch::new(0), Timestamp::new(0));
+        let mut search = TornSearch::default();
+        search.gaps.add(Offset::ZERO..Offset::new(1));
+        for &(offset, sequence) in batches {
+            let stamp = Stamp { id, epoch, sequence: Some(Sequence::ZERO.plus(sequence)) };
+            let batch = Builder::new().transactional(stamp).record(time, None, None).finish();
+            search.apply(&batch.place(Offset::new(offset), LeaderEpoch::new(0), time).header);
+        }
+        search.apply_marker(id, Outcome::Commit);
+        !search.torn.is_empty()
+    }
+
+    #[test]
+    fn a_transaction_is_not_torn_by_the_loss_of_a_batch_that_it_has_sent_again() {
+        assert!(is_found(&[(0, 0), (1, 1)]));
+        assert!(!is_found(&[(0, 0), (1, 1), (2, 0)]));
+    }
+
+    #[test]
+    fn batches_with_a_lost_header_between_them_may_be_of_two_transactions() {
+        assert!(!is_found(&[(0, 0), (2, 1)]));
     }
 }

@@ -557,6 +557,10 @@ fn an_aborted_batch_that_is_read_again_just_after_the_unclean_election_stays_hid
         story.sim.run_for(seconds(3));
         story.sim.run_until_settled();
         story.check_what_readers_see();
+        configure(&mut story.sim, C, scans, "min.compaction.lag.ms", "3600000");
+        configure(&mut story.sim, C, scans, "cleanup.policy", "compact");
+        story.check_what_readers_see();
+        configure(&mut story.sim, C, scans, "min.compaction.lag.ms", "0");
         // Nor does compaction take it for committed, and let it replace its key's earlier value.
         EAGER.iter().for_each(|(name, value)| configure(&mut story.sim, C, scans, name, value));
         story.sim.run_for(seconds(10));

@@ -3,15 +3,16 @@
 
 use std::collections::BTreeSet;
 
-use hawser_model::Sequence;
+use hawser_model::{ProducerIdentity, Sequence};
 use hawser_protocol::batch::Outcome::Commit;
+use hawser_protocol::batch::Stamp;
 use hawser_protocol::peer::transaction::Protocol;
 
 use crate::compaction::EAGER;
 use crate::last_replica::read_committed;
 use crate::late_requests::lead_elsewhere;
 use crate::stage::*;
-use crate::transactions::{Truck, truck};
+use crate::transactions::{Truck, truck, truck_with};
 use crate::unclean::elect_unclean;
 use crate::write_offs::{corrupt, give_up};
 
@@ -33,8 +34,9 @@ fn commit_three(sim: &mut Sim, truck: &mut Truck) -> [u64; 3] {
 }
 
 fn give_up_at(sim: &mut Sim, truck: &Truck, offset: u64, damage: &[usize]) -> String {
-    let batch = sim.consume_batches(truck.scans).remove(offset as usize);
-    give_up(sim, truck.scans, &batch, damage)
+    let batches = sim.consume_batches(truck.scans);
+    let batch = batches.iter().find(|it| it.header.base.get() == offset).unwrap();
+    give_up(sim, truck.scans, batch, damage)
 }
 
 #[track_caller]
@@ -44,14 +46,12 @@ fn assert_shows(sim: &mut Sim, truck: &Truck, offsets: &[u64]) {
 
 #[test]
 fn only_the_transaction_that_has_lost_a_batch_is_hidden_and_none_of_it_is_deleted() {
-    let bodies = [0, 1, 2].map(|place| (CORRUPT_BODY, place));
-    let headers = [0, 1].map(|place| (LOST_HEADER, place));
     for protocol in PROTOCOLS {
-        for (damage, place) in bodies.into_iter().chain(headers) {
+        for place in 0..3 {
             let (mut sim, mut truck) = truck(protocol);
             let [before, torn, after] = [(); 3].map(|()| commit_three(&mut sim, &mut truck));
 
-            let told = give_up_at(&mut sim, &truck, torn[place], damage);
+            let told = give_up_at(&mut sim, &truck, torn[place], CORRUPT_BODY);
 
             let name = format!("producer id {} from offset 4 up to 7", truck.identity.id);
             assert!(told.ends_with(&format!(": {name}")), "{told}");
@@ -143,6 +143,125 @@ fn a_transaction_that_sends_its_lost_batch_again_and_commits_is_shown() {
     }
 }
 
+/// Begins a transaction whose second batch is given up, and sent again behind its third. Offset 2 is
+/// another producer's.
+fn write_with_a_batch_sent_again(sim: &mut Sim, truck: &mut Truck) -> [u64; 3] {
+    truck.begin(sim);
+    let first = truck.write(sim, "first").unwrap();
+    let leader = sim.leader(truck.scans).unwrap();
+    let version = if truck.protocol == Protocol::V1 { 9 } else { 12 };
+    let debit = truck.write_request(sim, "debit");
+    sim.request(leader, &debit, version).unwrap();
+    sim.write(&Parcel::plain(truck.scans, "between the debit and the credit"));
+    let credit = truck.write(sim, "credit").unwrap();
+    let stamp = sim.consume_batches(truck.scans)[1].header.contents.producer.unwrap();
+    give_up_at(sim, truck, 1, CORRUPT_BODY);
+    sim.checks.expect_again(truck.scans, stamp);
+    let again = sim.begin(leader, &debit, version);
+    [first, credit, sim.receipt(&again).unwrap()]
+}
+
+#[test]
+fn a_transaction_that_has_sent_a_batch_again_is_not_hidden_by_a_later_loss_of_anothers() {
+    for protocol in PROTOCOLS {
+        for (lost, kept, damage) in [(2, 5, CORRUPT_BODY), (5, 2, LOST_HEADER)] {
+            let (mut sim, mut truck) = truck(protocol);
+            let whole = write_with_a_batch_sent_again(&mut sim, &mut truck);
+            sim.write(&Parcel::plain(truck.scans, "behind the debit's copy"));
+            let last = truck.write(&mut sim, "last").unwrap();
+            truck.end(&mut sim, Commit).unwrap();
+
+            give_up_at(&mut sim, &truck, lost, damage);
+
+            assert_shows(&mut sim, &truck, &[&whole[..], &[kept, last]].concat());
+        }
+    }
+}
+
+#[test]
+fn nor_is_its_producers_next_transaction() {
+    let (mut sim, mut truck) = truck(Protocol::V1);
+    let whole = write_with_a_batch_sent_again(&mut sim, &mut truck);
+    truck.end(&mut sim, Commit).unwrap();
+    sim.run_for(millis(50));
+    let lost = sim.write(&Parcel::plain(truck.scans, "behind the marker"));
+    let next = commit_three(&mut sim, &mut truck);
+
+    give_up_at(&mut sim, &truck, lost, LOST_HEADER);
+
+    assert_shows(&mut sim, &truck, &[&whole[..], &[2], &next].concat());
+}
+
+#[test]
+fn a_sequence_that_skips_a_refused_batch_does_not_pass_for_a_loss() {
+    let (mut sim, mut truck) = truck_with(Protocol::V1, &[("max.message.bytes", "500")]);
+    truck.begin(&mut sim);
+    let first = truck.write(&mut sim, "first").unwrap();
+    assert_eq!(truck.write(&mut sim, &"large".repeat(100)), Err(ErrorCode::MessageTooLarge));
+    let lost = sim.write(&Parcel::plain(truck.scans, "of another producer"));
+    let (ProducerIdentity { id, epoch }, sequence) = (truck.identity, Some(truck.sequence));
+    sim.checks.expect_out_of_turn(truck.scans, Stamp { id, epoch, sequence });
+    let (leader, request) = (sim.leader(truck.scans).unwrap(), truck.write_request(&sim, "last"));
+    let [_, last] = [(); 2].map(|()| {
+        let pending = sim.begin(leader, &request, 9);
+        sim.receipt(&pending)
+    });
+    truck.end(&mut sim, Commit).unwrap();
+
+    give_up_at(&mut sim, &truck, lost, LOST_HEADER);
+
+    assert_shows(&mut sim, &truck, &[first, last.unwrap()]);
+}
+
+#[test]
+fn a_transaction_whose_batch_a_follower_has_is_not_hidden_by_the_loss_of_anothers() {
+    let (mut sim, mut truck) = truck(Protocol::V2);
+    let (scans, leader) = (truck.scans, sim.leader(truck.scans).unwrap());
+    let first = write_three(&mut sim, &mut truck);
+    sim.write(&Parcel::plain(scans, "of another producer"));
+    let rest = commit_three(&mut sim, &mut truck);
+    let batches = sim.consume_batches(scans);
+    sim.run_for(seconds(5));
+    sim.checks.expect_loss_before(scans, batches[3].header.end());
+    for node in brokers_of(&sim, scans) {
+        corrupt(&mut sim, scans, node, &batches[3], CORRUPT_BODY);
+    }
+    sim.run_for(seconds(8));
+    let unrepaired = sim.hold(move |packet| packet.to == leader && is_backfill(packet));
+    corrupt(&mut sim, scans, leader, &batches[5], CORRUPT_BODY);
+    sim.run_for(seconds(8));
+
+    let early = sim.operate(Operation::ElectUnclean(scans));
+    sim.clear(unrepaired);
+    sim.run_for(seconds(8));
+    if early.is_err() {
+        elect_unclean(&mut sim, scans);
+    }
+
+    sim.run_for(seconds(3));
+    assert_shows(&mut sim, &truck, &[first, rest].concat());
+}
+
+#[test]
+fn a_hidden_transaction_stays_hidden_through_restarts_and_the_loss_of_a_disk() {
+    let (mut sim, mut truck) = truck(Protocol::V2);
+    let [torn, whole] = [(); 2].map(|()| commit_three(&mut sim, &mut truck));
+    give_up_at(&mut sim, &truck, torn[1], CORRUPT_BODY);
+
+    for node in [A, B, C] {
+        let disk = sim.disk_holding(truck.scans, node);
+        [A, B, C].into_iter().for_each(|node| sim.kill(node, PowerLoss));
+        if node == C {
+            sim.wipe(disk);
+        }
+        start_all(&mut sim);
+        sim.run_until_settled();
+
+        assert_shows(&mut sim, &truck, &whole);
+    }
+    lead_elsewhere(&mut sim, truck.scans, |sim| assert_shows(sim, &truck, &whole));
+}
+
 // A known bug: journal/bugs/torn-transaction-is-not-always-hidden.md
 #[test]
 #[should_panic(expected = "the rest is shown")]
@@ -153,13 +272,15 @@ fn a_transaction_that_is_torn_while_it_is_open_does_not_commit_the_rest() {
 // A known bug: journal/bugs/torn-transaction-is-not-always-hidden.md
 #[test]
 #[should_panic(expected = "the rest is shown")]
-fn a_transaction_whose_last_batch_is_lost_with_its_header_is_hidden() {
-    let (mut sim, mut truck) = truck(Protocol::V2);
-    let [.., last] = commit_three(&mut sim, &mut truck);
+fn a_transaction_whose_batch_is_lost_with_its_header_is_hidden() {
+    for place in 0..3 {
+        let (mut sim, mut truck) = truck(Protocol::V2);
+        let torn = commit_three(&mut sim, &mut truck);
 
-    give_up_at(&mut sim, &truck, last, LOST_HEADER);
+        give_up_at(&mut sim, &truck, torn[place], LOST_HEADER);
 
-    assert!(read_committed(&mut sim, &truck, 1 << 20).is_empty(), "the rest is shown");
+        assert!(read_committed(&mut sim, &truck, 1 << 20).is_empty(), "the rest is shown");
+    }
 }
 
 // A known bug: journal/bugs/torn-transaction-shows-in-other-partitions.md

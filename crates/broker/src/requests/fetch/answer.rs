@@ -305,15 +305,14 @@ fn fetched(
         // In a compacted topic, a hidden record may have replaced its key's earlier value.
         let can_hide =
             cx.view.cluster.topic(records.partition.topic).is_some_and(|it| !it.ever_compacted);
-        let partition = cx.view.cluster.partition(records.partition).filter(|_| can_hide);
+        let partition = cx.view.cluster.partition(records.partition);
         for batch in batches.iter_mut().filter(|it| it.header.contents.kind == Kind::Transactional)
         {
             let (header, offsets) = (batch.header, batch.header.base..batch.header.end());
             // A given-up batch may have been read again, unknown to a rebuilt producer state.
-            if partition
-                .zip(header.contents.producer)
-                .is_some_and(|(it, by)| it.hides(by.id, offsets) || it.has_written_off(header.base))
-            {
+            if partition.zip(header.contents.producer).is_some_and(|(it, by)| {
+                can_hide && it.hides(by.id, offsets) || it.has_written_off(header.base)
+            }) {
                 *batch = empty(header);
             }
         }
