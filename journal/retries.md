@@ -45,7 +45,7 @@ leader's cache and never enters the producer state, so followers need no disk to
 
 Each replica archives at its own pace, so one replica's page cannot repair another's. Each page is therefore written to two files. A follower that is
 sent the whole producer state gets the leader's pages first, in place of its own. That is also how a leader mends a page that is lost from both files: it hands the partition to a follower, and asks for its state.
-A leader with an archive [never sends only the changes](bugs/jump-overwrites-an-unarchived-producer.md), since its entries may be incomplete without its pages.
+A leader [sends only the changes](bugs/jump-overwrites-an-unarchived-producer.md) just to a follower that it has sent all its pages, since its entries may be incomplete without them.
 
 A marker for an archived producer is dropped while its page is read, since the coordinator sends it again. The entry that a marker starts has no sequence, and the one that a write starts has
 no last marker, so the leader takes those from the archive.

@@ -44,6 +44,8 @@ pub struct Subscription {
     unsynced_bytes: usize,
     /// The transfer of producer state for a jump whose last piece has not been sent yet.
     transfer: Option<Transfer>,
+    /// How many pages the archive had at the follower's last jump. It has been sent them all.
+    pages_sent: u32,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -106,6 +108,7 @@ impl Subscription {
             unsynced: VecDeque::new(),
             unsynced_bytes: 0,
             transfer: None,
+            pages_sent: 0,
         }
     }
 
@@ -258,16 +261,20 @@ impl Subscription {
             return Some((Step::Piece(producer_state), size));
         }
         self.stage = Stage::Streaming;
+        self.pages_sent = log.producer_state().archive.pages();
         self.next = log.committed();
         self.last_sent = (log.committed(), log.start());
         Some((Step::Jump { at: log.committed(), start: log.start(), producer_state }, size))
     }
 
     /// The offset from which changes to the producer state suffice. `None` if the follower has lost
-    /// its producer state, or its log ends too early to be compared with the leader's.
+    /// its producer state, its log ends too early to be compared with the leader's, or it may lack
+    /// one of the leader's pages. The entry of a producer that has come back is complete only with
+    /// its page, and would replace that of a follower which never archived it.
     fn has_producer_state_until(&self, log: &Log) -> Option<Offset> {
         let since = self.last_sent.0;
-        (self.is_streaming() && since > log.start()).then_some(since)
+        let has_pages = self.pages_sent == log.producer_state().archive.pages();
+        (self.is_streaming() && has_pages && since > log.start()).then_some(since)
     }
 }
 

@@ -49,11 +49,9 @@ pub struct Incoming {
 impl ProducerState {
     /// Starts a transfer of the changes from `since` on. It sends the whole state instead if a
     /// producer may have written since then and expired, because the follower would keep its stale
-    /// entry. So it does if there is an archive: the entry of a producer that has come back is
-    /// complete only with its page, and would replace that of a follower which never archived it.
+    /// entry.
     pub fn begin_transfer(&mut self, since: Option<Offset>, piece_entries: usize) -> Transfer {
-        let since =
-            since.filter(|&since| since >= self.remembers_from && self.archive.pages() == 0);
+        let since = since.filter(|&since| since >= self.remembers_from);
         Transfer {
             since,
             piece_entries,

@@ -1,5 +1,7 @@
 //! Replicas archive their producers at their own pace, and each still knows all of them.
 
+use bytes::Bytes;
+
 use super::*;
 
 /// [`A`] has archived producer 7 after `before`, and [`C`] has not. Then `C` jumps over `missed`.
@@ -16,17 +18,25 @@ fn after_a_jump(before: Vec<Submitted>, missed: Submitted) -> Trio {
     leader.append(log, missed, trio.wall);
     trio.sync(&[A, B]);
     trio.leave_c_behind([]);
-    let page = trio.written[A].iter().find_map(|change| match change {
-        Change::SavePage { page, .. } => Some(page.clone()),
-        _ => None,
-    });
-    let page = page.unwrap();
+    let page = first_page(&trio);
     trio.feed(C);
     let (leader, log) = trio.replicas[A].as_leader().unwrap();
     leader.take_page(log, 0, &page);
     trio.feed(C);
     assert_eq!(trio.log(C).committed(), trio.committed());
+    trio
+}
 
+fn first_page(trio: &Trio) -> Bytes {
+    let page = trio.written[A].iter().find_map(|change| match change {
+        Change::SavePage { page, .. } => Some(page.clone()),
+        _ => None,
+    });
+    page.unwrap()
+}
+
+fn led_by_c(mut trio: Trio) -> Trio {
+    let page = first_page(&trio);
     trio.elect(C);
     trio.replicas[C].log.want_archived(0, ProducerId::new(7));
     trio.replicas[C].log.take_page(0, &page);
@@ -35,7 +45,7 @@ fn after_a_jump(before: Vec<Submitted>, missed: Submitted) -> Trio {
 
 #[test]
 fn a_follower_that_jumps_still_knows_the_batches_that_only_its_leader_had_archived() {
-    let trio = after_a_jump(vec![scan(0)], scan(1));
+    let trio = led_by_c(after_a_jump(vec![scan(0)], scan(1)));
     assert_eq!(trio.judge(&scan(0)), Verdict::Duplicate(at(0)));
 }
 
@@ -49,8 +59,36 @@ fn a_follower_that_jumps_still_knows_the_marker_that_only_its_leader_had_archive
     };
     let marker =
         Submitted::marker(stamp(0).id, stamp(0).epoch, Outcome::Commit, serial, Timestamp::new(0));
-    let trio = after_a_jump(vec![write(0), marker], write(1));
+    let trio = led_by_c(after_a_jump(vec![write(0), marker], write(1)));
 
     let ends_the_next = trio.log(C).awaits_marker(stamp(0).id, serial);
     assert!(!ends_the_next, "a late copy of the marker would end the next transaction");
+}
+
+/// Saving an archive may take so long that the follower must jump again, and that must be quicker.
+#[test]
+fn a_follower_that_jumps_again_is_sent_the_archive_only_if_it_has_grown() {
+    let mut trio = after_a_jump(vec![scan(0)], scan(1));
+
+    trio.leave_c_behind([scan(2)]);
+    trio.feed(C);
+    assert_eq!(trio.log(C).committed(), trio.committed(), "the jump waits for a page");
+
+    trio.replicas[A].log.archive_idle_producers();
+    trio.commit(batch(9, 0, 0));
+    trio.leave_c_behind([batch(9, 0, 1)]);
+    trio.feed(C);
+    let (leader, log) = trio.replicas[A].as_leader().unwrap();
+    assert_eq!(leader.awaited_page(log), Some(0));
+}
+
+#[test]
+fn a_follower_that_jumps_twice_still_knows_the_archived_batches() {
+    let mut trio = after_a_jump(vec![scan(0)], scan(1));
+    trio.leave_c_behind([scan(2)]);
+    trio.feed(C);
+
+    let trio = led_by_c(trio);
+    let verdicts = [0, 1, 2].map(|sequence| trio.judge(&scan(sequence)));
+    assert_eq!(verdicts, [0, 3, 4].map(at).map(Verdict::Duplicate));
 }
