@@ -35,6 +35,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A committed offset expired as soon as its topic's subscriber was briefly away](offset-expires-during-a-short-absence.md)
 - [Unreadable sectors were tried again in only 100 places of a replica](only-some-bad-sectors-are-tried-again.md)
 - [Offsets expired early if a busy coordinator was replaced just after their topic's subscriber had left](postponed-epoch-expires-offsets-early.md)
+- [Offsets expired early if an ACL hid their topic from a pattern just before a busy coordinator's sweep](hidden-topic-expires-offsets-early.md)
 - [Old disks led while the intact ones were away](old-disks-lead-without-the-intact-one.md)
 - [Restored controllers used offsets again that a single absent holder had gone on to commit](one-absent-holder-may-have-gone-on.md)
 - [Restored controllers used offsets again that an absent holder had committed with a follower whose disk was then lost](emptied-follower-of-an-absent-holder.md)

@@ -13,3 +13,6 @@ The new coordinator found that no target had to change, and so began no epoch ei
 **Cost.** One small record more for each such change, and a pass over the members' subscriptions if the group has offsets in a topic that none of them reads.
 
 **Test.** `offsets_are_kept_from_when_a_member_left_although_a_busy_coordinator_put_off_its_assignor` failed before the fix.
+
+**Review.** Read, and not broken. The pass over the subscriptions runs the assignor only where a heartbeat would. If the coordinator is too busy for that pass, it forgets since when topics have been unread, which only keeps offsets longer.
+Classic groups write the time with each phase. [An epoch that an ACL's removal was due to begin](hidden-topic-expires-offsets-early.md) had a similar bug.

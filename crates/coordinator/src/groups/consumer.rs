@@ -315,6 +315,11 @@ impl Consumer {
         self.advance_at.is_some()
     }
 
+    /// Whether the topics that the members read may have changed since [`Self::changed_at`].
+    pub fn is_changing(&self) -> bool {
+        self.is_assigning() || self.is_postponed
+    }
+
     pub fn changed_at(&self) -> Timestamp {
         self.revision.changed_at
     }

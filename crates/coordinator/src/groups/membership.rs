@@ -308,7 +308,7 @@ impl Membership {
         match self {
             Self::Classic(group) if group.is_joining() => scope.now.latest,
             Self::Classic(group) => group.changed_at().unwrap_or_default(),
-            Self::Consumer(group) if group.is_assigning() => scope.now.latest,
+            Self::Consumer(group) if group.is_changing() => scope.now.latest,
             Self::Consumer(group) => group.changed_at(),
         }
     }

@@ -3,9 +3,12 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use hawser_coordinator::Groups;
-use hawser_coordinator::groups::Committer;
-use hawser_model::{PartitionId, TopicId};
+use hawser_coordinator::groups::{Client, Committer};
+use hawser_coordinator::{Groups, Machine};
+use hawser_model::metadata::{
+    AccessChange, Acl, Matching, Operation, Pattern, Permission, Record, ResourceKind, Rule,
+};
+use hawser_model::{ClusterNow, PartitionId, Timestamp, TopicId};
 use hawser_protocol::kafka::ErrorCode::{self, *};
 use hawser_protocol::kafka::messages::ConsumerGroupHeartbeatRequest as Request;
 use hawser_protocol::kafka::messages::consumer_group_heartbeat_request::TopicPartitions;
@@ -20,6 +23,7 @@ use crate::stage::{METADATA_LOG_ID, SECOND, Stage, at, client, text};
 pub struct Member {
     id: String,
     pub instance: Option<&'static str>,
+    user: Option<&'static str>,
     pub epoch: i32,
     pub owned: BTreeSet<PartitionId>,
     interval: Duration,
@@ -49,8 +53,9 @@ impl Member {
 
 impl Stage<Groups> {
     fn send(&mut self, member: &mut Member, request: &Request) -> Result<(), ErrorCode> {
+        let client = Client { user: member.user.map(Into::into), ..client() };
         let response =
-            self.act(|groups, context| groups.consumer_heartbeat(context, client(), 1, request));
+            self.act(|groups, context| groups.consumer_heartbeat(context, client, 1, request));
         let response = response.map_err(|rejection| rejection.code)?;
         member.epoch = response.member_epoch;
         member.interval = Duration::from_millis(response.heartbeat_interval_ms as u64);
@@ -315,6 +320,46 @@ fn offsets_are_kept_from_when_a_member_left_although_a_busy_coordinator_put_off_
     assert_eq!(stage.state(), "Assigning");
     stage.commits_nothing = false;
     stage.fail_over();
+
+    (0..175).for_each(|_| stay(&mut stage));
+    assert_eq!(stage.position(quiet).0, Some(10));
+    (0..50).for_each(|_| stay(&mut stage));
+    assert_eq!(stage.position(quiet).0, None);
+}
+
+#[test]
+fn offsets_are_kept_from_when_an_acl_hid_their_topic_although_the_assignor_was_put_off() {
+    let mut stage = stage_with(2000);
+    stage.settings.offset_retention = 3600 * SECOND;
+    let quiet = at(stage.topic("scans-of-letters", 1), 0);
+    stage.commit(CLIENT, NOBODY, quiet, 10).unwrap();
+    let allow = |name: &str| Acl {
+        pattern: Pattern {
+            kind: ResourceKind::Topic,
+            matching: Matching::Literal,
+            name: name.into(),
+        },
+        user: "ann".into(),
+        rule: Rule { permission: Permission::Allow, operation: Operation::Read, host: None },
+    };
+    for name in ["scans", "scans-of-letters"] {
+        stage.cluster.apply(&Record::Access(AccessChange::AddAcl(allow(name)).into()));
+    }
+    let mut member = Member { user: Some("ann"), ..Member::new("reader") };
+    let mut stay = |stage: &mut Stage<Groups>| {
+        stage.call_in(&mut member).unwrap();
+        stage.pass(20 * SECOND);
+    };
+    (0..209).for_each(|_| stay(&mut stage));
+
+    let hide = AccessChange::RemoveAcl(allow("scans-of-letters"));
+    stage.cluster.apply(&Record::Access(hide.into()));
+    // The next sweep begins with the last bit of its step's time.
+    stage.now = ClusterNow::exactly(stage.now.instant + 20 * SECOND, Timestamp::new(4_200_000));
+    stage.act(|groups, context| {
+        context.workload.done = (8 << 20) - 1;
+        groups.wake(context);
+    });
 
     (0..175).for_each(|_| stay(&mut stage));
     assert_eq!(stage.position(quiet).0, Some(10));
