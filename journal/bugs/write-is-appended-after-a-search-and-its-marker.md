@@ -13,3 +13,6 @@ Otherwise it gets `REQUEST_TIMED_OUT`, and its retry is admitted anew (`broker/r
 **Cost.** One retry, for a batch whose transaction has ended.
 
 **Test.** `a_write_whose_search_of_the_log_outlasts_an_abort_opens_no_transaction` failed before the fix, when the batch was committed behind the marker.
+
+**Review.** Read, and not broken. If the next transaction has used the sequence again meanwhile, the late batch is refused as out of order. No other wait lies between admission and append, for records or for offsets:
+each admitted write resumes before the broker's next event, and one that needs a page of the archive is refused.

@@ -1,5 +1,7 @@
 //! A lone survivor of a blackout leads unaided, but has lost records that decide a transaction.
 
+mod granted_commits;
+
 use hawser_model::Offset;
 use hawser_model::metadata::Topic;
 use hawser_protocol::batch::Kind;
