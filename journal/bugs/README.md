@@ -47,6 +47,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A record's value could pass for storage's own frames](record-passes-for-frames.md)
 - [At feature level 2, recovery took a record's value for the journal behind a lost header](record-passes-for-the-journal-behind-damage.md)
 - [Under restored controllers, replicas that had been released led, and used offsets again](records-committed-on-two-branches.md)
+- [Restored controllers stopped waiting for a holder as soon as another disk of its broker had opened](holder-is-heard-by-another-disk.md)
 - [After damage to the journal, recovery removed the segments that the lost part had named](recovery-removed-unnamed-segments.md)
 - [A replica was cut back to a holder whose disk was older still](replica-cut-back-to-an-older-holder.md)
 - [Brokers deleted acknowledged topics when the controllers' metadata had gone back](restored-controllers-delete-topics.md)
@@ -334,7 +335,6 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A change of coordinator hangs a transactional producer of kafka-python 2.2 or 2.3, if its application has set the client id](kafka-python-2-hangs-at-a-new-coordinator.md)
 - [Restored controllers use offsets again that one absent broker committed after min ISR was lowered](absent-holder-went-on-with-less-than-the-backup-requires.md)
 - [Restored controllers use offsets again if the disks that should show an added broker were full or have been emptied](added-broker-leaves-no-trace.md)
-- [Restored controllers stop waiting for a holder as soon as another disk of its broker has opened](holder-is-heard-by-another-disk.md)
 - [Restored controllers commit batches that a removed holder had replaced](removed-rival-replaced-uncommitted-batches.md)
 - [Restored controllers use offsets again if a broker that is back shows them only empty disks](empty-disk-passes-for-a-heard-broker.md)
 - [An offset is used again if every holder's last write is damaged, and its outline is cut short or deleted](cut-outline-hides-a-damaged-end.md)

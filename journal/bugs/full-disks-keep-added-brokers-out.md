@@ -12,3 +12,7 @@ Fixed. A stop, which [the wait for an added broker's arrival](absent-broker-beca
 **Cost.** Such a disk [cannot show restored controllers that the broker was added](added-broker-leaves-no-trace.md), as was so before the wait.
 
 **Tests.** `a_partition_whose_disks_are_all_full_takes_writes_on_brokers_that_were_added_for_it` fails without the fix.
+
+**Review.** Read, and its stories were run with 20 seeds. No flaw was found: the exemption ends when the disk has room or its broker is fenced, and a failed disk is waited for only while no other disk of its broker has stored the arrival.
+The stories' helper now waits for the fence before it removes a broker, and no assertion has changed.
+The simulator's audit, which was changed beside it, is stricter than before: it passes over a dead disk only while that hangs.

@@ -1,16 +1,18 @@
-# Restored controllers stop waiting for a holder as soon as another disk of its broker has opened
+# Restored controllers stopped waiting for a holder as soon as another disk of its broker had opened
 
-Open. Lost data. Found by running a story with other seeds, of which 3 in 20 failed.
+Fixed. Lost data. Found by running a story with other seeds, of which 3 in 20 failed.
 
-**How it shows.** A leader acknowledges a record after the controllers' backup. The controllers and its follower are restored, and rightly wait for it. Its broker starts, and the disk without the replica opens first.
-Another replica is elected at once. When the second disk opens the metadata is salvaged, the later epoch wins although it has no records, and the acknowledged record is truncated.
+**How it showed.** A leader acknowledged a record after the controllers' backup. The controllers and its follower were restored, and rightly waited for it. Its broker started, and the disk without the replica opened first.
+Another replica was elected at once. When the second disk opened the metadata was salvaged, the later epoch won although it had no records, and the acknowledged record was truncated.
 
-**Cause.** A broker counts as heard once any of its disks is attached (`controller/src/state_machine/unheard.rs`). But a failover is written only to disks that have something else to write, so an idle disk shows nothing of it.
+**Cause.** A broker counted as heard once any of its disks was attached. But a failover is written only to disks that have something else to write, so an idle disk shows nothing of it.
 
-**A cure that is left to try.** A holder could count as unheard until its own disk has been shown. That has not been built.
-To keep the whole broker unheard while a disk is opening would be simpler, but one disk that hangs would then hold up the replicas on the others, and one that is not mounted would still be missed.
+**Fix.** When an unheard broker registers a new process, each of its disks is noted as unheard until it has been shown, and so are the replicas on it (`controller/src/state_machine/unheard.rs`).
+A process that has kept running still speaks for all its disks. So does any disk for a broker that has no replica of the partition, since a move is written to every disk.
 
-**What limits the harm.** Every controller must have been restored, and no disk that has seen later metadata may be open yet. After restoring controllers, start all the brokers, with their disks, before them.
+**Cost.** After a restart of everything, a replica whose disk has not opened costs its partition [what an absent holder does](../../docs/promises.md#the-wait-after-a-restart-of-everything). With the defaults that is nothing by itself.
+Beside a second broker or disk that is absent, or beside one replica that stopped and one that crashed, it is a skip or a wait. `hawser status` names the disk, and the `hawser remove-disk` that ends the wait.
+Feature level 3 has a new note in the metadata log.
 
-**Tests.** `restored_controllers_wait_for_the_disk_of_a_holder_whose_other_disk_opens_first` is expected to fail.
-`restored_controllers_wait_for_an_absent_holder_whose_follower_was_restored_with_them` fails in the same way with seeds in which the disks open in that order.
+**Tests.** `restored_controllers_wait_for_the_disk_of_a_holder_whose_other_disk_opens_first` was the expected failure. `restored_controllers_wait_for_an_absent_holder_whose_follower_was_restored_with_them` now passes with the seeds 0 to 19.
+See also `restored_controllers_wait_for_the_disk_of_a_holder_that_cannot_be_opened`, and the control `a_disk_that_does_not_open_costs_a_restart_of_everything_no_wait_and_no_skip`. The model check has one disk for each broker.

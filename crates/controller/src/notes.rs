@@ -43,6 +43,8 @@ pub struct Notes {
     forgotten: Forgotten,
     /// The brokers that have shown no disk since the quorum was last restarted.
     unheard: BTreeSet<NodeId>,
+    /// The disks of brokers that restarted while they were unheard, until each has been shown.
+    unheard_disks: BTreeSet<Place>,
     /// The last process of each broker that a controller saw end, and has not heard since.
     ended: BTreeMap<NodeId, Nonce>,
     arrivals: BTreeMap<NodeId, Arrival>,
@@ -68,6 +70,7 @@ pub enum Note {
     Time(SteadyTime),
     Answered(AskId, Bytes),
     Unheard(NodeId, bool),
+    UnheardDisk(Place, bool),
     Ended(NodeId, Option<Nonce>),
     Arrival(NodeId, Arrival),
 }
@@ -92,6 +95,8 @@ impl Notes {
             Note::Rebalancing(rebalancing) => self.rebalancing = rebalancing,
             Note::Unheard(broker, true) => drop(self.unheard.insert(broker)),
             Note::Unheard(broker, false) => drop(self.unheard.remove(&broker)),
+            Note::UnheardDisk(place, true) => drop(self.unheard_disks.insert(place)),
+            Note::UnheardDisk(place, false) => drop(self.unheard_disks.remove(&place)),
             Note::Ended(broker, Some(boot)) => drop(self.ended.insert(broker, boot)),
             Note::Ended(broker, None) => drop(self.ended.remove(&broker)),
             Note::Arrival(broker, arrival) => drop(self.arrivals.insert(broker, arrival)),
@@ -176,6 +181,10 @@ impl Notes {
         self.unheard.contains(&broker)
     }
 
+    pub fn unheard_disks(&self) -> &BTreeSet<Place> {
+        &self.unheard_disks
+    }
+
     pub fn has_ended(&self, broker: &Broker) -> bool {
         self.ended.get(&broker.id) == Some(&broker.boot)
     }
@@ -229,6 +238,7 @@ hawser_format::schema! {
         13 unheard: BTreeSet<NodeId> [since 3],
         16 ended: BTreeMap<NodeId, Nonce> [since 3],
         21 arrivals: BTreeMap<NodeId, Arrival> [since 3],
+        30 unheard_disks: BTreeSet<Place> [since 3],
     }
     struct Arrival { 0 epoch: BrokerEpoch, 1 last_stored: BrokerEpoch }
     enum Note {
@@ -243,5 +253,6 @@ hawser_format::schema! {
         13 Unheard(broker: NodeId, value: bool) [since 3],
         16 Ended(broker: NodeId, boot: Option<Nonce>) [since 3],
         21 Arrival(broker: NodeId, arrival: Arrival) [since 3],
+        30 UnheardDisk(place: Place, value: bool) [since 3],
     }
 }

@@ -59,13 +59,14 @@ pub trait Environment {
         true
     }
 
-    /// Whether the broker has shown no disk since the quorum's restart.
-    fn is_unheard(&self, _: NodeId) -> bool {
+    /// Whether nothing has shown, since the quorum's restart, what the replica's disk has seen.
+    fn is_unheard(&self, _: &Replica) -> bool {
         false
     }
 
-    /// How many brokers are unheard, those that have just been removed included.
-    fn count_unheard(&self) -> usize {
+    /// How many brokers are unheard, those that have just been removed included. So is one whose
+    /// replica of this partition is.
+    fn count_unheard(&self, _: &Partition) -> usize {
         0
     }
 

@@ -55,21 +55,22 @@ pub fn may_be_outrun(
     let followers = heard(partition, environment).filter(|it| may_have_run(it) && may_be_ahead(it));
     (partition.evidence.has_lost_rival || unheard_holders(partition, environment).next().is_some())
         && !has_kept_running(partition, environment)
-        && environment.count_unheard() + count_brokers(followers) >= usize::from(partition.min_isr)
+        && environment.count_unheard(partition) + count_brokers(followers)
+            >= usize::from(partition.min_isr)
 }
 
 /// Nothing waits for an unheard holder whose disk is gone, but it may have gone on all the same. That is
 /// recorded, since its broker may yet be heard, with other disks.
 pub fn note_lost_rival(partition: &mut Partition, environment: &impl Environment) {
     let is_lost =
-        |it: &Replica| environment.is_unheard(it.node) && environment.health(it) == Health::Gone;
+        |it: &Replica| environment.is_unheard(it) && environment.health(it) == Health::Gone;
     let is_any_lost = partition.holders().any(is_lost);
     partition.evidence.has_lost_rival |= is_any_lost;
 }
 
 /// A leader that is unheard may lead only in the backup, and then the election is yet to come.
 pub fn forget_lost_rival(partition: &mut Partition, environment: &impl Environment) {
-    let is_led = partition.leading_replica().is_some_and(|it| !environment.is_unheard(it.node));
+    let is_led = partition.leading_replica().is_some_and(|it| !environment.is_unheard(it));
     partition.evidence.has_lost_rival &= !is_led;
 }
 
@@ -92,14 +93,14 @@ pub fn unheard_holders<'a>(
 ) -> impl Iterator<Item = &'a Replica> + Clone {
     partition
         .holders()
-        .filter(|it| environment.is_unheard(it.node) && environment.health(it) > Health::Gone)
+        .filter(|it| environment.is_unheard(it) && environment.health(it) > Health::Gone)
 }
 
 fn heard<'a>(
     partition: &'a Partition,
     environment: &'a impl Environment,
 ) -> impl Iterator<Item = &'a Replica> + Clone {
-    partition.replicas.iter().filter(|it| !environment.is_unheard(it.node))
+    partition.replicas.iter().filter(|it| !environment.is_unheard(it))
 }
 
 /// Such a holder would have heard of later metadata, and shown that the controllers were restored.

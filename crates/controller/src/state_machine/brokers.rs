@@ -15,6 +15,7 @@ use super::features::refusal_of;
 use super::liveness::Contact;
 use super::pending::PendingImage;
 use super::reporter::{ChangeKind, EventText};
+use super::unheard::note_new_process;
 use crate::notes::Note;
 
 const ENDS_NOTED_SINCE: FeatureLevel = FeatureLevel::new(3);
@@ -117,6 +118,7 @@ impl Sessions {
             disks,
             feature_levels,
         });
+        note_new_process(pending, id);
         pending.review_broker(id);
         self.contacts.insert(id, new_contact(pending));
         let times = pending.confirmed_times_mut();

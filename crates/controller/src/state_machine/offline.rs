@@ -27,7 +27,7 @@ pub fn awaited_for_election(
     let view = pending.view(id);
     let is_eligible = |it: &&Replica| it.state == ReplicaState::Eligible && pending.is_running(it);
     let eligible = Vec::from_iter(partition.replicas.iter().filter(is_eligible));
-    let holders = partition.holders().filter(|it| !view.is_unheard(it.node));
+    let holders = partition.holders().filter(|it| !view.is_unheard(it));
     let could_elect =
         !eligible.is_empty() || count_brokers(holders) >= usize::from(partition.min_isr);
     if could_elect && rules::holds_up_election(partition, &view) {
@@ -102,7 +102,11 @@ pub fn awaited_for_arrival(pending: &PendingImage, id: PartitionId) -> Option<St
 }
 
 fn describe_rivals(pending: &PendingImage, rivals: &[Replica]) -> Option<String> {
-    let brokers = Vec::from_iter(rivals.iter().map(|it| it.node.to_string())).join(" or ");
+    let name = |it: &Replica| match pending.broker(it.node) {
+        broker if broker.is_up() => format!("{} to open {}", it.node, broker.disks[&it.disk].path),
+        _ => it.node.to_string(),
+    };
+    let brokers = Vec::from_iter(rivals.iter().map(name)).join(" or ");
     let commands = Vec::from_iter(rivals.iter().map(|it| removal_command(pending, it)));
     (!rivals.is_empty()).then(|| {
         format!(

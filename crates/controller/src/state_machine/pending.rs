@@ -15,7 +15,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use hawser_model::Timestamp;
-use hawser_model::metadata::{Broker, BrokerState, Cluster, DiskState, Partition, Record, Replica};
+use hawser_model::metadata::{
+    Broker, BrokerState, Cluster, DiskState, Partition, Record, Replica, count_brokers,
+};
 use hawser_model::metadata::{EVIDENCE_LEVEL, Evidence};
 use hawser_model::{
     Instant, LeaderEpoch, LogPosition, Map, NodeId, Nonce, Offset, PartitionId, ReplicaId,
@@ -49,7 +51,7 @@ pub struct PendingImage {
     reporter: EventReporter,
     now: Instant,
     brokers_changed_at: Instant,
-    /// When an unheard broker was last heard.
+    /// When an unheard broker or disk was last heard.
     last_arrival: Instant,
     elections: BTreeMap<PartitionId, Election>,
     /// Since when each partition's preferred replica has been able to lead, and has not.
@@ -300,7 +302,7 @@ impl PendingImage {
     }
 
     pub fn note(&mut self, note: Note) {
-        if let Note::Unheard(..) = note {
+        if let Note::Unheard(..) | Note::UnheardDisk(_, false) = note {
             self.last_arrival = self.now;
         }
         self.notes.apply(&note);
@@ -535,12 +537,15 @@ impl Environment for View<'_> {
         last_arrival.is_some_and(|at| self.pending.now - at >= ELECTION_GRACE)
     }
 
-    fn is_unheard(&self, broker: NodeId) -> bool {
-        self.pending.notes.is_unheard(broker)
+    fn is_unheard(&self, replica: &Replica) -> bool {
+        let notes = &self.pending.notes;
+        notes.is_unheard(replica.node) || notes.unheard_disks().contains(&place(replica))
     }
 
-    fn count_unheard(&self) -> usize {
-        self.pending.notes.unheard().len()
+    fn count_unheard(&self, partition: &Partition) -> usize {
+        let brokers = self.pending.notes.unheard();
+        let others = partition.replicas.iter().filter(|it| !brokers.contains(&it.node));
+        brokers.len() + count_brokers(others.filter(|it| self.is_unheard(it)))
     }
 
     fn has_gone_past(&self, replica: &Replica, batch: LogPosition) -> bool {

@@ -433,11 +433,11 @@ impl Environment for Outlook {
         self.is_impatient
     }
 
-    fn is_unheard(&self, broker: NodeId) -> bool {
-        self.unheard[broker.get() as usize]
+    fn is_unheard(&self, replica: &Replica) -> bool {
+        self.unheard[replica.node.get() as usize]
     }
 
-    fn count_unheard(&self) -> usize {
+    fn count_unheard(&self, _: &Partition) -> usize {
         self.unheard.iter().filter(|&&it| it).count()
     }
 

@@ -104,9 +104,7 @@ fn restored_controllers_wait_for_an_absent_holder_whose_follower_was_restored_wi
     assert_eq!(sim.consume(scans), ["first"]);
 }
 
-// A known bug: journal/bugs/holder-is-heard-by-another-disk.md
 #[test]
-#[should_panic(expected = "which is committed")]
 fn restored_controllers_wait_for_the_disk_of_a_holder_whose_other_disk_opens_first() {
     let (mut sim, scans) = restored_with_a_follower();
     let disk = sim.disk_holding(scans, A);
@@ -117,6 +115,46 @@ fn restored_controllers_wait_for_the_disk_of_a_holder_whose_other_disk_opens_fir
     sim.drive(disk).pace = Pace::Normal;
     sim.run_for(seconds(30));
     assert_eq!(sim.consume(scans), ["first"]);
+}
+
+#[test]
+fn restored_controllers_wait_for_the_disk_of_a_holder_that_cannot_be_opened() {
+    let (mut sim, scans) = restored_with_a_follower();
+    let disk = sim.disk_holding(scans, A);
+    sim.break_disk(disk, Fault::Eio);
+    sim.start(A);
+    sim.run_for(seconds(30));
+    let waits = status(&mut sim, B).under_replicated.into_iter().flat_map(|it| it.waiting_for);
+    assert!(String::from_iter(waits).contains("`hawser remove-disk 1 "));
+
+    sim.kill(A, Crash);
+    sim.heal_disk(disk);
+    sim.start(A);
+    sim.run_for(seconds(30));
+    assert_eq!(sim.consume(scans), ["first"]);
+}
+
+#[test]
+fn a_disk_that_does_not_open_costs_a_restart_of_everything_no_wait_and_no_skip() {
+    let hang: fn(&mut Sim, Bay) = |sim, disk| sim.drive(disk).pace = Pace::Hung;
+    for spoil in [hang, |sim: &mut Sim, disk| sim.break_disk(disk, Fault::Eio)] {
+        let (mut sim, scans, _) = three_replicas();
+        let first = sim.write(&Parcel::plain(scans, "first"));
+        let disk = sim.disk_holding(scans, C);
+        CONTROLLERS.into_iter().for_each(|node| sim.kill(node, Crash));
+        [A, B, C].into_iter().for_each(|node| stop(&mut sim, node));
+        spoil(&mut sim, disk);
+
+        start(&mut sim, &CONTROLLERS);
+        start(&mut sim, &[A, B, C]);
+        sim.run_for(seconds(8));
+
+        let parcel = Parcel::plain(scans, "second");
+        let second = [A, B].into_iter().find_map(|node| sim.write_at(node, &parcel).ok());
+        assert_eq!(second, Some(first + 1));
+        sim.drive(disk).pace = Pace::Normal;
+        sim.heal_disk(disk);
+    }
 }
 
 /// Only [`A`] runs. [`D`] has no replica, and is listed only if it `is_known`.

@@ -157,9 +157,7 @@ fn nor_those_of_a_holder_whose_empty_disks_open_one_after_the_other() {
     assert_that_offset_0_is_not_used_again(&mut sim, scans);
 }
 
-// A known bug: journal/bugs/empty-disk-passes-for-a-heard-broker.md
 #[test]
-#[should_panic(expected = "an offset was used again")]
 fn nor_those_of_a_holder_that_is_back_with_an_empty_disk_and_a_dead_one() {
     let (mut sim, scans) = restored_without_a_lone_holder();
     let dead = sim.disk_holding(scans, A);
@@ -171,7 +169,7 @@ fn nor_those_of_a_holder_that_is_back_with_an_empty_disk_and_a_dead_one() {
     assert_that_offset_0_is_not_used_again(&mut sim, scans);
 }
 
-// The same bug.
+// A known bug: journal/bugs/empty-disk-passes-for-a-heard-broker.md
 #[test]
 #[should_panic(expected = "an offset was used again")]
 fn nor_those_of_a_holder_whose_new_follower_is_back_with_empty_disks() {
