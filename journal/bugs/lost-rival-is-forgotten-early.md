@@ -17,3 +17,6 @@ Fixed. A wrong answer. Found by the review of [the fix for an emptied holder](em
 
 **Tests.** `nor_those_of_a_holder_whose_empty_disks_open_one_after_the_other`, `nor_those_of_a_holder_that_is_back_with_empty_disks_before_the_leader_of_the_backup`
 and `nor_those_of_a_holder_whose_new_follower_is_removed_while_it_still_passes_for_the_leader` each failed before their part of the fix.
+
+**Review.** Read, and attacked with [the same random restarts as the next fix](holder-is-heard-by-another-disk.md). No new bug was found. With the defaults and three brokers, one broker or disk that was
+dead, slow, emptied or removed cost a clean restart neither a skip nor a lasting wait. The three tests were not run again with the fix undone.
