@@ -17,3 +17,4 @@ leads only once its scan is over and no chunk is under way (`broker/replica_mana
 
 **Review.** In 42 stories the elected replica lost its power within 300 ms of the election. Each ended with the partition in sync and no aborted record shown.
 A sector that was read again just after leadership had begun [still exposed one](batch-read-again-after-its-election-is-exposed.md), which is fixed.
+A second reader checked the crossing story after it gained a commit marker. Its earlier cases are checked as before, and without the wait for a chunk it fails on a committed record that is not shown.
