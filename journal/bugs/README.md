@@ -201,7 +201,6 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A broken link stopped transactions once all controllers were down](broken-link-without-controllers.md)
 - [A transaction stayed open while its partition kept archiving producers, if hashes had moved to disk](marker-starves-for-the-index-on-disk.md)
 - [Far over the budget for producers, open transactions kept new producers out of a small table](open-transactions-shut-out-new-producers.md)
-- [A transactional producer of aiokafka was refused for good if the leader changed right after a batch that was too large](transactional-aiokafka-refused-after-change-of-leader.md)
 - [When every disk was slow, a follower that had a run of bad luck left the ISR](unlucky-follower-leaves-the-isr.md)
 - [A producer kept retrying at a leader that was cut off, and never looked for its successor](cut-off-leader-keeps-a-retrying-producer.md)
 - [A broker that had lost the controllers kept naming itself as the coordinator](left-behind-broker-keeps-its-clients.md)
@@ -364,4 +363,5 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A commit that its coordinator has lost is aborted in the partitions that its markers had not reached](forgotten-commit-ends-in-two-ways.md)
 - [A committed transaction is aborted in a partition that has lost its marker and a later abort marker](skipped-commit-takes-a-later-abort.md)
 - [After 1,023 re-creations of topics, a new producer's first batch is taken on trust at any sequence](newcomer-counts-as-older-than-its-topic.md)
+- [A transactional producer of aiokafka is refused for good if the leader changes right after a batch that was too large](transactional-aiokafka-refused-after-change-of-leader.md)
 - [A controller on a full file system stops once it has used up the space that it set aside](controller-outgrows-its-ballast.md)

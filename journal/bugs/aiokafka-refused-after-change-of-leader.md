@@ -7,7 +7,7 @@ Fixed. Writes stopped. What was left of the review's clients 6.
 **Cause.** Only the leader that refused knows why the sequence was skipped. To any other it looks like a lost batch.
 
 **Fix.** The new leader refuses the first such batch as out of order, and then treats it as it does one that was too large: the client may go on after it, once it has shown that it retries nothing older.
-That holds up to Produce version 7, and [at first](transactional-aiokafka-refused-after-change-of-leader.md) not in a transaction. Writing the first refusal to the log was rejected, since Java splits a batch that is too large and uses its sequence after all.
+That holds up to Produce version 7, and not in a transaction. Writing the first refusal to the log was rejected, since Java splits a batch that is too large and uses its sequence after all.
 
 **Cost.** One more send fails, and the application is told so.
 

@@ -576,3 +576,25 @@ fn a_client_of_kafkajs_versions_that_is_not_kafkajs_can_retry_at_a_coordinator_t
         "franz-go gives up"
     );
 }
+
+#[test]
+fn a_transaction_stores_no_batch_ahead_of_those_that_have_yet_to_reach_the_next_leader() {
+    let (mut sim, mut truck) = crate::transactions::truck_with(Protocol::V1, &[]);
+    lead_elsewhere(&mut sim, truck.scans, |sim| {
+        sim.run_for(seconds(11));
+        truck.begin(sim);
+        let leader = sim.leader(truck.scans).unwrap();
+        let [first, second, third] = ["1", "2", "3"].map(|it| truck.write_request(sim, it));
+        // Each comes on a connection of its own, so none inherits an error.
+        let mut write = |request| {
+            let pending = sim.begin(leader, request, 7);
+            sim.receipt(&pending)
+        };
+        assert_eq!(
+            [&second, &third, &third].map(&mut write),
+            [Err(ErrorCode::OutOfOrderSequenceNumber); 3]
+        );
+        assert_eq!([&first, &second, &third].map(write), [0, 1, 2].map(Ok));
+        truck.end(sim, Commit).unwrap();
+    });
+}

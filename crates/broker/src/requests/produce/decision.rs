@@ -166,7 +166,7 @@ fn decide_on_new(
             Decision::Reject(ErrorCode::UnknownProducerId, None)
         }
         _ if is_early && !follows_unfit || verdict == Verdict::SequenceUsed => {
-            if is_early && may_follow_earlier_refusal(leading, named, origin, batch, due()) {
+            if is_early && may_follow_earlier_refusal(leading, origin, batch, due()) {
                 failed_sends.unfit(named.id, stamp, batch.contents.span, due());
             }
             Decision::Reject(ErrorCode::OutOfOrderSequenceNumber, None)
@@ -239,19 +239,17 @@ fn may_follow_skipped_records(log: &Log, named: Named, batch: &Submitted) -> boo
 }
 
 /// Whether the client may have skipped a batch that an earlier leader refused. It is told of this
-/// failure too, and may then go on as after a batch that is unfit here. If the partition may have lost
-/// the batch instead, a transactional producer must not commit the rest.
+/// failure too, and may then go on as after a batch that is unfit here. In a transaction the skipped
+/// batch may instead have been lost, and the producer must not commit the rest.
 fn may_follow_earlier_refusal(
     leading: Leading,
-    Named { partition, .. }: Named,
     origin: &Origin,
     batch: &Submitted,
     due: Sequence,
 ) -> bool {
-    let has_lost_nothing = partition.skips.is_empty() && partition.written_off.is_none();
     leading.elected_at().is_some()
         && origin.version < UNCHANGED_RETRIES_VERSION
-        && (batch.contents.kind == Kind::Plain || has_lost_nothing)
+        && batch.contents.kind == Kind::Plain
         && origin.stamp.and_then(|it| it.sequence).is_some_and(|it| it.is_after(due))
 }
 
