@@ -11,3 +11,7 @@ Fixed. Lost data, if no other replica has the batches. Found by reading.
 **Cost.** The checkpoint grows by the description of one segment for each separate gap, until that is repaired or deleted. Every such gap is tried in each round, and keeps its file. The format is the same.
 
 **Tests.** `any_number_of_sectors_that_can_be_read_again_cost_nothing` was an expected failure, and passes unchanged.
+
+**Review.** By reading, with nothing measured. Two steps had relied on the bound: releasing many places at once took quadratic time, and every commit record went through all places. Both are changed, with no test of their own, since only their time differs.
+Each repair still goes through all of its replica's places once. The checkpoint's files keep a quarter to spare while there is space, and may then use the emergency file, which is not sized for them.
+So thousands of new gaps on a disk that is already full can outgrow both. Their extents alone could before, but it now takes several times fewer.

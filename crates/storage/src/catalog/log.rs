@@ -6,7 +6,7 @@
 //! run without a gap from `committed` to the end, and are in memory as well as in the journal. An
 //! offset below `committed` is missing if no segment holds it.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -154,8 +154,10 @@ impl Log {
 
     /// Hands over the files that the log has stopped referring to.
     pub(super) fn take_garbage(&mut self, replica_id: ReplicaId) -> impl Iterator<Item = Name> {
-        let is_kept = |id: &FileId| self.lost.iter().any(|it| it.segment_file() == Some(*id));
-        self.history.released.0.retain(|id| !is_kept(id));
+        if !self.history.released.0.is_empty() {
+            let kept: BTreeSet<FileId> = self.lost.iter().filter_map(Lost::segment_file).collect();
+            self.history.released.0.retain(|id| !kept.contains(id));
+        }
         let segments =
             self.history.released.0.drain(..).map(move |id| Name::Segment(replica_id, id));
         segments.chain(self.saved.replaced.0.drain(..).flat_map(move |id| names(replica_id, id)))
@@ -186,7 +188,11 @@ impl Log {
     ) -> Result<(), String> {
         let (committed, end) = (self.committed, self.end());
         match entry {
-            LogEntry::Commit(offset) if offset <= end => self.commit(offset, new),
+            LogEntry::Commit(offset) if offset <= end => {
+                // This releases nothing, and is too frequent to go through every lost place.
+                self.commit(offset, new);
+                return Ok(());
+            }
             LogEntry::Truncate(offset) | LogEntry::LostTail(offset) if offset >= committed => {
                 while self.uncommitted.pop_back_if(|last| last.header.end() > offset).is_some() {
                     self.is_truncated = true;
