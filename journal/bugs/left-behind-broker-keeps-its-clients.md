@@ -18,6 +18,7 @@ If the controllers and most of the other brokers are dead, a client that keeps a
 
 **Tests.** `a_coordinator_that_has_lost_the_controllers_sends_its_clients_elsewhere`, `so_does_a_broker_that_leads_nothing` and `a_client_that_asks_for_no_leaders_is_sent_away_too_after_ten_seconds` fail without the fix.
 `no_client_is_sent_elsewhere_because_the_controllers_are_down` shows that an outage of the controllers closes nothing.
+With the first fix, the cut that had failed passed in 60 runs of 60. With both, 178 runs of torture's stories of single faults and of its varieties passed.
 
 **Review.** A broker judged by its few links alone, [and erred both ways](brokers-left-behind-together-keep-their-clients.md), which is fixed. Start-up, salvage, overload and level 2 were only read.
 The requests that are still answered on an old connection were read later, and nothing was found: none of them names a leader or a coordinator.
