@@ -30,3 +30,6 @@ That guess is gone, so a batch that is lost with its header hides nothing. Nor i
 and `a_transaction_whose_batch_a_follower_has_is_not_hidden_by_the_loss_of_anothers` failed until then. Hiding outlasts restarts, a change of leader and a rebuilt replica.
 
 The stories of `last_replica.rs` are as strict as before the fix: they excuse only the records of a transaction that the operator was told of, and that has really lost a batch. The stock clients' renamed test demands the same records as it did.
+
+**Third review.** By reading, a whole transaction could still be hidden in one way. A leader reports only its first 1,000 gaps, so a later one that a follower could fill was not seen. Now a transaction that reaches beyond a full report is not hidden.
+`a_transaction_that_reaches_beyond_the_reported_gaps_may_lack_only_what_a_follower_has` failed until then. It tests the controller's choice alone. No way was found to show an aborted record, or to join two transactions across skipped offsets.

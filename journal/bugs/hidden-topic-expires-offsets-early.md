@@ -12,3 +12,6 @@ The topic's offset, whose last commit was older than the retention, expired at o
 **Cost.** After a change of coordinator, a sweep that meets a postponed assignor keeps such offsets for one more retention.
 
 **Test.** `offsets_are_kept_from_when_an_acl_hid_their_topic_although_the_assignor_was_put_off` failed before the fix.
+
+**Review.** Read, and not broken. A sweep tries the assignor before it asks which topics are read, so a hidden topic has either begun an epoch or left the assignor postponed, also under a new coordinator.
+A topic that is already noted as unread keeps its time, so postponing the assignor again does not put its expiry off.

@@ -20,3 +20,6 @@ failed before the fix. They ask the new leader's log for its verdict, and run no
 **Review.** The first fix sent the archive with every jump. By reading, a follower that falls behind its leader's memory while it saves that archive would then have jumped for as long as the load lasted.
 Now the next jump sends only the changes, as it did before. `a_follower_that_jumps_again_is_sent_the_archive_only_if_it_has_grown` and `a_follower_that_jumps_twice_still_knows_the_archived_batches` failed with the first fix.
 No real processes were run with a large archive.
+
+**Second review.** Read, and not broken. A producer that is archived during a transfer of changes restarts it as a whole one. Index pages that are added meanwhile count as sent, but hold no producer's state.
+A follower that has lost a page or its producer state is sent everything under its next subscription.

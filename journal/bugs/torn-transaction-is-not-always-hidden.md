@@ -6,7 +6,7 @@ Open. A wrong answer. What [hiding torn transactions](given-up-batch-tears-a-tra
 A `read_committed` consumer gets the transaction's other records. `hawser elect-unclean` warns of this, but does not name the transaction.
 
 **Cause.** A transaction is hidden only if the log has its commit marker, and the header of the lost batch. Even then it is not if it may be whole, or be two: if its sequence is out of turn,
-or if a lost header or a gap that a follower can still fill lies among its batches.
+or if a lost header or a gap that a follower can still fill lies among its batches. Nor is it if it reaches beyond the 1,000th gap of a leader.
 
 **Fix.** Hiding these too was built, and undone, since it hid acknowledged records of whole transactions. A marker has no sequence number, so a lost last batch looks like another producer's lost batch within a whole transaction.
 A sequence that skips was tried as proof of the others, and is none: a client may skip that of a refused batch. Two fixes are left to try.
@@ -27,3 +27,6 @@ It needs no header, and hides nothing that was acknowledged as committed. What c
 That changes the formats of markers and of the producer state, and helps only data written later. A batch that is sent again must count once, and a rebuilt producer state, retention and compaction must make the count unknown. A wrong count hides a whole transaction.
 
 **Tests.** `a_transaction_that_is_torn_while_it_is_open_does_not_commit_the_rest` and `a_transaction_whose_batch_is_lost_with_its_header_is_hidden` are expected to fail.
+
+**Review.** The lost headers of a first and a middle batch were moved from a passing story into the second test. That weakens no promise: before hiding was built, the rest of every torn transaction was shown, and none was named without its header.
+The test stops at its first case, so the other two run only once that passes.
