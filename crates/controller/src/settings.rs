@@ -42,6 +42,11 @@ pub struct Settings {
     pub election_timeout: Duration,
     /// How long an election among doubtful replicas waits for every holder to report, before two
     /// reports suffice. `None` waits until each has reported or is known to be gone.
+    ///
+    /// With a time, a partition whose holders all crashed comes back without an operator although
+    /// one stays away. That gain was not measured. It is off by default because two disks that were
+    /// restored from older images then lose acknowledged records. Set it only if such a loss is
+    /// better than the wait. See journal/who-may-lead.md.
     pub comparison_wait: Option<Duration>,
     /// Whether lost replicas are rebuilt without being asked for.
     pub self_heal: bool,
@@ -65,6 +70,10 @@ pub struct Settings {
     /// The least that the metadata log grows between two snapshots.
     pub snapshot_bytes: u64,
     /// Agrees to one particular loss of metadata, by the number that the log gives for it.
+    ///
+    /// That lets controllers which have lost their disks go on. The gain has no figure. It is unset
+    /// by default because a controller that is merely late may still have that metadata. Set it
+    /// only when the controllers' runbook says so. See journal/bugs/lost-controller-disks.md.
     pub accept_loss: Option<u64>,
 }
 

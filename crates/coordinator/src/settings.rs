@@ -30,6 +30,11 @@ pub struct Settings {
     pub tombstone_batch_bytes: usize,
     /// The batches that an operator has given up because no build can read them, each as
     /// `TOPIC-PARTITION@OFFSET`.
+    ///
+    /// That lets a coordinator serve again which such a batch has stopped. The gain has no figure.
+    /// It is empty by default because the offsets or transactions in the batch are lost. Name a
+    /// batch only when a coordinator has logged it as unreadable. See
+    /// journal/bugs/unreadable-record-stopped-a-coordinator.md.
     pub skipped_batches: Vec<String>,
 }
 

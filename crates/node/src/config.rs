@@ -25,6 +25,10 @@ pub struct Config {
     pub cluster: String,
     pub id: NodeId,
     pub roles: BTreeSet<Role>,
+    /// Spreads each partition over racks, so that it survives the loss of one. That gain was not
+    /// measured. It is unset by default because only the operator knows which machines fail
+    /// together. Set it on every broker if they are in several racks or zones. See
+    /// journal/replication-and-racks.md.
     pub rack: Option<String>,
     pub disks: Vec<PathBuf>,
     pub controllers: Vec<Voter>,
@@ -70,11 +74,23 @@ pub struct Advertise {
 /// PEM files. With a certificate, clients must speak TLS.
 #[derive(Clone, Debug, Default)]
 pub struct TlsFiles {
+    /// Turns on TLS for clients, which hides records and passwords from the network. It is off by
+    /// default because it needs the operator's certificate. Set it if others can read the clients'
+    /// traffic. Mutual TLS on every connection, with ACLs, cost about 24% more CPU at 100,000
+    /// events a second. See journal/security.md.
     pub certificate: Option<PathBuf>,
     pub key: Option<PathBuf>,
     /// If set, a client can authenticate with a certificate signed by this authority.
+    ///
+    /// That gives clients identities and ACLs without passwords. It is off by default because it
+    /// needs the operator's own authority. Set it if the clients have certificates. Its cost was
+    /// not measured by itself. See journal/security.md.
     pub client_ca: Option<PathBuf>,
     /// If set, links between nodes use mutual TLS, with certificates signed by this authority.
+    ///
+    /// That keeps strangers from joining, and hides replication from the network. It is off by
+    /// default because it needs an authority that is used only for nodes. Set it if others can read
+    /// the nodes' traffic. Its cost was not measured by itself. See journal/security.md.
     pub peer_ca: Option<PathBuf>,
 }
 
@@ -91,6 +107,10 @@ pub struct ClientLimits {
     /// The memory budget for large responses that clients have not read yet.
     pub response_memory_bytes: u32,
     pub max_connections: u32,
+    /// Keeps one host from taking most connections. That gain was not measured. It is off by
+    /// default because a whole fleet may share one address behind a gateway, and the last 1% of
+    /// connections are kept for other addresses anyway. Set it if clients have addresses of their
+    /// own and are not trusted. See journal/admission.md.
     pub max_connections_per_address: Option<u32>,
     /// How many new idempotent producers and transactional ids one IP address may introduce.
     pub new_producers_per_second: Option<u32>,
@@ -113,8 +133,15 @@ pub struct ProcessSettings {
 
 #[derive(Clone, Debug, Default)]
 pub struct Testing {
+    /// Lets `hawser fault` fail, fill and corrupt the disks, so that failures can be tried without
+    /// harming a device. That gain has no figure. It is off by default because it can destroy data.
+    /// Turn it on only for tests and the demo. journal/bugs-torture.md has what such runs found.
     pub fault_injection: bool,
     /// Disks are kept in memory, and each read, write and fsync takes this long.
+    ///
+    /// That takes the devices out of a benchmark, and lets one machine run 150 brokers of 12 disks.
+    /// It is off by default because every record is lost when the process ends. Set it only to
+    /// measure. See journal/console.md and journal/network-threads.md for such runs.
     pub memory_disks: Option<Duration>,
 }
 

@@ -21,6 +21,8 @@ struct Arguments {
     /// For each target.
     #[arg(long, default_value_t = 180)]
     seconds: u64,
+    // Its gain was not measured. It is off by default because the project's toolchain is stable.
+    // Turn it on after updating a library that has unsafe code. See journal/fuzzing.md.
     /// Also finds memory errors in the libraries' unsafe code. It needs a nightly toolchain.
     #[arg(long)]
     address_sanitizer: bool,

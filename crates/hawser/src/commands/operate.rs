@@ -43,6 +43,9 @@ pub enum Command {
     ElectUnclean {
         topic: String,
         partition: u32,
+        // Brings an offline partition back from what is left of it. The gain has no figure. It is
+        // off by default because acknowledged records are given up. Give it once the replicas that
+        // have them are gone for good. See journal/last-replica.md.
         /// Go ahead. Without this, it only says what would be lost
         #[arg(long)]
         accept_loss: bool,

@@ -17,13 +17,29 @@ use super::{Checked, Config, Role, require};
 #[derive(Clone, Debug)]
 pub struct Security {
     /// The enabled SASL mechanisms. If there are any, clients must log in.
+    ///
+    /// Clients may then do only what ACLs allow. It is off by default because it needs the
+    /// operator's passwords, and a node listens only on loopback by default. Turn it on before a
+    /// port faces a network. Its cost was not measured by itself. See journal/security.md.
     pub sasl: BTreeSet<Mechanism>,
     pub admin_user: String,
     /// If set, `admin_user` is a super user with the password in this file.
+    ///
+    /// That user can grant the first right, and can log in while the controllers are down. There is
+    /// none by default, since a default password would be known to all. Set it together with
+    /// `sasl`. The gain has no figure. See journal/security.md.
     pub admin_password_file: Option<PathBuf>,
     pub super_users: BTreeSet<String>,
     /// If set, both ends of a link must prove that they know what is in this file.
+    ///
+    /// That keeps strangers from joining as nodes, and needs no certificates. It is off by default
+    /// because the operator must give every node the secret. Set it, or `tls.peer_ca`, before the
+    /// peer port faces a network. Its cost was not measured. See journal/security.md.
     pub node_secret_file: Option<PathBuf>,
+    /// Lets a port face a network with no logins or secrets to set up. That gain was not measured.
+    /// It is off by default because whoever reaches the port can read or destroy all data. Turn it
+    /// on only in a network that nobody else can reach. journal/security.md has the logins that it
+    /// does without.
     pub allow_unauthenticated: bool,
     /// More host names that the HTTP interface answers to.
     pub http_hosts: BTreeSet<String>,

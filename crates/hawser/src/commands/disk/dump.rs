@@ -24,9 +24,15 @@ const UNKNOWN_PARTITION: i32 = -1;
 pub struct Arguments {
     /// The disk's folder
     path: PathBuf,
+    // Finds corruption that recovery does not read. That gain was not measured. It is off by
+    // default because it reads the whole disk. Give it when a disk is suspect. See
+    // journal/operating.md.
     /// Read every batch, in search of corruption
     #[arg(long, conflicts_with = "replica")]
     check: bool,
+    // Finds batches that recovery no longer names. That gain was not measured. It is off by default
+    // because some of them were never acknowledged. Give it when no replica has a record that is
+    // needed. See journal/operating.md.
     /// Search the files for batches without recovering the disk, as is done if recovery fails. This
     /// also finds batches that were never committed, have been deleted, or were set aside
     #[arg(long)]
