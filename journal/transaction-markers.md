@@ -50,6 +50,7 @@ holds only for the write that asked.
 A leader that [skips offsets](who-may-lead.md) may lack a marker that it had acknowledged. The coordinator therefore remembers each partition's last marker, and names it
 with the answer that admits a write and with the next marker (`coordinator/src/transactions/marker_history.rs`). A partition that lacks it appends it first. Since that is done before
 a transaction's first write, a marker that is missing later on can only be that of an earlier transaction.
+It also names [the last four commits that an abort has followed](bugs/skipped-commit-takes-a-later-abort.md), for a partition that has lost several markers.
 It remembers only so many partitions' markers, and names [a stand-in](bugs/lost-marker-of-a-forgotten-partition.md) for the others, of which it keeps [only the last abort](bugs/forgotten-commit-counts-as-aborted.md).
 
 If the coordinator's own log has skipped, it cannot know what it has forgotten. The next transaction's number leaps by 65,536 for each skip, and follows an abort marker with the number before.

@@ -361,7 +361,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A sector of the journal that works again is not read if its file's index was rebuilt meanwhile](rebuilt-index-forgets-a-bad-sector.md)
 - [An unclean election hides at most 1,000 torn transactions of a partition](only-a-thousand-torn-transactions-are-hidden.md)
 - [A commit that its coordinator has lost is aborted in the partitions that its markers had not reached](forgotten-commit-ends-in-two-ways.md)
-- [A committed transaction is aborted in a partition that has lost its marker and a later abort marker](skipped-commit-takes-a-later-abort.md)
+- [A committed transaction is aborted in a partition that has lost its marker and five later aborts](skipped-commit-takes-a-later-abort.md)
 - [After 1,023 re-creations of topics, a new producer's first batch is taken on trust at any sequence](newcomer-counts-as-older-than-its-topic.md)
 - [A transactional producer of aiokafka is refused for good if the leader changes right after a batch that was too large](transactional-aiokafka-refused-after-change-of-leader.md)
 - [A controller on a full file system stops once it has used up the space that it set aside](controller-outgrows-its-ballast.md)

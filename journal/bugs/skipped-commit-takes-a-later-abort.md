@@ -1,12 +1,17 @@
-# A committed transaction is aborted in a partition that has lost its marker and a later abort marker
+# A committed transaction is aborted in a partition that has lost its marker and five later aborts
 
-Open. A wrong answer. Found by reading.
+Open. A wrong answer. Found by reading. One later abort used to be enough.
 
-**How it shows.** Every copy of a partition's tail is lost, and its leader skips offsets. The tail had a transaction's commit marker, and a later abort marker of the same producer. The committed transaction's records are intact, but are now aborted.
+**How it shows.** Every copy of a partition's tail is lost, and its leader skips offsets. The tail had a transaction's commit marker, and then five aborts of the same producer, with commits between them. The committed transaction's records are intact, but are now aborted.
+One abort is still enough if, before the partition asks, the coordinator forgets it for 32 others, or skips offsets too and begins another transaction.
 
-**Cause.** The coordinator keeps only each partition's last marker and last abort. The partition cannot tell whether that abort was the first marker that it lost, and [assumes so](../transaction-markers.md#markers-that-a-partition-has-lost), lest it show aborted records.
+**Cause.** The coordinator keeps only so much of a partition's markers. If the partition cannot tell whether an abort was the first marker that it lost, it [assumes so](../transaction-markers.md#markers-that-a-partition-has-lost), lest it show aborted records.
 
-**Fix.** None has been tried. The coordinator could keep each partition's runs of commits. A lost tail can hold any number of those, and each would be in every record of the transactional id, so a bound would only make this rarer.
-The transaction's number in each batch's header would be exact, but changes the layout that every write uses.
+**Fix.** In part: the coordinator used to keep only the last marker and the last abort. It now also keeps the last four runs of commits that an abort has ended, and names the last marker of each among the earlier markers.
 
-**Tests.** `a_skipped_commit_is_not_undone_by_a_later_skipped_abort` is expected to fail.
+No bound is exact, since a lost tail can hold any number of runs. To keep them all, the coordinator would have to learn when a marker can no longer be lost, and nothing tells it that.
+The transaction's number in each batch's header would not be enough either: its outcome would still have to be looked up.
+
+**Cost.** A producer that both commits and aborts has up to four more markers for each partition, in its record, in the coordinator's memory budget and in the messages to leaders. The record has a new field at feature level 3.
+
+**Tests.** `a_skipped_commit_is_not_undone_by_a_later_skipped_abort` and `nor_is_it_undone_when_its_producer_goes_on` fail without the runs. `a_skipped_commit_is_not_undone_by_any_number_of_later_skipped_aborts` is expected to fail.

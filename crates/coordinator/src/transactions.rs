@@ -109,9 +109,9 @@ impl Transactions {
         let found = producers.filter(|id| asked.contains_key(id)).collect();
         let mut markers = Vec::new();
         for history in self.ids.values().map(|it| &it.state().markers) {
-            markers.extend(history.last().filter(|it| asked.contains_key(&it.marker.producer.id)));
             let skipped = history.producer().and_then(|id| asked.get(&id));
             markers.extend(history.before(skipped.into_iter().flatten()));
+            markers.extend(history.last().filter(|it| asked.contains_key(&it.marker.producer.id)));
         }
         context.out.replies.push((ticket, Reply::Unfinished(found, markers)));
     }

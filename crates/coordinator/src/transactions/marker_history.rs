@@ -24,6 +24,9 @@ pub const SINCE: FeatureLevel = FeatureLevel::new(3);
 /// How many partitions are remembered besides those of the latest transaction.
 const MOST_EARLIER_PARTITIONS: usize = 32;
 
+/// How many runs of commits are remembered in a partition, besides the one that no abort has ended.
+const MOST_ENDED_RUNS: usize = 4;
+
 /// More transactions than one id can end in the few seconds that a disk can lose unnoticed.
 const SERIALS_SKIPPED: u32 = 1 << 16;
 
@@ -33,6 +36,10 @@ const MOST_FURTHER_SKIPS: u32 = 1 << 10;
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct MarkerHistory {
     last: BTreeMap<PartitionId, (Marker, TransactionSerial)>,
+    /// Each partition's latest runs of commits that an abort has ended since the sweep, oldest first:
+    /// the run's last commit, and the abort before it. So a partition that has lost several markers
+    /// can tell the outcome of the first.
+    ended_runs: BTreeMap<PartitionId, Vec<(TransactionSerial, TransactionSerial)>>,
     /// Whether the coordinator's log has skipped offsets since the latest transaction began. Later
     /// transactions may have been recorded there, and may still be open in any partition.
     pub may_lack_transactions: bool,
@@ -61,6 +68,7 @@ hawser_format::schema! {
         3 sweep: Option<Marker>,
         4 sealed: Vec<(Forgotten, TransactionSerial)> [since 3],
         5 further_skips: u32 [since 3],
+        6 ended_runs: BTreeMap<PartitionId, Vec<(TransactionSerial, TransactionSerial)>> [since 3],
     }
     struct Forgotten { 0 latest: Marker, 1 aborts: BTreeMap<PartitionId, TransactionSerial> }
 }
@@ -68,7 +76,8 @@ hawser_format::schema! {
 impl MarkerHistory {
     pub fn partition_count(&self) -> usize {
         let aborts: usize = self.all_forgotten().map(|it| it.aborts.len()).sum();
-        self.last.len() + self.sealed.len() + aborts
+        let runs: usize = self.ended_runs.values().map(Vec::len).sum();
+        self.last.len() + self.sealed.len() + aborts + runs
     }
 
     fn all_forgotten(&self) -> impl Iterator<Item = &Forgotten> {
@@ -112,6 +121,7 @@ impl MarkerHistory {
             self.sealed.push((forgotten, self.sweep.map(|it| it.serial).unwrap_or_default()));
         }
         self.forgotten = None;
+        self.ended_runs.clear();
         self.sweep = Some(Marker { producer, serial, outcome: Outcome::Abort });
         serial.next()
     }
@@ -125,7 +135,15 @@ impl MarkerHistory {
             Outcome::Abort => marker.serial,
             Outcome::Commit => remembered.or(forgotten).unwrap_or_default(),
         };
-        self.last.insert(partition, (marker, last_abort));
+        if let Some(run) = self.last.insert(partition, (marker, last_abort))
+            && (run.0.outcome, marker.outcome) == (Outcome::Commit, Outcome::Abort)
+            && is_own(&run.0)
+            && self.follows_sweep(run.0)
+        {
+            let runs = self.ended_runs.entry(partition).or_default();
+            runs.push((run.0.serial, run.1));
+            runs.drain(..runs.len().saturating_sub(MOST_ENDED_RUNS));
+        }
     }
 
     /// Forgets the partitions that have gone unused for longest, once a transaction has ended.
@@ -149,6 +167,7 @@ impl MarkerHistory {
                 self.forgotten = Some(Forgotten { latest, aborts });
             }
         }
+        self.ended_runs.retain(|partition, _| self.last.contains_key(partition));
         for forgotten in self.sealed.iter_mut().map(|it| &mut it.0).chain(&mut self.forgotten) {
             forgotten.aborts.retain(|partition, _| !cluster.was_deleted(partition.topic));
         }
@@ -178,7 +197,10 @@ impl MarkerHistory {
             let last = last.or_else(|| Some(self.unsealed()?.stand_in(partition)));
             let sweep = self.sweep.map(abort);
             let is_later = last.is_some_and(|it| self.follows_sweep(it.marker));
-            markers.extend(if is_later { [sweep, last] } else { [last, sweep] }.iter().flatten());
+            let [older, newer] = if is_later { [sweep, last] } else { [last, sweep] };
+            markers.extend(older);
+            markers.extend(self.ended_runs_in(partition));
+            markers.extend(newer);
         }
         markers
     }
@@ -190,6 +212,16 @@ impl MarkerHistory {
     /// Only a record from before stand-ins were sealed has one that precedes the sweep.
     fn unsealed(&self) -> Option<&Forgotten> {
         self.forgotten.as_ref().filter(|it| self.follows_sweep(it.latest))
+    }
+
+    /// These carry the last marker's epoch, so they fence whom that has fenced.
+    fn ended_runs_in(&self, partition: PartitionId) -> impl Iterator<Item = EarlierMarker> {
+        let runs = self.ended_runs.get(&partition).into_iter().flatten();
+        runs.filter_map(move |&(serial, last_abort)| {
+            let marker =
+                Marker { serial, outcome: Outcome::Commit, ..self.last.get(&partition)?.0 };
+            Some(EarlierMarker { partition, marker, last_abort })
+        })
     }
 
     fn last_in(&self, partition: PartitionId) -> Option<EarlierMarker> {

@@ -1,6 +1,7 @@
 //! A lone survivor of a blackout leads unaided, but has lost records that decide a transaction.
 
 mod granted_commits;
+mod several_markers;
 
 use hawser_model::Offset;
 use hawser_model::metadata::Topic;
@@ -236,24 +237,6 @@ fn a_skipped_abort_is_not_made_up_for_by_a_later_skipped_commit() {
     sim.run_for(seconds(11));
 
     assert_eq!(outcomes(&mut sim, &truck), [Some(Abort)]);
-}
-
-// A known bug: journal/bugs/skipped-commit-takes-a-later-abort.md
-#[test]
-#[should_panic(expected = "a committed transaction was aborted")]
-fn a_skipped_commit_is_not_undone_by_a_later_skipped_abort() {
-    let (mut sim, mut truck) = truck_on(SPARED, HARMED);
-    begin_with(&mut sim, &mut truck, "committed");
-    lose_tail(&mut sim, truck.scans, |sim| {
-        truck.end(sim, Commit).unwrap();
-        transact(sim, &mut truck, "lost", Abort);
-    });
-    sim.clear_all();
-
-    sim.run_for(seconds(11));
-
-    assert_ne!(outcomes(&mut sim, &truck), [Some(Abort)], "a committed transaction was aborted");
-    assert_eq!(outcomes(&mut sim, &truck), [Some(Commit)]);
 }
 
 // A known bug: journal/bugs/forgotten-commit-ends-in-two-ways.md
