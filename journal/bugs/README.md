@@ -128,6 +128,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [An aborted record was exposed if its sector was read again just after an unclean election](batch-read-again-after-its-election-is-exposed.md)
 - [After two skips in a coordinator's log, the next transaction decided one whose record the second had lost](second-skip-reuses-a-serial.md)
 - [A lost commit marker counted as an abort, if its producer had since used many partitions and its coordinator had skipped offsets too](commit-counts-as-aborted-after-two-skips.md)
+- [A commit was acknowledged and then aborted, if its coordinator had lost a part of its transaction](commit-is-granted-for-a-forgotten-transaction.md)
 - [A lost commit marker counted as an abort, if its producer had since used many partitions and got a new producer id](former-ids-commit-counts-as-aborted.md)
 - [A stand-in marker committed a transaction whose record an unclean election had lost](stand-in-commits-a-lost-transaction.md)
 - [A retry was stored twice if its leader had lost both files of a page of expired producers](lost-page-doubles-a-first-batch.md)
@@ -340,7 +341,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Equal records are acknowledged and dropped if a client of Produce version 7 restarts its sequence after one batch](equal-first-batch-dropped-in-old-versions.md)
 - [A transaction of which a batch was given up is still shown in its other partitions](torn-transaction-shows-in-other-partitions.md)
 - [A transaction of which a batch was given up is shown if it was still open, or if lost headers leave doubt](torn-transaction-is-not-always-hidden.md)
-- [A commit is acknowledged and then aborted, if its coordinator has lost a part of its transaction](commit-is-granted-for-a-forgotten-transaction.md)
+- [A commit is acknowledged and aborted, if its coordinator has lost a part of its transaction and no leader shows that in time](survey-misses-a-forgotten-transaction.md)
 - [A late EndTxn of transactions v1 can end the next transaction, if it is its connection's first request](late-end-passes-for-a-timely-one.md)
 - [An aborted transaction's offsets join the next one if a KafkaJS application sent them twice and both copies are late](late-copies-far-apart-pass-for-a-repeat.md)
 - [In data of feature level 2, a record can pass for the frames behind its own corrupt header](record-of-level-2-passes-for-frames-behind-damage.md)

@@ -1,16 +1,28 @@
-# A commit is acknowledged and then aborted, if its coordinator has lost a part of its transaction
+# A commit was acknowledged and then aborted, if its coordinator had lost a part of its transaction
 
-Open. A wrong answer (P21). Found by following the orders of events around a skip.
+Fixed in part. A wrong answer (P21). Found by following the orders of events around a skip. [A transaction that no leader shows in time](survey-misses-a-forgotten-transaction.md) is an open bug.
 
-**How it shows.** Every copy of the tail of `__transaction_state` is lost, and its leader skips offsets. A producer that has finished its writes then asks to commit, and is told that it has. Its records are intact, but are aborted later. There are three orders:
+**How it showed.** Every copy of the tail of `__transaction_state` was lost, and its leader skipped offsets. A producer then asked to commit, and was told that it had. Its records were intact, but were aborted later. There were four orders:
 
-- In transactions v1, the tail had the transaction's start. The commit passes for a repeat of the one before.
-- In transactions v1, the tail also had the end of the transaction before. The coordinator commits that one again, and the partition drops the marker as a repeat.
-- In either protocol, the tail had the addition of one partition. The others commit, and that one gets no marker.
+- In transactions v1, the tail had the transaction's start. The commit passed for a repeat of the one before.
+- In transactions v1, the tail also had the end of the transaction before. The coordinator committed that one again, and the partition dropped the marker as a repeat.
+- In either protocol, the tail had the addition of one partition. The others committed, and that one got no marker.
+- In either protocol, the tail had the transaction's start, and the producer went on in another partition. The coordinator took that for a new transaction.
 
-**Cause.** Only a write makes a partition compare its state with the coordinator's. EndTxn names neither the transaction's partitions nor, in v1, the transaction.
+**Cause.** Only a write made a partition compare its state with the coordinator's. EndTxn names neither the transaction's partitions nor, in v1, the transaction.
 
-**Fix.** Tried and undone: after a skip, abort an open transaction at its commit, and refuse a repeated commit. That refused all three. But a coordinator cannot tell a skip that lost nothing, which is the usual kind, so correct producers then got errors that stock clients take as fatal.
-`commits_and_open_transactions_outlast_a_skip_in_the_coordinators_own_logs` failed. Not tried: an error after which each client aborts and goes on, or asking every leader for the producer's open transactions before its first commit after a skip.
+**Fix.** A coordinator that loads a log with a skip asks every leader for its open transactions (`coordinator/src/transactions/survey.rs`), unless each of its producers has ended a transaction or started again since.
+If a partition has one that the coordinator would not end, that is recorded, and its producer is refused its commit until it has aborted or called InitProducerId. All others commit as before.
 
-**Tests.** `a_commit_is_not_taken_for_a_repeat_by_a_coordinator_that_has_lost_its_transaction`, `a_commit_is_not_taken_for_that_of_the_transaction_before_whose_end_was_skipped` and `a_commit_holds_in_a_partition_whose_addition_the_coordinator_skipped` are expected to fail.
+The error is `INVALID_TXN_STATE`, which is fatal and names no outcome. The request may be the repeat of a commit that took effect, and an application that was told to abort would do that work twice.
+
+Two earlier attempts refused commits after any skip, without asking. Both were undone: most skips lose nothing, and every running producer then lost a whole transaction.
+Committing what the survey finds was rejected. In v1 it may belong to an earlier transaction, whose abort was lost.
+
+**Cost.** A producer's first commit after a skip gets `COORDINATOR_LOAD_IN_PROGRESS` until all partitions have answered, for at most five seconds from the load. Later coordinators ask again while an id has stayed idle since the skip.
+In v1, what an earlier lost transaction has left open cannot be told from a part of the current one, so that producer is refused too.
+There are two new messages, and a new field in the record of a transactional id, at feature level 3.
+
+**Tests.** `a_commit_is_not_taken_for_a_repeat_by_a_coordinator_that_has_lost_its_transaction`, `a_commit_is_not_taken_for_that_of_the_transaction_before_whose_end_was_skipped` and `a_commit_holds_in_a_partition_whose_addition_the_coordinator_skipped`
+failed until the fix. `a_commit_is_not_granted_for_only_what_its_transaction_wrote_after_a_skip` has the fourth order. `a_transaction_that_is_known_in_full_commits_whether_or_not_its_leaders_answer`
+and `a_repeated_commit_completes_one_whose_decision_was_skipped` are the controls. No stock client has been run through such a skip.

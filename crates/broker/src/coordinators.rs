@@ -16,6 +16,7 @@ mod outputs;
 mod pings;
 mod replay;
 mod shard;
+mod surveys;
 mod topics;
 mod workloads;
 
@@ -304,6 +305,17 @@ impl Coordinators {
                     tracing::warn!(%partition, producer = %marker.producer.id, "aborting a transaction whose coordinator has lost its record");
                     self.append_marker(env, replicas, partition, marker, Waiter::Nobody);
                 }
+            }
+            Message::ListOpen(surveyor, partitions) => {
+                surveys::answer(env, replicas, from, surveyor, &partitions)
+            }
+            Message::OpenListed(surveyor, open) => {
+                let note = |it: &mut Transactions, context: &mut Context| {
+                    if context.epoch == surveyor.epoch {
+                        it.note_open(context, &open);
+                    }
+                };
+                _ = self.call(env, replicas, (surveyor.index, Intent::Write), None, note);
             }
             Message::MarkerWritten(receipt) => {
                 // If this broker no longer coordinates the transaction, its successor starts over.

@@ -1,7 +1,9 @@
 //! The inputs that a coordinator gets with each request, and the outputs that it produces.
 
 use hawser_model::metadata::Cluster;
-use hawser_model::{ClusterNow, LeaderEpoch, ProducerId, ProducerIdentity, TransactionSerial};
+use hawser_model::{
+    ClusterNow, LeaderEpoch, PartitionId, ProducerId, ProducerIdentity, TransactionSerial,
+};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::messages::{JoinGroupResponse, SyncGroupResponse};
 use hawser_protocol::peer::transaction::{Delivery, EarlierMarker};
@@ -39,6 +41,8 @@ pub struct Output {
     /// Transaction markers to send. Each is output again until all its partitions have committed
     /// it.
     pub deliveries: Vec<Delivery>,
+    /// The partitions whose leaders are to be asked for their open transactions. That need not wait.
+    pub surveyed: Vec<PartitionId>,
 }
 
 /// Identifies a request that may have to wait for others. It gets exactly one [`Reply`], unless the

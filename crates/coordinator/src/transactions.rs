@@ -15,6 +15,7 @@ mod marker_window;
 mod record;
 mod retired;
 mod state;
+mod survey;
 mod transaction;
 
 pub use admin::Filter;
@@ -25,10 +26,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_model::{Instant, PartitionId, ProducerId};
 use hawser_protocol::kafka::ErrorCode;
-use hawser_protocol::peer::transaction::Delivery;
+use hawser_protocol::peer::transaction::{Delivery, OpenTransaction};
 
 use self::late_calls::LateCalls;
 use self::state::State;
+use self::survey::{Knowledge, Survey};
 use self::transaction::{Caller, Shared, Transaction, memory_size};
 use crate::memory_budget::{Charge, of_listed};
 use crate::{Context, Entry, Machine, Name, Reply, Ticket, Unreadable};
@@ -124,6 +126,22 @@ impl Transactions {
         self.send_markers(context);
     }
 
+    /// Takes a leader's answer to this coordinator's survey.
+    pub fn note_open(
+        &mut self,
+        context: &mut Context,
+        open: &BTreeMap<PartitionId, Vec<OpenTransaction>>,
+    ) {
+        for (&partition, open) in open {
+            for (id, open) in self.shared.survey.take_answer(partition, open) {
+                if let Some(transaction) = self.ids.get_mut(&id) {
+                    transaction.note_open(context, &mut self.shared, partition, open);
+                }
+            }
+        }
+        self.send_markers(context);
+    }
+
     /// Ends each event: sends as many markers as the window has room for.
     fn send_markers(&mut self, context: &mut Context) {
         for (id, retired) in std::mem::take(&mut self.shared.retired) {
@@ -183,10 +201,14 @@ impl Machine for Transactions {
                 false => transaction.resume(context, &mut self.shared),
             }
         }
+        let unchecked = self.ids.iter().filter(|it| it.1.state().knowledge == Knowledge::Unchecked);
+        let unchecked = unchecked.map(|(id, it)| (it.state().producer.id, id.clone()));
+        self.shared.survey = Survey::begin(context, unchecked.collect());
         self.send_markers(context);
     }
 
     fn wake(&mut self, context: &mut Context) {
+        self.shared.survey.ask_if_due(context);
         while context.workload.admits_timer()
             && let Some(id) = self.shared.alarms.pop_due(context.now.instant)
         {
@@ -199,6 +221,6 @@ impl Machine for Transactions {
     }
 
     fn next_wake(&self) -> Option<Instant> {
-        self.shared.alarms.next()
+        self.shared.alarms.next().into_iter().chain(self.shared.survey.next_wake()).min()
     }
 }

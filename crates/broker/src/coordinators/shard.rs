@@ -15,12 +15,14 @@ use hawser_model::metadata::Partition;
 use hawser_model::{Offset, ReplicaId};
 use hawser_protocol::batch::{Batch, up_to_bytes};
 use hawser_protocol::kafka::ErrorCode;
+use hawser_protocol::peer::transaction::Surveyor;
 use hawser_replication::Log;
 use hawser_storage::Priority;
 
 use super::callers::Callers;
 use super::outputs::{Held, Outputs};
 use super::replay::replay;
+use super::surveys;
 use super::topics::{Creation, Kind, partition_at, partitions_led};
 use super::workloads::{StepWork, Uncommitted};
 use crate::disks::Query;
@@ -242,7 +244,8 @@ impl<M: Kind> Shard<M> {
         host.work.end(workload);
         self.set_wake_timer(env, PAUSE_BETWEEN_WAKES);
 
-        let Output { entries, replies, deliveries } = out;
+        let Output { entries, replies, deliveries, surveyed } = out;
+        surveys::ask(env, Surveyor { index: self.id.index, epoch: self.id.epoch }, surveyed);
         for entry in &entries {
             end = append(view, host.replicas, replica_id, entry);
             self.uncommitted.add(end, entry.bytes());

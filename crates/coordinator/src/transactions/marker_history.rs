@@ -205,6 +205,18 @@ impl MarkerHistory {
         markers
     }
 
+    /// The serial numbers of the markers that a partition should have, except for a sweep that the
+    /// `open` transaction has brought. That one may abort a part of the same transaction.
+    pub fn serials_before(
+        &self,
+        partition: PartitionId,
+        open: Option<TransactionSerial>,
+    ) -> Vec<TransactionSerial> {
+        let own_sweep = self.sweep.filter(|it| Some(it.serial.next()) == open);
+        let markers = self.before([&partition]).into_iter().map(|it| it.marker);
+        markers.filter(|it| Some(*it) != own_sweep).map(|it| it.serial).collect()
+    }
+
     fn follows_sweep(&self, marker: Marker) -> bool {
         self.sweep.is_none_or(|sweep| marker.serial.is_after(sweep.serial))
     }

@@ -11,6 +11,7 @@ use hawser_protocol::peer::transaction::Marker;
 
 use super::marker_history::MarkerHistory;
 use super::state::{Phase, State};
+use super::survey::Knowledge;
 use crate::Name;
 use crate::record::{Record, Schema, Unreadable};
 use crate::wire::{by_topic, milliseconds, read_name};
@@ -30,6 +31,7 @@ struct TransactionExtras {
     earlier_truncations: BTreeMap<PartitionId, Truncation>,
     owner: Option<Name>,
     markers: MarkerHistory,
+    knowledge: Knowledge,
 }
 
 hawser_format::schema! {
@@ -41,6 +43,7 @@ hawser_format::schema! {
         4 earlier_truncations: BTreeMap<PartitionId, Truncation>,
         5 owner: Option<Name> [since 3],
         6 markers: MarkerHistory [since 3],
+        7 knowledge: Knowledge [since 3],
     }
 }
 
@@ -57,8 +60,11 @@ pub fn write(id: &str, state: &State, cluster: &Cluster, now: ClusterNow) -> Rec
         earlier_truncations: state.earlier_truncations.clone(),
         owner: state.owner.clone().filter(|_| cluster.feature_level() >= OWNER_LEVEL),
         markers: state.markers.clone(),
+        knowledge: state.knowledge,
     };
-    let is_extended = extras.owner.is_some() || extras.markers != MarkerHistory::default();
+    let is_extended = extras.owner.is_some()
+        || extras.markers != MarkerHistory::default()
+        || extras.knowledge != Knowledge::Whole;
     let level = if is_extended { OWNER_LEVEL } else { FeatureLevel::OLDEST };
     let key = tombstone(id).written_at(now);
     key.with_value(VALUE, |to| write_value(to, state, cluster, now)).with_extras_at(level, &extras)
@@ -102,6 +108,7 @@ fn read_value(from: &mut Reader, record: &Record, extras: TransactionExtras) -> 
         earlier_truncations,
         owner,
         markers,
+        knowledge,
     } = extras;
     let producer = ProducerIdentity::from_wire(from.i64()?, from.i16()?)?;
     let (timeout, status) = (milliseconds(from.i32()?)?, from.i8()?);
@@ -126,6 +133,7 @@ fn read_value(from: &mut Reader, record: &Record, extras: TransactionExtras) -> 
         serial,
         earlier_truncations,
         markers,
+        knowledge,
         phase,
         updated_at,
         owner,

@@ -13,9 +13,10 @@ use hawser_model::metadata::{Cluster, Truncation};
 use hawser_model::{PartitionId, ProducerEpoch, ProducerIdentity, Timestamp, TransactionSerial};
 use hawser_protocol::batch::Outcome;
 use hawser_protocol::kafka::ErrorCode;
-use hawser_protocol::peer::transaction::{Marker, Protocol};
+use hawser_protocol::peer::transaction::{Marker, OpenTransaction, Protocol};
 
 use super::marker_history::MarkerHistory;
+use super::survey::Knowledge;
 use crate::{Context, Granted, Name};
 
 /// No producer is given this epoch, so that there is always one left for a marker to fence with.
@@ -71,6 +72,7 @@ pub struct State {
     /// before the partition was added.
     pub earlier_truncations: BTreeMap<PartitionId, Truncation>,
     pub markers: MarkerHistory,
+    pub knowledge: Knowledge,
     pub phase: Phase,
     pub updated_at: Timestamp,
     /// The user to whose share of the memory budget the id is charged.
@@ -104,6 +106,7 @@ impl State {
             serial: TransactionSerial::default(),
             earlier_truncations: BTreeMap::new(),
             markers: MarkerHistory::default(),
+            knowledge: Knowledge::Whole,
             phase: Phase::Idle { last: None },
             updated_at: context.now.latest,
             owner: context.user.clone(),
@@ -191,6 +194,7 @@ impl State {
                     self.bump_epoch(context, former);
                 }
                 self.timeout = timeout;
+                self.knowledge = Knowledge::Whole;
                 self.phase = Phase::Idle { last: None };
                 Ok(Verdict::Changed)
             }
@@ -250,6 +254,10 @@ impl State {
             return Ok(Verdict::Unchanged);
         }
         self.admit(producer)?;
+        // An application that was told to abort would repeat the work of a commit that was skipped.
+        if outcome == Outcome::Commit && self.knowledge == Knowledge::Partial {
+            return Err(ErrorCode::InvalidTxnState);
+        }
         if outcome == Outcome::Commit && self.may_have_lost_writes(context.cluster) {
             self.time_out(context);
             return Ok(Verdict::Aborting);
@@ -296,6 +304,27 @@ impl State {
         }
         (self.producer, self.former) = (new_identity(context), None);
         self.markers.may_lack_transactions = false;
+        self.knowledge = Knowledge::Whole;
+    }
+
+    /// The coordinator's log has skipped offsets since this state was recorded.
+    pub fn note_skip(&mut self) {
+        self.markers.note_skip();
+        if self.knowledge == Knowledge::Whole {
+            self.knowledge = Knowledge::Unchecked;
+        }
+    }
+
+    /// Whether what is open in the partition may be the producer's current transaction, although no
+    /// marker that is known here would end it.
+    pub fn has_lost(&self, partition: PartitionId, open: OpenTransaction) -> bool {
+        let is_added = self.unfinished().is_some_and(|it| it.1.contains(&partition));
+        let current = matches!(self.phase, Phase::Open { .. }).then_some(self.serial);
+        let mut known = self.markers.serials_before(partition, current);
+        known.extend(is_added.then_some(self.serial));
+        open.producer.id == self.producer.id
+            && open.producer.epoch >= self.producer.epoch
+            && !known.iter().any(|serial| serial.follows(open.last_marker))
     }
 
     /// Aborts the open transaction. The producer has not been replaced, so it may claim the new
@@ -337,6 +366,7 @@ impl State {
             unreachable!("only an open transaction is closed")
         };
         let marker = Marker { producer, serial: self.serial, outcome };
+        self.knowledge = Knowledge::Whole;
         self.phase = Phase::Ending { since: *since, marker, unmarked: std::mem::take(partitions) };
     }
 
@@ -356,6 +386,7 @@ impl State {
         let next = next_epoch(self.producer);
         self.producer = if next.epoch < LAST_EPOCH { next } else { new_identity(context) };
         self.former = former;
+        self.knowledge = Knowledge::Whole;
     }
 }
 

@@ -7,11 +7,12 @@ use hawser_model::metadata::Topic;
 use hawser_model::{Instant, PartitionId, Timestamp};
 use hawser_protocol::batch::Outcome;
 use hawser_protocol::kafka::ErrorCode;
-use hawser_protocol::peer::transaction::{Delivery, Protocol};
+use hawser_protocol::peer::transaction::{Delivery, OpenTransaction, Protocol};
 
 use super::late_calls::{LateCalls, Source};
 use super::marker_window::{Flight, MarkerWindow};
 use super::state::{Call, Phase, State, Verdict};
+use super::survey::{Knowledge, Survey};
 use super::{marker_history, record, retired};
 use crate::alarms::Alarms;
 use crate::memory_budget::{
@@ -34,6 +35,7 @@ pub struct Shared {
     /// Refuses only new ids, since an earlier release may have taken more than it has room for.
     pub listing_budget: MemoryBudget,
     pub window: MarkerWindow,
+    pub survey: Survey,
     /// The ids that this event has made of former producer ids.
     pub retired: Vec<(Name, Transaction)>,
 }
@@ -96,7 +98,20 @@ impl Transaction {
     }
 
     pub fn note_skip(&mut self) {
-        self.state.markers.note_skip();
+        self.state.note_skip();
+    }
+
+    pub fn note_open(
+        &mut self,
+        context: &mut Context,
+        shared: &mut Shared,
+        partition: PartitionId,
+        open: OpenTransaction,
+    ) {
+        if self.state.knowledge == Knowledge::Unchecked && self.state.has_lost(partition, open) {
+            self.state.knowledge = Knowledge::Partial;
+            self.save(context, shared);
+        }
     }
 
     pub fn call(&mut self, context: &mut Context, shared: &mut Shared, caller: Caller, call: Call) {
@@ -150,6 +165,14 @@ impl Transaction {
             && self.late_calls.has_begun()
         {
             return Ok(Verdict::Unchanged);
+        }
+        if matches!(call, Call::End { outcome: Outcome::Commit, .. })
+            && self.state.knowledge == Knowledge::Unchecked
+            && shared
+                .survey
+                .holds_commit(context.now.instant, self.timed_since.map(|_| self.due_at))
+        {
+            return Err(ErrorCode::CoordinatorLoadInProgress);
         }
         let bytes = self.state.partitions_added_by(call) * TRANSACTION_PARTITION_BYTES;
         let written =

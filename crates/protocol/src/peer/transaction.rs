@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use hawser_model::{PartitionId, ProducerId, ProducerIdentity, TransactionSerial};
+use hawser_model::{LeaderEpoch, PartitionId, ProducerId, ProducerIdentity, TransactionSerial};
 use serde::{Deserialize, Serialize};
 
 use super::ask_id::AskId;
@@ -32,6 +32,26 @@ pub enum Message {
     FindUnfinished(AskId, u32, BTreeMap<ProducerId, Vec<PartitionId>>),
     /// The answer: those that have, and the last markers of all that it was asked about.
     Unfinished(AskId, u32, Vec<ProducerId>, Vec<EarlierMarker>),
+    /// From a coordinator whose log has skipped offsets: asks a leader which transactions are open in
+    /// these partitions.
+    ListOpen(Surveyor, Vec<PartitionId>),
+    /// The answer, for those of the partitions that it can answer for.
+    OpenListed(Surveyor, BTreeMap<PartitionId, Vec<OpenTransaction>>),
+}
+
+/// The coordinator that asks: its partition of `__transaction_state`, and its leader epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Surveyor {
+    pub index: u32,
+    pub epoch: LeaderEpoch,
+}
+
+/// A transaction that has written to a partition, and has no marker there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct OpenTransaction {
+    pub producer: ProducerIdentity,
+    /// The serial number of the producer's last marker in the partition, or zero.
+    pub last_marker: TransactionSerial,
 }
 
 #[derive(Clone, Debug)]
@@ -111,7 +131,13 @@ hawser_format::schema! {
         6 PartitionsAddedAfter(
             id: AskId, serial: TransactionSerial, earlier: Vec<EarlierMarker>
         ) [since 3],
+        7 ListOpen(surveyor: Surveyor, partitions: Vec<PartitionId>) [since 3],
+        8 OpenListed(
+            surveyor: Surveyor, open: BTreeMap<PartitionId, Vec<OpenTransaction>>
+        ) [since 3],
     }
+    struct Surveyor { 0 index: u32, 1 epoch: LeaderEpoch }
+    struct OpenTransaction { 0 producer: ProducerIdentity, 1 last_marker: TransactionSerial }
     struct AddPartitions {
         0 transactional_id: Arc<str>, 1 producer: ProducerIdentity, 2 protocol: Protocol,
         3 partitions: Vec<PartitionId>,

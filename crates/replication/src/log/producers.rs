@@ -157,7 +157,7 @@ impl Log {
     }
 
     /// The producers that have a transaction open, going by the whole log.
-    pub(crate) fn producers_in_transaction(&self) -> Vec<Producer> {
+    pub fn producers_in_transaction(&self) -> Vec<Producer> {
         let committed = self.producer_state.transactions.open().map(|(id, _)| id);
         let ids: BTreeSet<_> = committed.chain(self.folded().writers()).collect();
         let open = ids.into_iter().filter(|&id| self.in_transaction(id));

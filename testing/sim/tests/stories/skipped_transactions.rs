@@ -8,7 +8,7 @@ use hawser_model::metadata::Topic;
 use hawser_protocol::batch::Kind;
 use hawser_protocol::batch::Outcome::{self, Abort, Commit};
 use hawser_protocol::peer::transaction::Message::{FindUnfinished, WriteMarker};
-use hawser_protocol::peer::transaction::Protocol;
+use hawser_protocol::peer::transaction::{self, Protocol};
 
 use crate::groups::{coordinate, setup};
 use crate::retries::producers_in_memory;
@@ -36,6 +36,15 @@ fn truck_on(coordinators: [NodeId; 3], leaders: [NodeId; 3]) -> (Sim, Truck) {
 /// The partition loses what `lost` writes to it, and skips offsets. Until the obstacles are cleared,
 /// no leader can ask the coordinators about its open transactions.
 fn lose_tail(sim: &mut Sim, partition: PartitionId, lost: impl FnOnce(&mut Sim)) {
+    lose_tail_and(sim, partition, |it| matches!(it, FindUnfinished(..)), lost);
+}
+
+fn lose_tail_and(
+    sim: &mut Sim,
+    partition: PartitionId,
+    is_kept_back: fn(&transaction::Message) -> bool,
+    lost: impl FnOnce(&mut Sim),
+) {
     let disks = HARMED.map(|node| sim.disk_holding(partition, node));
     let backup = back_up_unnoticed(sim, partition, A);
     let end = Offset::new(sim.on_disk(partition, A));
@@ -43,7 +52,9 @@ fn lose_tail(sim: &mut Sim, partition: PartitionId, lost: impl FnOnce(&mut Sim))
     sim.run_for(millis(100));
     sim.kill(A, Blackout);
     sim.clear_all();
-    sim.lose(|packet| matches!(packet.message, Some(Message::Transaction(FindUnfinished(..)))));
+    sim.lose(
+        move |packet| matches!(&packet.message, Some(Message::Transaction(it)) if is_kept_back(it)),
+    );
     sim.restore_image(disks[0], &backup);
     disks[1..].iter().for_each(|&disk| sim.wipe(disk));
     sim.checks.expect_loss_from(partition, end);

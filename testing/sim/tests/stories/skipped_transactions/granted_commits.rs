@@ -1,6 +1,9 @@
 //! A producer asks to commit a transaction of which its coordinator has lost a part.
 
+use hawser_protocol::peer::transaction::Message::ListOpen;
+
 use super::*;
+use crate::late_requests::lead_elsewhere;
 
 /// The producer asks to commit its last batch, and may be refused.
 fn a_granted_commit_holds(mut sim: Sim, mut truck: Truck) {
@@ -12,7 +15,6 @@ fn a_granted_commit_holds(mut sim: Sim, mut truck: Truck) {
 }
 
 #[test]
-#[should_panic(expected = "the commit was granted, but got Some(Abort)")]
 fn a_commit_is_not_taken_for_a_repeat_by_a_coordinator_that_has_lost_its_transaction() {
     let (mut sim, mut truck) = truck_on(HARMED, SPARED);
     transact(&mut sim, &mut truck, "first", Commit);
@@ -22,7 +24,6 @@ fn a_commit_is_not_taken_for_a_repeat_by_a_coordinator_that_has_lost_its_transac
 }
 
 #[test]
-#[should_panic(expected = "the commit was granted, but got Some(Abort)")]
 fn a_commit_is_not_taken_for_that_of_the_transaction_before_whose_end_was_skipped() {
     let (mut sim, mut truck) = truck_on(HARMED, SPARED);
     begin_with(&mut sim, &mut truck, "first");
@@ -36,7 +37,6 @@ fn a_commit_is_not_taken_for_that_of_the_transaction_before_whose_end_was_skippe
 }
 
 #[test]
-#[should_panic(expected = "the commit was granted, but got Some(Abort)")]
 fn a_commit_holds_in_a_partition_whose_addition_the_coordinator_skipped() {
     let (mut sim, mut truck) = truck_on(HARMED, SPARED);
     truck.protocol = Protocol::V2;
@@ -44,6 +44,122 @@ fn a_commit_holds_in_a_partition_whose_addition_the_coordinator_skipped() {
     begin_with(&mut sim, &mut truck, "known");
     (truck.scans, truck.sequence) = (other, Default::default());
     lose_tail(&mut sim, truck.log, |sim| begin_with(sim, &mut truck, "forgotten"));
+
+    a_granted_commit_holds(sim, truck);
+}
+
+#[test]
+fn a_commit_is_not_granted_for_only_what_its_transaction_wrote_after_a_skip() {
+    for protocol in [Protocol::V1, Protocol::V2] {
+        let (mut sim, mut truck) = truck_on(HARMED, SPARED);
+        truck.protocol = protocol;
+        let (debits, credits) = (truck.scans, sim.create_partition(SPARED));
+        lose_tail_unsurveyed(&mut sim, truck.log, |sim| begin_with(sim, &mut truck, "forgotten"));
+        (truck.scans, truck.sequence) = (credits, Default::default());
+        begin_with(&mut sim, &mut truck, "known");
+        sim.clear_all();
+        lead_elsewhere(&mut sim, truck.log, |_| {});
+
+        truck.scans = debits;
+        a_granted_commit_holds(sim, truck);
+    }
+}
+
+/// Until the obstacles are cleared, no leader hears a coordinator's question for its open transactions.
+fn lose_tail_unsurveyed(sim: &mut Sim, partition: PartitionId, lost: impl FnOnce(&mut Sim)) {
+    let is_kept_back = |it: &_| matches!(it, FindUnfinished(..) | ListOpen(..));
+    lose_tail_and(sim, partition, is_kept_back, lost);
+}
+
+#[test]
+fn a_commit_waits_for_a_leader_that_has_not_listed_its_open_transactions() {
+    let (mut sim, mut truck) = truck_on(HARMED, SPARED);
+    transact(&mut sim, &mut truck, "first", Commit);
+    lose_tail_unsurveyed(&mut sim, truck.log, |sim| begin_with(sim, &mut truck, "forgotten"));
+
+    assert_eq!(truck.end(&mut sim, Commit), Err(ErrorCode::CoordinatorLoadInProgress));
+    sim.clear_all();
+    sim.run_for(millis(300));
+    assert_eq!(truck.end(&mut sim, Commit), Err(ErrorCode::InvalidTxnState));
+
+    let mut truck = Truck::new(&mut sim, "truck", Protocol::V1, truck.scans);
+    transact(&mut sim, &mut truck, "next", Commit);
+    assert_eq!(outcomes(&mut sim, &truck), [Commit, Abort, Commit].map(Some));
+}
+
+#[test]
+fn a_commit_stays_refused_once_its_partition_has_aborted_it() {
+    let (mut sim, mut truck) = truck_on(HARMED, SPARED);
+    transact(&mut sim, &mut truck, "first", Commit);
+    lose_tail(&mut sim, truck.log, |sim| begin_with(sim, &mut truck, "forgotten"));
+    sim.clear_all();
+    sim.run_for(seconds(70));
+    lead_elsewhere(&mut sim, truck.log, |_| {});
+
+    a_granted_commit_holds(sim, truck);
+}
+
+#[test]
+fn a_transaction_that_is_known_in_full_commits_whether_or_not_its_leaders_answer() {
+    for protocol in [Protocol::V1, Protocol::V2] {
+        for is_answered in [true, false] {
+            let (mut sim, mut truck) = truck_on(HARMED, SPARED);
+            truck.protocol = protocol;
+            transact(&mut sim, &mut truck, "first", Abort);
+            begin_with(&mut sim, &mut truck, "open");
+            lose_tail_unsurveyed(&mut sim, truck.log, |_| {});
+            if is_answered {
+                sim.clear_all();
+            }
+            sim.run_for(if is_answered { millis(300) } else { seconds(4) });
+
+            truck.end(&mut sim, Commit).unwrap();
+            transact(&mut sim, &mut truck, "next", Commit);
+
+            assert_eq!(outcomes(&mut sim, &truck), [Abort, Commit, Commit].map(Some));
+        }
+    }
+}
+
+#[test]
+fn a_repeated_commit_completes_one_whose_decision_was_skipped() {
+    for protocol in [Protocol::V1, Protocol::V2] {
+        let (mut sim, mut truck) = truck_on(HARMED, SPARED);
+        truck.protocol = protocol;
+        begin_with(&mut sim, &mut truck, "committed");
+        let unanswered = truck.identity;
+        lose_tail(&mut sim, truck.log, |sim| {
+            sim.lose(|it| matches!(it.message, Some(Message::Transaction(WriteMarker(_)))));
+            truck.end(sim, Commit).unwrap();
+        });
+
+        truck.identity = unanswered;
+        truck.end(&mut sim, Commit).unwrap();
+
+        sim.run_for(seconds(1));
+        assert_eq!(outcomes(&mut sim, &truck), [Some(Commit)]);
+    }
+}
+
+// A known bug: journal/bugs/survey-misses-a-forgotten-transaction.md
+#[test]
+#[should_panic(expected = "the commit was granted, but got Some(Abort)")]
+fn a_commit_is_not_granted_for_a_forgotten_transaction_in_a_silent_partition() {
+    let (mut sim, mut truck) = truck_on(HARMED, SPARED);
+    transact(&mut sim, &mut truck, "first", Commit);
+    lose_tail_unsurveyed(&mut sim, truck.log, |sim| begin_with(sim, &mut truck, "forgotten"));
+    sim.run_for(seconds(5));
+
+    a_granted_commit_holds(sim, truck);
+}
+
+// A known bug: journal/bugs/survey-misses-a-forgotten-transaction.md
+#[test]
+#[should_panic(expected = "the commit was granted, but got Some(Abort)")]
+fn a_commit_is_not_granted_to_a_producer_whose_fencing_was_skipped() {
+    let (mut sim, mut truck) = truck_on(HARMED, SPARED);
+    begin_with(&mut sim, &mut truck, "fenced");
+    lose_tail(&mut sim, truck.log, |sim| _ = Truck::new(sim, "truck", Protocol::V1, truck.scans));
 
     a_granted_commit_holds(sim, truck);
 }
