@@ -312,6 +312,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [franz-go was taken for KafkaJS, and its transactions failed](franz-go-taken-for-kafkajs.md)
 - [kafka-python 2.2 and 2.3 hung when they sent offsets after an abort](kafka-python-2-hangs-after-an-abort.md)
 - [`hawser elect-unclean` did not name the skipped offsets](unclean-election-does-not-name-skips.md)
+- [`hawser elect-unclean` named only the torn transactions that it hid](unclean-election-names-only-hidden-transactions.md)
 - [A test read a transaction before its marker was written](test-reads-before-the-marker.md)
 - [A coordinator that met a record which it could not read stopped for good](unreadable-record-stopped-a-coordinator.md)
 - [The end of a second process passed for the end of the paused broker whose id it wanted](second-process-end-frees-an-id.md)

@@ -7,6 +7,15 @@ or after `broker.coordinator.max_transaction_timeout`. Its records are intact, b
 
 **Cause.** A transaction that no coordinator knows counts as aborted. Nobody asks the other partitions.
 
-**Fix.** None has been tried. Every leader could first be asked for a marker of that producer. Nothing says which partitions the transaction had, so the abort, and the producer's next transaction, would wait for every offline partition in the cluster.
+**Fix.** [The survey](commit-is-granted-for-a-forgotten-transaction.md) now finds the part that is open, but cannot tell its outcome. In transactions v1, no question to the partitions can. These two histories leave the same
+batches and markers, and the same state at the coordinator:
 
-**Tests.** `a_commit_that_its_coordinator_has_lost_has_one_outcome_in_all_partitions` is expected to fail.
+1. One transaction writes a debit and a credit, and commits. Only the debit's partition gets the marker.
+2. One transaction writes the debit and commits. The next writes the credit, and never commits.
+
+The credit must be committed in the first and aborted in the second. Only the lost records told them apart, since a v1 batch does not name its transaction. It is aborted, lest records be shown that nobody committed.
+
+Not tried: a leader could log the transaction's serial number before its first batch, which adds a record to every transaction in every partition. In v2 the epoch names the transaction already.
+Either way every partition would be asked for that transaction's marker, and the abort would wait for all that are offline.
+
+**Tests.** `a_commit_that_its_coordinator_has_lost_has_one_outcome_in_all_partitions` has the first history, and is expected to fail. `a_transaction_that_only_follows_a_lost_commit_is_not_committed_with_it` has the second, and passes.

@@ -169,6 +169,7 @@ fn reported_torn(view: &View, replica: &LocalReplica) -> Torn {
     Torn {
         is_unknown,
         transactions: found.into_iter().flatten().take(MOST_REPORTED_TORN).collect(),
+        suspected: replica.log.suspected_transactions().take(MOST_REPORTED_GAPS).collect(),
     }
 }
 

@@ -17,7 +17,7 @@ use hawser_model::{LogPosition, Offset, PartitionId, ReplicaId};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::admin::Place;
 use hawser_protocol::peer::control::{
-    Candidate, MOST_REPORTED_GAPS, ProducerStateCondition, ReplicaReport,
+    Candidate, MOST_REPORTED_GAPS, ProducerStateCondition, ReplicaReport, Torn,
 };
 
 use super::index::place;
@@ -196,6 +196,7 @@ fn write_off_leaders_gaps(
     let (tearing, hidden) =
         (describe_tearing(&torn), with_earlier_hidden(&torn, pending.partition(id)));
     let mut losses = vec![describe_gaps(&gaps, &pending.partition(id).skips), tearing];
+    losses.extend(of_leader.and_then(|report| describe_unhidden(&gaps, &report.torn, &torn)));
     let away = pending.partition(id).replicas.iter().filter(|it| !pending.is_running(it));
     let fresh = (pending.cluster().next_replica().get()..).map(ReplicaId::new);
     let replacements: Vec<_> = away.map(|replica| replica.id).zip(fresh).collect();
@@ -298,6 +299,11 @@ fn describe_loss(
     if !survivor.gaps.is_empty() {
         losses.push(describe_gaps(&survivor.gaps, skips));
         losses.push(describe_tearing(&survivor.torn.transactions));
+        losses.extend(describe_unhidden(
+            &survivor.gaps,
+            &survivor.torn,
+            &survivor.torn.transactions,
+        ));
     }
     // Even a holder's disk may have gone back to before a later leader replaced its last batches.
     let (committed, end) = (survivor.committed.end, survivor.position.end);
@@ -365,6 +371,29 @@ fn describe_tearing(hidden: &[TornTransaction]) -> String {
          read_uncommitted consumers can read from now on: {}",
         Vec::from_iter(hidden.iter().map(name)).join(", ")
     )
+}
+
+/// Names the transactions that may lose a batch in these gaps, and are not `hidden`.
+fn describe_unhidden(
+    gaps: &[Range<Offset>],
+    reported: &Torn,
+    hidden: &[TornTransaction],
+) -> Option<String> {
+    // Those are in the order of the report.
+    let mut hidden = hidden.iter().peekable();
+    let shown = reported.transactions.iter().filter(|it| hidden.next_if_eq(it).is_none());
+    let shown =
+        shown.chain(&reported.suspected).filter(|it| gaps.iter().any(|gap| it.overlaps(gap)));
+    let names = Vec::from_iter(shown.map(|TornTransaction { producer, offsets }| {
+        format!("producer id {producer} at {}", name_offsets(offsets.start, offsets.end))
+    }));
+    (!names.is_empty()).then(|| {
+        format!(
+            "these transactions may lack a batch, but are shown if they commit, since they are open \
+             or may be whole: {}",
+            names.join(", ")
+        )
+    })
 }
 
 /// Adds the transactions that were hidden earlier, and that retention has not deleted since.
@@ -452,7 +481,6 @@ fn start_again(
 #[cfg(test)]
 mod tests {
     use hawser_model::{DiskId, LeaderEpoch, NodeId, ProducerId, TopicId};
-    use hawser_protocol::peer::control::Torn;
 
     use super::*;
 
@@ -520,7 +548,7 @@ mod tests {
             backfill: None,
             gaps: gaps.clone(),
             in_conflict: false,
-            torn: Torn { is_unknown: false, transactions: vec![first.clone(), last] },
+            torn: Torn { transactions: vec![first.clone(), last], ..Torn::default() },
         };
 
         assert_eq!(torn_by(&gaps, &report), [first]);

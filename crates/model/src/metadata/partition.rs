@@ -72,7 +72,7 @@ pub struct WriteOff {
     pub hidden: Vec<TornTransaction>,
 }
 
-/// A committed transaction that has a batch in a gap.
+/// A transaction that has a batch in a gap.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct TornTransaction {
     pub producer: ProducerId,

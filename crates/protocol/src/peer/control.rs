@@ -385,6 +385,9 @@ pub struct Torn {
     pub is_unknown: bool,
     /// Up to [`MOST_REPORTED_TORN`].
     pub transactions: Vec<TornTransaction>,
+    /// The others that have a batch in a gap and may commit without it: they are open, or lost headers
+    /// leave doubt. They are only named to the operator. Up to [`MOST_REPORTED_GAPS`].
+    pub suspected: Vec<TornTransaction>,
 }
 
 pub const MOST_REPORTED_TORN: usize = 1000;
@@ -534,7 +537,9 @@ hawser_format::schema! {
         24 has_had_leader: bool [since 3, ignorable],
         38 torn: Torn [since 3, ignorable],
     }
-    struct Torn { 0 is_unknown: bool, 1 transactions: Vec<TornTransaction> }
+    struct Torn {
+        0 is_unknown: bool, 1 transactions: Vec<TornTransaction>, 2 suspected: Vec<TornTransaction>,
+    }
     struct SeveredTail { 0 position: LogPosition, 1 gaps: Vec<Range<Offset>> }
     enum ProducerStateCondition { 0 Intact, 1 Rebuilding, 2 Rebuilt { 0 hidden_transactions: u64 } }
     struct ReplicaReport {

@@ -29,6 +29,8 @@ pub(super) struct TornSearch {
     unknown_end: Offset,
     open: BTreeMap<ProducerId, Open>,
     torn: Vec<TornTransaction>,
+    /// Those that have a batch in a gap and a marker, but are in doubt.
+    in_doubt: Vec<TornTransaction>,
 }
 
 #[derive(Debug)]
@@ -84,6 +86,16 @@ impl Log {
         (search.has_reached_end && search.gaps == gaps).then(|| search.torn.clone())
     }
 
+    /// The transactions that the search has seen a batch of in a gap, but cannot tell to be torn.
+    pub fn suspected_transactions(&self) -> impl Iterator<Item = TornTransaction> {
+        self.torn_search.iter().flat_map(|search| {
+            let open = search.open.iter().filter(|(_, it)| it.has_batch_in_gap);
+            let open = open
+                .map(|(&producer, it)| TornTransaction { producer, offsets: it.offsets.clone() });
+            open.chain(search.in_doubt.iter().cloned())
+        })
+    }
+
     fn gaps_with_severed(&self) -> Gaps {
         let mut gaps = self.gaps.clone();
         self.corrupt_severed().for_each(|it| gaps.add(it.base..it.end()));
@@ -126,12 +138,14 @@ impl TornSearch {
     }
 
     fn apply_marker(&mut self, producer: ProducerId, outcome: Outcome) {
-        if let Some(open) = self.open.remove(&producer)
-            && outcome == Outcome::Commit
-            && open.has_batch_in_gap
-            && !open.is_in_doubt
-        {
-            self.torn.push(TornTransaction { producer, offsets: open.offsets });
+        let Some(open) = self.open.remove(&producer).filter(|it| it.has_batch_in_gap) else {
+            return;
+        };
+        let found = TornTransaction { producer, offsets: open.offsets };
+        if open.is_in_doubt {
+            self.in_doubt.push(found);
+        } else if outcome == Outcome::Commit {
+            self.torn.push(found);
         }
     }
 }

@@ -276,6 +276,26 @@ fn a_commit_that_its_coordinator_has_lost_has_one_outcome_in_all_partitions() {
     assert_eq!(credited, [Some(Commit)]);
 }
 
+/// The same batches and markers survive as above, but the credit is not of the committed transaction.
+#[test]
+fn a_transaction_that_only_follows_a_lost_commit_is_not_committed_with_it() {
+    let (mut sim, mut truck) = truck_on(HARMED, SPARED);
+    let (debits, credits) = (truck.scans, sim.create_partition([E, D, SPARED[2]]));
+    begin_with(&mut sim, &mut truck, "debit");
+    (truck.scans, truck.sequence) = (credits, Default::default());
+    lose_tail(&mut sim, truck.log, |sim| {
+        truck.end(sim, Commit).unwrap();
+        begin_with(sim, &mut truck, "credit");
+    });
+    sim.clear_all();
+
+    sim.run_for(seconds(55));
+
+    assert_eq!(outcomes(&mut sim, &truck), [Some(Abort)]);
+    truck.scans = debits;
+    assert_eq!(outcomes(&mut sim, &truck), [Some(Commit)]);
+}
+
 #[test]
 fn a_transaction_that_has_lost_a_batch_in_a_skip_writes_no_more() {
     let (mut sim, mut truck) = truck_on(SPARED, HARMED);

@@ -113,6 +113,31 @@ fn a_key_does_not_vanish_behind_a_hidden_record_if_the_topic_is_compacted_later(
     assert_shows(&mut sim, &truck, &[debit]);
 }
 
+#[test]
+fn the_operator_is_told_of_an_open_transaction_that_loses_a_batch() {
+    let (mut sim, mut truck) = truck(Protocol::V2);
+    let open = write_three(&mut sim, &mut truck);
+    let mut whole = Truck::new(&mut sim, "whole", Protocol::V2, truck.scans);
+    write_three(&mut sim, &mut whole);
+
+    let told = give_up_at(&mut sim, &truck, open[1], CORRUPT_BODY);
+
+    let name = format!("may be whole: producer id {} at offsets 0 to 2", truck.identity.id);
+    assert!(told.ends_with(&name), "{told}");
+}
+
+#[test]
+fn the_operator_is_told_of_a_transaction_that_loses_a_batch_and_may_be_whole() {
+    let (mut sim, mut truck) = truck(Protocol::V2);
+    let [first, ..] = write_with_a_batch_sent_again(&mut sim, &mut truck);
+    truck.end(&mut sim, Commit).unwrap();
+
+    let told = give_up_at(&mut sim, &truck, first, CORRUPT_BODY);
+
+    let name = format!("may be whole: producer id {} at offsets 0 to 4", truck.identity.id);
+    assert!(told.ends_with(&name), "{told}");
+}
+
 /// Gives up the first batch of an open transaction, which then writes again and commits. Returns
 /// whether that later record is shown.
 fn shows_the_rest_of_an_open_transaction(protocol: Protocol, is_sent_again: bool) -> bool {

@@ -7,7 +7,10 @@ use crate::late_requests::lead_elsewhere;
 
 /// The producer asks to commit its last batch, and may be refused.
 fn a_granted_commit_holds(mut sim: Sim, mut truck: Truck) {
-    let is_granted = truck.end(&mut sim, Commit).is_ok();
+    sim.run_for(millis(300));
+    let answer = truck.end(&mut sim, Commit);
+    assert!(matches!(answer, Ok(()) | Err(ErrorCode::InvalidTxnState)), "{answer:?}");
+    let is_granted = answer.is_ok();
     sim.clear_all();
     sim.run_for(seconds(70));
     let outcome = outcomes(&mut sim, &truck).pop().unwrap();
