@@ -125,7 +125,7 @@ The first model kept each leader's whole stale view and its open proposal, and d
 smallest case in 100 s. Keeping only what a stale leader waits for, and granting a proposal in the step
 that makes it, brought that to 2 million states and 8 s; clearing what can no longer matter, to 851,000.
 
-With restored controllers it makes two assumptions, without which it finds [what is still open](bugs/absent-holder-went-on-with-less-than-the-backup-requires.md).
+With restored controllers it makes two assumptions, without which it finds [what is still open](bugs/removed-rival-replaced-uncommitted-batches.md).
 
 **What it missed.** Random stories of the controller found that a leader on an ailing disk could admit a
 follower, release the other holders on the strength of the two, and be demoted in the same change. No

@@ -6,6 +6,8 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 ## Fixed: lost data
 
 - [Restored controllers used offsets again that were committed with a broker which they knew nothing of](absent-broker-became-a-holder-after-the-backup.md)
+- [Restored controllers used offsets again that one absent broker had committed after min ISR was lowered](absent-holder-went-on-with-less-than-the-backup-requires.md)
+- [Restored controllers used offsets again if the disks that should show an added broker were full or had been emptied](added-broker-leaves-no-trace.md)
 - [One bad sector in the journal lost all that followed it](bad-sector-loses-the-rest-of-the-journal.md)
 - [Calling off a move discarded the only replica that knew of a commit](called-off-move-discards-a-witness.md)
 - [Clocks that were wrong together deleted fresh records](clocks-wrong-together.md)
@@ -85,6 +87,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Fixed: wrong answers
 
+- [Restored controllers used offsets again if a broker that was back showed them only empty disks](empty-disk-passes-for-a-heard-broker.md)
 - [A follower that jumped forgot what only its leader had archived of a producer](jump-overwrites-an-unarchived-producer.md)
 - [A transactional write was appended after its abort marker, if its search of the log took that long](write-is-appended-after-a-search-and-its-marker.md)
 - [The retry of a given-up batch set an archived producer's sequence back, and its next retry was stored twice](given-up-retry-sets-back-an-archived-sequence.md)
@@ -334,10 +337,8 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [An abort is fatal to librdkafka if its AddPartitionsToTxn never reaches the coordinator, and its last transaction was committed](empty-abort-kills-librdkafka.md)
 - [A running broker can kill an aiokafka producer whose client id does not begin with `aiokafka`](closure-kills-aiokafka.md)
 - [A change of coordinator hangs a transactional producer of kafka-python 2.2 or 2.3, if its application has set the client id](kafka-python-2-hangs-at-a-new-coordinator.md)
-- [Restored controllers use offsets again that one absent broker committed after min ISR was lowered](absent-holder-went-on-with-less-than-the-backup-requires.md)
-- [Restored controllers use offsets again if the disks that should show an added broker were full or have been emptied](added-broker-leaves-no-trace.md)
-- [Restored controllers commit batches that a removed holder had replaced](removed-rival-replaced-uncommitted-batches.md)
-- [Restored controllers use offsets again if a broker that is back shows them only empty disks](empty-disk-passes-for-a-heard-broker.md)
+- [Restored controllers commit batches that an absent or removed holder had replaced](removed-rival-replaced-uncommitted-batches.md)
+- [Restored controllers skip to the very offset to which the lost branch had skipped](two-branches-skip-to-one-offset.md)
 - [An offset is used again if every holder's last write is damaged, and its outline is cut short or deleted](cut-outline-hides-a-damaged-end.md)
 - [Equal records are acknowledged and dropped if a client of Produce version 7 restarts its sequence after one batch](equal-first-batch-dropped-in-old-versions.md)
 - [A transaction of which a batch was given up is still shown in its other partitions](torn-transaction-shows-in-other-partitions.md)

@@ -1,17 +1,35 @@
-# Restored controllers use offsets again that one absent broker committed after min ISR was lowered
+# Restored controllers used offsets again that one absent broker had committed after min ISR was lowered
 
-Open. Lost data. What is left of [one absent holder](one-absent-holder-may-have-gone-on.md), now that [added brokers are allowed for](absent-broker-became-a-holder-after-the-backup.md). A fix is left to try.
+Fixed. Lost data. What was left of [one absent holder](one-absent-holder-may-have-gone-on.md), once [added brokers were allowed for](absent-broker-became-a-holder-after-the-backup.md).
 
-**How it shows.** Two of a partition's three brokers are stopped, and the controllers are backed up. An operator lowers `min.insync.replicas` to 1, and the third broker acknowledges a record.
-After a blackout all the controllers are restored, and started with only the two stopped brokers. Those acknowledge another record at the same offset.
-The model check finds two more ways, each of which it now assumes away: a broker in the ISR closes its disks cleanly without any controller hearing of it, or a leader crashes just as a follower is admitted to the ISR, and that follower goes on alone.
+**How it showed.** Two of a partition's three brokers were stopped, and the controllers were backed up. An operator lowered `min.insync.replicas` to 1, and the third broker acknowledged a record.
+After a blackout all the controllers were restored, and started with only the two stopped brokers. Those acknowledged another record at the same offset.
 
-**Cause.** Every node that is present is exactly as it would be after a clean restart with one dead broker, which by the metadata at hand could have committed nothing. They must then go on at the next offset, unaided and at once.
-So any cure must keep the *other* side from acknowledging at that offset.
+**Cause.** An election skipped offsets only if the absent holder had enough others to commit with. That was counted from the backup, which can be wrong about min ISR, about
+[which brokers there are](added-broker-leaves-no-trace.md), and about [what their disks have seen](empty-disk-passes-for-a-heard-broker.md). Each earlier fix had corrected the count for one case.
 
-**Cures that are left to try.** Neither has been built. To make the lowering wait for `hawser remove-broker`, as an added broker does, would take away what the setting is lowered for.
-The lone leader could skip offsets instead. But restored controllers that do suspect it skip as well, from the same offset, so the two would need different targets.
+**Fix.** The skip no longer depends on a count (`may_be_outrun` in `controller/src/rules/rivals.rs`). Short of an operator's consent to a loss, another branch begins with one of the backup's holders.
+So if no holder has kept running, and one is unheard or was lost unheard, the partition skips offsets. The count still decides whether it must rather wait for an operator, which it does in the same cases as before.
 
-**What limits the harm.** Every controller must have been restored, and every broker that has seen later metadata must be absent. After restoring controllers, start all the brokers before them.
+Where the count finds no rival, the skip is half as long. Without that, the fix brought in a bug: two brokers skipped after a restart, and restored controllers that had only the third skipped to the same offset.
 
-**Tests.** `nor_those_that_were_committed_after_min_isr_was_lowered` is expected to fail.
+**Cost.** The nodes that are present cannot tell this from a clean restart with one dead broker, so that pays too. It needs no operator. It applies only after the controllers and all of a partition's brokers have restarted:
+
+- The partition waits for its last holder, where two of three used to be enough. If no broker has turned up for 10 s, it skips about five billion offsets. So does a restart in which that holder, or its disk, is merely later than that.
+- A holder that is removed or emptied before it has been heard costs the same skip, and no wait.
+- The skip has [the effects of any other](../../docs/guarantees.md#skipped-offsets), and the partitions of the internal topics make it too.
+
+A broker that was released before the restart is no holder, and costs nothing. Failovers and rolling restarts are as they were. No format has changed.
+
+**Cures that were rejected unbuilt.** The lone leader could skip when min ISR is lowered. But it would first commit the batches that it already has, at offsets which the other branch uses, and each other way to go on would need a rule of its own.
+
+**What is left.** A skip does not cover [uncommitted batches that the absent holder had replaced](removed-rival-replaced-uncommitted-batches.md), and [two branches can still skip to one offset](two-branches-skip-to-one-offset.md).
+
+**Tests.** `nor_those_that_were_committed_after_min_isr_was_lowered` was the expected failure. `restored_controllers_skip_past_the_offsets_to_which_a_restart_with_one_dead_broker_had_skipped` fails if both skips are equally long.
+`a_clean_restart_with_one_dead_broker_needs_no_operator_for_an_uncommitted_batch` is a control.
+The simulator also ran 495 restarts in random orders, with and without the fix. 34 used an offset again without it, and none with it, and the same ones stayed offline. The same 29 stopped early, at an unanswered command or at a record that the script had declared lost. No real processes were run.
+
+Six stories had demanded that one dead broker or disk cost a restart nothing. They now demand the exact offset after the skip, and those with a time limit allow the 10 s:
+`a_disk_that_does_not_open_costs_a_restart_of_everything_one_skip_and_no_operator`, `a_clean_restart_with_one_dead_broker_goes_on_unaided_beside_a_replica_that_was_released`,
+`brokers_that_start_far_apart_skip_offsets_only_if_the_last_is_a_holder`, `the_removal_of_one_dead_broker_costs_one_short_skip_though_another_has_yet_to_start` and
+`so_does_one_broker_with_empty_disks_though_another_is_a_little_late`. In `a_partition_with_an_emptied_holder_goes_on_as_soon_as_no_broker_is_absent` the limit is as it was, and the holder is emptied instead of dead.

@@ -12,10 +12,12 @@ With the default settings the partition stayed offline for 10 s, and then its of
 **Cost.** After a restart of the controllers, a lone replica beside one absent holder and a second absent broker serves no reads until another replica is back, or the holder is removed.
 The released replica had also happened to cover some cases of [a broker that the controllers know nothing of](absent-broker-became-a-holder-after-the-backup.md), which has since been fixed.
 
-**Tests.** `a_clean_restart_with_one_dead_broker_goes_on_at_once_beside_a_replica_that_was_released` and `a_broker_that_starts_long_before_the_others_skips_no_offset` failed before the fix.
+**Tests.** `a_clean_restart_with_one_dead_broker_goes_on_unaided_beside_a_replica_that_was_released` and `brokers_that_start_far_apart_skip_offsets_only_if_the_last_is_a_holder` failed before the fix.
 The model's `restored_controllers_use_no_offset_of_an_absent_holder_again` checks the narrower rule.
 
 **Review.** Three brokers with the default settings were stopped idle and under load, and started in every order, 1 s and 15 s apart, with and without a dead one. None skipped or waited.
 With four, [a partition waited needlessly](election-waits-after-the-last-other-broker.md), which is fixed, and [the other costs](../../docs/promises.md#the-wait-after-a-restart-of-everything) remain.
 Where the second replica's disk is gone, a skip has become a wait, and [ending that by a removal made no skip](removed-rival-leaves-no-skip.md).
 By reading, a released follower whose disk went back together with the controllers no longer causes a skip. That cannot be told from a clean restart.
+
+**Since then.** [A later fix](absent-holder-went-on-with-less-than-the-backup-requires.md) has made one absent or lost holder cost a restart a skip after all, and changed these tests to match.

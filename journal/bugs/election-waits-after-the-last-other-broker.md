@@ -10,7 +10,9 @@ Fixed. A stall. Caused by [the fix for one absent holder](one-absent-holder-may-
 
 **Cost.** None.
 
-**Tests.** `a_partition_goes_on_as_soon_as_its_dead_holder_is_the_only_broker_that_is_absent` failed before the fix.
+**Tests.** `a_partition_with_an_emptied_holder_goes_on_as_soon_as_no_broker_is_absent` failed before the fix.
 
 **Review.** A second reading found no flaw: an extra review decides nothing that the rules would not. Hearing a broker that is no holder can end a wait only if fewer than min ISR stay unheard.
 By reading, the removal of an unheard broker that has no replica of the partition does not review it, so that case still waits out the 10 s.
+
+**Since then.** [A later fix](absent-holder-went-on-with-less-than-the-backup-requires.md) has made one absent or lost holder cost a restart a skip after all, and changed these tests to match.

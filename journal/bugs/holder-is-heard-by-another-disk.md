@@ -15,8 +15,10 @@ Beside a second broker or disk that is absent, or beside one replica that stoppe
 Feature level 3 has a new note in the metadata log.
 
 **Tests.** `restored_controllers_wait_for_the_disk_of_a_holder_whose_other_disk_opens_first` was the expected failure. `restored_controllers_wait_for_an_absent_holder_whose_follower_was_restored_with_them` now passes with the seeds 0 to 19.
-See also `restored_controllers_wait_for_the_disk_of_a_holder_that_cannot_be_opened`, and the control `a_disk_that_does_not_open_costs_a_restart_of_everything_no_wait_and_no_skip`. The model check has one disk for each broker.
+See also `restored_controllers_wait_for_the_disk_of_a_holder_that_cannot_be_opened`, and the control `a_disk_that_does_not_open_costs_a_restart_of_everything_one_skip_and_no_operator`. The model check has one disk for each broker.
 
 **Review.** No new bug was found. The simulator ran 1,620 restarts in random orders, with and without the fix, in which one holder's disk or broker was dead, hung, slow, emptied or removed.
 Under restored controllers 102 of them used an offset again without the fix, and none with it. Without a restore the fix changed the outcome of 12: each is the skip above, for a disk that had not opened while a fourth broker was late.
 A disk that opens only after the skip, with records of its own, can leave the partition without a holder once the metadata is salvaged. Feature level 2 was only read, and no real processes were run.
+
+**Since then.** [A later fix](absent-holder-went-on-with-less-than-the-backup-requires.md) has made one absent or lost holder cost a restart a skip after all, and changed these tests to match.

@@ -13,7 +13,7 @@ Fixed. A wrong answer. Found by the review of [the fix for an emptied holder](em
 **Fix.** A new disk does not make its broker heard while another is still opening. `Evidence::has_lost_rival` lasts until a leader has been heard, and a removed broker counts until every unheard one has been fenced too.
 
 **Cost.** After a restart of the controllers, a broker that has only new disks open counts as absent for as long as another is opening.
-[Other ways for an empty disk to speak for a broker are still open](empty-disk-passes-for-a-heard-broker.md).
+[Other ways for an empty disk to speak for a broker were fixed later](empty-disk-passes-for-a-heard-broker.md).
 
 **Tests.** `nor_those_of_a_holder_whose_empty_disks_open_one_after_the_other`, `nor_those_of_a_holder_that_is_back_with_empty_disks_before_the_leader_of_the_backup`
 and `nor_those_of_a_holder_whose_new_follower_is_removed_while_it_still_passes_for_the_leader` each failed before their part of the fix.

@@ -14,8 +14,8 @@ If that replica has uncommitted batches, the partition waits for the absent hold
 A restarted replica is also no longer elected alone beside two unheard holders. It could cut back a crashed follower that had their records.
 
 **Cost.** Only after the controllers and all of a partition's brokers have restarted. With a minimum of 1 and one broker absent, or a minimum of 2 and two absent, the partition is offline for 10 s and its offsets leap, or it waits for an operator.
-With two of three holders absent, the third no longer serves reads. Records that only the absent holder has are passed over, as in any skip. A topic with the default settings and one dead broker pays nothing.
-[One case is still open](absent-holder-went-on-with-less-than-the-backup-requires.md).
+With two of three holders absent, the third no longer serves reads. Records that only the absent holder has are passed over, as in any skip. A topic with the default settings and one dead broker paid nothing,
+until [the fix for the case that was left](absent-holder-went-on-with-less-than-the-backup-requires.md).
 
 The first form of this fix took a running broker whose only disk had failed for unheard, and so ignored its word for a complete replica. The review's case for K19 showed that
 (`brokers_whose_only_disks_have_failed_vouch_for_a_replica_after_a_restart_of_the_quorum`).
@@ -25,4 +25,4 @@ The first form of this fix took a running broker whose only disk had failed for 
 
 **Review.** The default settings and one dead broker did pay, [after a shutdown under load](clean-restart-skips-beside-a-released-replica.md), which is fixed. Reading found no flaw in counting a broker as heard by a failed disk.
 A cost that remains: in a clean restart of four or more brokers, a partition skips offsets if one of its holders and any other broker come over 10 s after the rest.
-The model's two assumptions are not true of the system, and what they hide is [open](absent-holder-went-on-with-less-than-the-backup-requires.md).
+The model's two assumptions are not true of the system, and what they hide is [partly open](removed-rival-replaced-uncommitted-batches.md).

@@ -1,9 +1,11 @@
-# Restored controllers commit batches that a removed holder had replaced
+# Restored controllers commit batches that an absent or removed holder had replaced
 
 Open. A wrong answer. What is left of [the removal of an absent holder](removed-rival-leaves-no-skip.md). One fix has failed. Two are left to try, and each would cost every failover or every write.
 
 **How it shows.** A leader stops with an uncommitted batch, and the controllers are backed up. Its successor acknowledges another record at that offset. The controllers are restored, and the operator removes
 the absent successor, or its disks are lost. The former leader is elected and commits its batch, so consumers read a second record at that offset.
+No removal is needed if the backup shows too few absent brokers to have committed anything, since the election then does not wait. That is so if [min ISR was lowered](absent-holder-went-on-with-less-than-the-backup-requires.md),
+if [an added broker left no trace](added-broker-leaves-no-trace.md), or if the successor's follower [was emptied](empty-disk-passes-for-a-heard-broker.md). To wait there too would make a plain restart with one dead broker need an operator.
 
 **Cause.** A skip begins at the end of the new leader's log. That cannot tell whether its last batches were replaced or acknowledged, and only the lost disks knew.
 
@@ -16,8 +18,8 @@ and five stories failed, among them `a_lone_survivor_leads_unaided_and_uses_no_o
 **Cures on the other side, which were rejected unbuilt.** A leader could skip offsets whenever it releases a holder of an earlier epoch, which is at every failover.
 Or a write could be acknowledged only once every holder has fsynced that it is committed, which is a second round of replication for every write.
 
-**What limits the harm.** Every controller must have been restored, and every disk that has seen later metadata must be gone for good.
+**What limits the harm.** Every controller must have been restored, and every disk that has seen later metadata must be absent or gone.
 
-**Tests.** `restored_controllers_commit_no_batch_that_a_removed_holder_had_replaced` is expected to fail. `a_removal_keeps_an_acknowledged_batch_that_the_last_replica_does_not_know_to_be_committed` is the ordinary case.
+**Tests.** `restored_controllers_commit_no_batch_that_a_removed_holder_had_replaced` and `nor_one_that_an_absent_holder_had_replaced_after_min_isr_was_lowered` are expected to fail. `a_removal_keeps_an_acknowledged_batch_that_the_last_replica_does_not_know_to_be_committed` is the ordinary case.
 
 **Review.** The argument shows that no rule of the election can cure it with what is recorded today. It does not show that no fix is possible: the two cures on the other side are left to try, and only their cost speaks against them.

@@ -25,7 +25,9 @@ pub use election::{Reopening, reopen, review, sever, skip_offsets, take_final_co
 pub use links::is_stranded;
 pub use moves::{advance_move, brokers_in_sync, end_move, retarget, target};
 pub use proposal::grant;
-pub use rivals::{holds_up_election, may_be_outrun, possible_rivals, unheard_holders};
+pub use rivals::{
+    has_rival_quorum, holds_up_election, may_be_outrun, possible_rivals, unheard_holders,
+};
 
 /// The health of a replica's broker and disk, as the controller sees it. The variants are ordered
 /// from worst to best.

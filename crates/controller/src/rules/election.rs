@@ -9,7 +9,7 @@ use hawser_model::{LogPosition, Offset, ReplicaId};
 use hawser_protocol::peer::control::FinalCommit;
 
 use super::links::{blocks_move, is_stranded, unless_stranded};
-use super::rivals::{forget_lost_rival, is_skip_due, note_lost_rival};
+use super::rivals::{forget_lost_rival, has_rival_quorum, is_skip_due, note_lost_rival};
 use super::{
     Comparison, Environment, Health, compare, holds_up_election, may_be_outrun, set_leader,
 };
@@ -70,13 +70,21 @@ pub fn review(partition: &mut Partition, environment: &impl Environment) {
 fn elect(partition: &mut Partition, leader: Option<ReplicaId>, environment: &impl Environment) {
     let newcomer = leader.and_then(|id| partition.replica(id));
     let newcomer = newcomer.filter(|it| it.state != ReplicaState::InSync);
-    let Some(newcomer) = newcomer.filter(|it| may_be_outrun(partition, it, environment)) else {
+    let Some(newcomer) = newcomer.filter(|_| may_be_outrun(partition, environment)) else {
         return set_leader(partition, leader);
     };
-    match environment.report(newcomer).filter(|it| is_skip_due(partition, it, environment)) {
+    match environment
+        .report(newcomer)
+        .filter(|it| is_skip_due(partition, newcomer, it, environment))
+    {
         Some(report) => {
+            // A branch that lacks the holders which are here will skip the whole way, and so past us.
+            let target = match has_rival_quorum(partition, newcomer, environment) {
+                true => OffsetSkip::target,
+                false => OffsetSkip::near_target,
+            };
             set_leader(partition, leader);
-            skip_offsets(partition, report.position, false);
+            skip_to(target, partition, report.position, false);
         }
         None => set_leader(partition, None),
     }
@@ -123,9 +131,18 @@ fn is_trusted(replica: &Replica) -> bool {
 /// may have been used. That includes those after an earlier skip, which its disk may have lost.
 /// Returns the offset at which it resumes.
 pub fn skip_offsets(partition: &mut Partition, from: LogPosition, is_written_off: bool) -> Offset {
+    skip_to(OffsetSkip::target, partition, from, is_written_off)
+}
+
+fn skip_to(
+    target: fn(Offset) -> Offset,
+    partition: &mut Partition,
+    from: LogPosition,
+    is_written_off: bool,
+) -> Offset {
     let earlier = partition.skips.last().map(|skip| skip.to).unwrap_or_default();
     let known = earlier.max(partition.known_committed.end).max(partition.start.offset);
-    let to = OffsetSkip::target(known.max(from.end));
+    let to = target(known.max(from.end));
     partition.skips = partition.retained_skips().copied().collect();
     partition.skips.push(OffsetSkip { epoch: partition.epoch, from, to, is_written_off });
     to

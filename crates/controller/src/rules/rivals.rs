@@ -3,9 +3,12 @@
 //!
 //! # Invariant
 //!
-//! Holders that are enough to have committed by themselves are waited for, if they are at least two.
-//! A single dead broker must stop nothing for long, so for one holder the offsets that it may have used
-//! are skipped, where that suffices.
+//! Whatever another branch has committed, some holder has started it. So unless a holder has kept running,
+//! a partition that is given a leader without the word of every holder skips offsets. That rests on no
+//! count of brokers, since the backup may be wrong about min ISR, and about which brokers there are.
+//!
+//! Counts decide only where a skip is not enough, and the partition waits: for two or more holders that
+//! could have committed by themselves, and for one that could have replaced uncommitted batches.
 
 use hawser_model::metadata::{Partition, Replica, ReplicaState, count_brokers};
 
@@ -34,11 +37,16 @@ pub fn holds_up_election(partition: &Partition, environment: &impl Environment) 
             || !has_kept_running(partition, environment))
 }
 
-/// Whether no holder has kept running, and an unheard holder may have gone on without this replica.
-/// It may have done so alone, with other unheard brokers, or with followers that recorded nothing of it
-/// or have lost their disks. But a follower has what was committed with it, so one that is not ahead of
-/// this replica took no part.
-pub fn may_be_outrun(
+/// Whether no holder has kept running, and one is unheard, or was lost before it had been heard.
+pub fn may_be_outrun(partition: &Partition, environment: &impl Environment) -> bool {
+    (partition.evidence.has_lost_rival || unheard_holders(partition, environment).next().is_some())
+        && !has_kept_running(partition, environment)
+}
+
+/// Whether such a holder could have gone on without this replica even by the metadata at hand: alone,
+/// with other unheard brokers, or with followers that recorded nothing of it or have lost their disks.
+/// But a follower has what was committed with it, so one that is not ahead of this replica took no part.
+pub fn has_rival_quorum(
     partition: &Partition,
     replica: &Replica,
     environment: &impl Environment,
@@ -53,10 +61,8 @@ pub fn may_be_outrun(
             || environment.health(it) == Health::Gone
     };
     let followers = heard(partition, environment).filter(|it| may_have_run(it) && may_be_ahead(it));
-    (partition.evidence.has_lost_rival || unheard_holders(partition, environment).next().is_some())
-        && !has_kept_running(partition, environment)
-        && environment.count_unheard(partition) + count_brokers(followers)
-            >= usize::from(partition.min_isr)
+    environment.count_unheard(partition) + count_brokers(followers)
+        >= usize::from(partition.min_isr)
 }
 
 /// Nothing waits for an unheard holder whose disk is gone, but it may have gone on all the same. That is
@@ -74,17 +80,26 @@ pub fn forget_lost_rival(partition: &mut Partition, environment: &impl Environme
     partition.evidence.has_lost_rival &= !is_led;
 }
 
-/// Whether a replica that may be outrun is to stop waiting, and skip offsets. While an unheard holder may
-/// still come, it waits for enough replicas to take writes, since a skip cannot be undone. And it waits if
-/// it has uncommitted batches, which that holder may have replaced, and which no skip covers.
-pub fn is_skip_due(partition: &Partition, report: &Report, environment: &impl Environment) -> bool {
+/// Whether a replica that may be outrun is to stop waiting, and skip offsets. A single dead broker must
+/// stop nothing for long. But while a holder with a [quorum](has_rival_quorum) may still come, the replica
+/// waits for enough others to take writes, since a skip cannot be undone. And it waits if it has
+/// uncommitted batches, which that holder may have replaced, and which no skip covers.
+pub fn is_skip_due(
+    partition: &Partition,
+    replica: &Replica,
+    report: &Report,
+    environment: &impl Environment,
+) -> bool {
     let is_running = |it: &&Replica| environment.health(it) >= Health::Degraded;
     let running = count_brokers(heard(partition, environment).filter(is_running));
     let is_ready =
         running >= usize::from(partition.min_isr) && report.committed.end == report.position.end;
+    let is_none_awaited = unheard_holders(partition, environment).next().is_none();
     partition.leader.is_none()
-        && environment.has_grace_expired()
-        && (is_ready || unheard_holders(partition, environment).next().is_none())
+        && match has_rival_quorum(partition, replica, environment) {
+            true => environment.has_grace_expired() && (is_ready || is_none_awaited),
+            false => environment.has_grace_expired() || is_none_awaited,
+        }
 }
 
 pub fn unheard_holders<'a>(

@@ -33,8 +33,10 @@ pub fn awaited_for_election(
     if could_elect && rules::holds_up_election(partition, &view) {
         return Vec::from_iter(awaited_rivals(pending, id));
     }
-    if eligible.iter().any(|it| rules::may_be_outrun(partition, it, &view)) {
-        let absent = Vec::from_iter(rules::unheard_holders(partition, &view).copied());
+    if !eligible.is_empty() && rules::may_be_outrun(partition, &view) {
+        let may_wait = eligible.iter().any(|it| rules::has_rival_quorum(partition, it, &view));
+        let absent = rules::unheard_holders(partition, &view).filter(|_| may_wait);
+        let absent = Vec::from_iter(absent.copied());
         let skip = || "a few seconds for absent brokers, before offsets are skipped".to_owned();
         return vec![describe_rivals(pending, &absent).unwrap_or_else(skip)];
     }

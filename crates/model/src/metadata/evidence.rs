@@ -77,6 +77,12 @@ impl OffsetSkip {
         Offset::new((end.get().div_ceil(Self::BATCH_OFFSETS) + Self::BATCHES) * Self::BATCH_OFFSETS)
     }
 
+    /// Half as far as [`Self::target`]. If two branches of the metadata each skip from one offset, and only
+    /// one of them this far, they do not resume at the same offset.
+    pub fn near_target(end: Offset) -> Offset {
+        Offset::new(Self::target(end).get() - Self::BATCHES / 2 * Self::BATCH_OFFSETS)
+    }
+
     /// The number of offsets in the batch that a log which ends at `end` needs next, if any.
     pub fn next_span(self, end: Offset) -> Option<u32> {
         let next = (end.get().div_ceil(Self::BATCH_OFFSETS) + 1) * Self::BATCH_OFFSETS;

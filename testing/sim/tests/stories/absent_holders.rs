@@ -2,6 +2,8 @@
 
 use hawser_model::Offset;
 
+use crate::clean_restarts::{GRACE, RESUMED_AT};
+use crate::removed_holders::wipe;
 use crate::restored_controllers::{back_up_controllers, restore_controllers, start};
 use crate::retention::fill_every_disk;
 use crate::salvage::{CONTROLLERS, black_out_brokers};
@@ -135,11 +137,11 @@ fn restored_controllers_wait_for_the_disk_of_a_holder_that_cannot_be_opened() {
 }
 
 #[test]
-fn a_disk_that_does_not_open_costs_a_restart_of_everything_no_wait_and_no_skip() {
+fn a_disk_that_does_not_open_costs_a_restart_of_everything_one_skip_and_no_operator() {
     let hang: fn(&mut Sim, Bay) = |sim, disk| sim.drive(disk).pace = Pace::Hung;
     for spoil in [hang, |sim: &mut Sim, disk| sim.break_disk(disk, Fault::Eio)] {
         let (mut sim, scans, _) = three_replicas();
-        let first = sim.write(&Parcel::plain(scans, "first"));
+        sim.write(&Parcel::plain(scans, "first"));
         let disk = sim.disk_holding(scans, C);
         CONTROLLERS.into_iter().for_each(|node| sim.kill(node, Crash));
         [A, B, C].into_iter().for_each(|node| stop(&mut sim, node));
@@ -147,11 +149,11 @@ fn a_disk_that_does_not_open_costs_a_restart_of_everything_no_wait_and_no_skip()
 
         start(&mut sim, &CONTROLLERS);
         start(&mut sim, &[A, B, C]);
-        sim.run_for(seconds(8));
+        sim.run_for(seconds(8) + GRACE);
 
         let parcel = Parcel::plain(scans, "second");
         let second = [A, B].into_iter().find_map(|node| sim.write_at(node, &parcel).ok());
-        assert_eq!(second, Some(first + 1));
+        assert_eq!(second, Some(RESUMED_AT));
         sim.drive(disk).pace = Pace::Normal;
         sim.heal_disk(disk);
     }
@@ -215,13 +217,99 @@ fn restored_controllers_do_not_use_offsets_again_that_a_broker_unknown_to_them_h
     assert!(first != Some(second), "an offset was used again");
 }
 
-// A known bug: journal/bugs/absent-holder-went-on-with-less-than-the-backup-requires.md
 #[test]
-#[should_panic(expected = "an offset was used again")]
 fn nor_those_that_were_committed_after_min_isr_was_lowered() {
     let lower = |sim: &mut Sim, scans| configure(sim, A, scans, "min.insync.replicas", "1");
     let (first, second) = offsets_on_both_branches(two_of_three_replicas_stopped(false), lower);
     assert!(first != Some(second), "an offset was used again");
+}
+
+/// Restarts the controllers, and only these brokers, after all have stopped cleanly.
+fn restart_with(sim: &mut Sim, brokers: &[NodeId]) {
+    CONTROLLERS.into_iter().for_each(|node| sim.kill(node, Crash));
+    let running = Vec::from_iter([A, B, C].into_iter().filter(|&node| sim.is_running(node)));
+    running.into_iter().for_each(|node| stop(sim, node));
+    start(sim, &CONTROLLERS);
+    start(sim, brokers);
+    sim.run_for(seconds(15));
+}
+
+/// [`C`] is absent from a restart after the controllers' backup, and alone has its disks at their restore.
+/// The lost branch does what it will `meanwhile`, before it takes its write.
+fn offsets_after_a_restart_on_each_branch(
+    mut sim: Sim,
+    scans: PartitionId,
+    meanwhile: fn(&mut Sim, PartitionId),
+) -> [u64; 2] {
+    let write = |sim: &mut Sim, value| {
+        sim.write_at(sim.leader(scans).unwrap(), &Parcel::plain(scans, value)).unwrap()
+    };
+    CONTROLLERS.into_iter().for_each(|node| sim.kill(node, Crash));
+    [A, B, C].into_iter().for_each(|node| stop(&mut sim, node));
+    let backups = back_up_controllers(&mut sim);
+    restart_with(&mut sim, &[A, B]);
+    meanwhile(&mut sim, scans);
+    let first = write(&mut sim, "first");
+    [A, B].into_iter().for_each(|node| sim.kill(node, PowerLoss));
+    restore_controllers(&mut sim, &backups);
+    sim.checks.expect_loss_from(scans, Offset::ZERO);
+    [A, B].into_iter().for_each(|node| wipe(&mut sim, node));
+
+    start(&mut sim, &CONTROLLERS);
+    start(&mut sim, &[A, B, C]);
+    sim.run_for(seconds(90));
+
+    [first, write(&mut sim, "second")]
+}
+
+/// The branches then write in different leader epochs.
+fn restart_the_leader(sim: &mut Sim, scans: PartitionId) {
+    let leader = sim.leader(scans).unwrap();
+    stop(sim, leader);
+    sim.start(leader);
+    sim.run_for(seconds(15));
+}
+
+#[test]
+fn restored_controllers_skip_past_the_offsets_to_which_a_restart_with_one_dead_broker_had_skipped()
+{
+    let (sim, scans, _) = three_replicas();
+    let [first, second] = offsets_after_a_restart_on_each_branch(sim, scans, restart_the_leader);
+    assert!(second > first, "an offset was used again");
+}
+
+// A known bug: journal/bugs/two-branches-skip-to-one-offset.md
+#[test]
+#[should_panic(expected = "an offset was used again")]
+fn nor_do_they_skip_to_the_offset_to_which_an_absent_holder_had_skipped_alone() {
+    let mut sim = Sim::with_brokers(3);
+    let scans = sim.create_partition_with([A, C], &[("min.insync.replicas", "1")]);
+    let [first, second] = offsets_after_a_restart_on_each_branch(sim, scans, restart_the_leader);
+    assert!(second != first, "an offset was used again");
+}
+
+// The same bug.
+#[test]
+#[should_panic(expected = "two leaders in one epoch")]
+fn nor_do_they_elect_a_leader_in_an_epoch_of_the_lost_branch() {
+    let (sim, scans, _) = three_replicas();
+    offsets_after_a_restart_on_each_branch(sim, scans, |_, _| {});
+}
+
+#[test]
+fn a_clean_restart_with_one_dead_broker_needs_no_operator_for_an_uncommitted_batch() {
+    let (mut sim, scans, _) = three_replicas();
+    let withheld = sim.lose(is_feed);
+    sim.send(A, &Parcel::plain(scans, "stranded"));
+    sim.run_until(|sim| sim.on_disk(scans, A) > 0);
+    CONTROLLERS.into_iter().for_each(|node| sim.kill(node, Crash));
+    [A, B, C].into_iter().for_each(|node| stop(&mut sim, node));
+    sim.clear(withheld);
+
+    restart_with(&mut sim, &[A, B]);
+
+    assert_eq!(sim.write_at(A, &Parcel::plain(scans, "scan")), Ok(RESUMED_AT));
+    assert_eq!(sim.consume(scans), ["stranded", "scan"]);
 }
 
 #[test]
@@ -298,9 +386,7 @@ fn a_failed_disk_that_comes_back_has_missed_an_added_broker_like_any_other() {
     assert!(first != Some(second), "an offset was used again");
 }
 
-// A known bug: journal/bugs/added-broker-leaves-no-trace.md
 #[test]
-#[should_panic(expected = "an offset was used again")]
 fn restored_controllers_suspect_an_added_broker_that_a_full_disk_could_not_record() {
     let (mut sim, scans) = brokers_with_one_disk(false);
     let files = sim.drive(Bay::Data(B, 0)).files.clone();
@@ -318,9 +404,7 @@ fn restored_controllers_suspect_an_added_broker_that_a_full_disk_could_not_recor
     assert!(first != Some(second), "an offset was used again");
 }
 
-// A known bug: journal/bugs/added-broker-leaves-no-trace.md
 #[test]
-#[should_panic(expected = "an offset was used again")]
 fn restored_controllers_suspect_an_added_broker_although_its_witness_has_lost_its_disk() {
     let (mut sim, scans) = brokers_with_one_disk(true);
     [B, C].into_iter().for_each(|node| stop(&mut sim, node));

@@ -1,9 +1,19 @@
 //! Every node stops and starts again. The controllers cannot know that they were not restored from a
-//! backup, but the cluster must not pay for that.
+//! backup, but that must cost nothing if all holders return in time, and no operator if one does not.
 
+use std::time::Duration;
+
+use crate::removed_holders::wipe;
 use crate::restored_controllers::start;
 use crate::salvage::CONTROLLERS;
 use crate::stage::*;
+
+/// How long an election waits for an absent holder, after the last broker has turned up.
+pub const GRACE: Duration = Duration::from_secs(10);
+/// Where a log with a few records then resumes, if that holder alone is too few to have gone on.
+pub const RESUMED_AT: u64 = 6_000_000_000;
+/// The same for a log without records.
+pub const EMPTY_RESUMED_AT: u64 = 5_000_000_000;
 
 #[test]
 fn a_clean_restart_of_the_cluster_skips_no_offset_if_the_brokers_start_one_after_another() {
@@ -48,19 +58,20 @@ fn stopped_under_load() -> (Sim, PartitionId) {
 }
 
 #[test]
-fn a_clean_restart_with_one_dead_broker_goes_on_at_once_beside_a_replica_that_was_released() {
+fn a_clean_restart_with_one_dead_broker_goes_on_unaided_beside_a_replica_that_was_released() {
     for holder in [B, C] {
         let (mut sim, scans) = stopped_under_load();
 
         start(&mut sim, &[A, holder]);
-        sim.run_for(seconds(3));
+        sim.run_for(seconds(3) + GRACE);
 
-        assert_eq!(sim.write_at(holder, &Parcel::plain(scans, "third")), Ok(2));
+        assert_eq!(sim.write_at(holder, &Parcel::plain(scans, "third")), Ok(RESUMED_AT));
+        assert_eq!(sim.consume(scans), ["first", "second", "third"]);
     }
 }
 
 #[test]
-fn a_broker_that_starts_long_before_the_others_skips_no_offset() {
+fn brokers_that_start_far_apart_skip_offsets_only_if_the_last_is_a_holder() {
     for order in [[B, A, C], [C, A, B], [B, C, A], [A, C, B]] {
         let (mut sim, scans) = stopped_under_load();
 
@@ -69,7 +80,9 @@ fn a_broker_that_starts_long_before_the_others_skips_no_offset() {
             sim.run_for(seconds(30));
         }
 
-        assert_eq!(sim.write(&Parcel::plain(scans, "third")), 2, "{order:?}");
+        let next = if order[2] == A { 2 } else { RESUMED_AT };
+        assert_eq!(sim.write(&Parcel::plain(scans, "third")), next, "{order:?}");
+        assert_eq!(sim.partition(scans).in_sync().count(), 3, "{order:?}");
     }
 }
 
@@ -92,7 +105,7 @@ fn a_stopped_and_a_crashed_replica_go_on_without_a_dead_one_after_a_restart_of_t
 }
 
 #[test]
-fn a_partition_goes_on_as_soon_as_its_dead_holder_is_the_only_broker_that_is_absent() {
+fn a_partition_with_an_emptied_holder_goes_on_as_soon_as_no_broker_is_absent() {
     let mut sim = Sim::with_brokers(4);
     let scans = sim.create_partition([A, B, C]);
     for node in [A, B, C, D] {
@@ -101,12 +114,13 @@ fn a_partition_goes_on_as_soon_as_its_dead_holder_is_the_only_broker_that_is_abs
     }
     sim.kill(A, Blackout);
     start(&mut sim, &CONTROLLERS);
-    start(&mut sim, &[A, B]);
+    wipe(&mut sim, C);
+    start(&mut sim, &[A, B, C]);
     sim.run_for(seconds(5));
 
     sim.start(D);
     sim.run_for(seconds(3));
 
     let leader = sim.leader(scans).expect("the partition is still offline");
-    assert_eq!(sim.write_at(leader, &Parcel::plain(scans, "scan")), Ok(0));
+    assert_eq!(sim.write_at(leader, &Parcel::plain(scans, "scan")), Ok(EMPTY_RESUMED_AT));
 }

@@ -5,11 +5,12 @@ use hawser_protocol::peer::admin::Place;
 use hawser_storage::fs::Fault;
 
 use crate::absent_holders::{restored_beside_an_emptied_follower, stop};
+use crate::clean_restarts::EMPTY_RESUMED_AT;
 use crate::restored_controllers::{back_up_controllers, restore_controllers, start};
 use crate::salvage::{CONTROLLERS, black_out_brokers};
 use crate::stage::*;
 
-fn wipe(sim: &mut Sim, node: NodeId) {
+pub fn wipe(sim: &mut Sim, node: NodeId) {
     Vec::from_iter(sim.bays(node)).into_iter().for_each(|bay| sim.wipe(bay));
 }
 
@@ -169,9 +170,7 @@ fn nor_those_of_a_holder_that_is_back_with_an_empty_disk_and_a_dead_one() {
     assert_that_offset_0_is_not_used_again(&mut sim, scans);
 }
 
-// A known bug: journal/bugs/empty-disk-passes-for-a-heard-broker.md
 #[test]
-#[should_panic(expected = "an offset was used again")]
 fn nor_those_of_a_holder_whose_new_follower_is_back_with_empty_disks() {
     let (mut sim, scans) = restored_without_a_new_follower();
 
@@ -194,14 +193,14 @@ fn restarted_with_one_broker(brokers: u32) -> (Sim, PartitionId) {
 }
 
 #[test]
-fn the_removal_of_one_dead_broker_skips_no_offset_though_another_has_yet_to_start() {
+fn the_removal_of_one_dead_broker_costs_one_short_skip_though_another_has_yet_to_start() {
     let (mut sim, scans) = restarted_with_one_broker(3);
 
     sim.operate(Operation::RemoveBroker(A)).unwrap();
     sim.run_for(seconds(20));
     sim.start(C);
 
-    assert_eq!(sim.write(&Parcel::plain(scans, "scan")), 0);
+    assert_eq!(sim.write(&Parcel::plain(scans, "scan")), EMPTY_RESUMED_AT);
 
     [B, C].into_iter().for_each(|node| stop(&mut sim, node));
     sim.kill(B, Blackout);
@@ -209,11 +208,11 @@ fn the_removal_of_one_dead_broker_skips_no_offset_though_another_has_yet_to_star
     start(&mut sim, &[B, C]);
     sim.run_for(seconds(3));
 
-    assert!(sim.leader(scans).is_some() && sim.partition(scans).skips.is_empty());
+    assert!(sim.leader(scans).is_some() && sim.partition(scans).skips.len() == 1);
 }
 
 #[test]
-fn nor_does_one_broker_with_empty_disks_though_another_is_a_little_late() {
+fn so_does_one_broker_with_empty_disks_though_another_is_a_little_late() {
     let (mut sim, scans) = restarted_with_one_broker(4);
 
     wipe(&mut sim, A);
@@ -221,7 +220,7 @@ fn nor_does_one_broker_with_empty_disks_though_another_is_a_little_late() {
     sim.run_for(seconds(5));
     sim.start(D);
 
-    assert_eq!(sim.write(&Parcel::plain(scans, "scan")), 0);
+    assert_eq!(sim.write(&Parcel::plain(scans, "scan")), EMPTY_RESUMED_AT);
 }
 
 #[test]
@@ -265,6 +264,33 @@ fn restored_controllers_commit_no_batch_that_a_removed_holder_had_replaced() {
 
     sim.operate(Operation::RemoveBroker(A)).unwrap();
     sim.run_for(seconds(20));
+
+    let batches = sim.fetch_at(B, scans, 0).unwrap();
+    assert!(batches.iter().all(|it| it.header.base > Offset::ZERO), "an offset was used again");
+}
+
+// The same bug.
+#[test]
+#[should_panic(expected = "an offset was used again")]
+fn nor_one_that_an_absent_holder_had_replaced_after_min_isr_was_lowered() {
+    let mut sim = Sim::with_brokers(3);
+    let scans = sim.create_partition([B, A, C]);
+    stop(&mut sim, C);
+    strand(&mut sim, B, &Parcel::plain(scans, "stranded"));
+    cut_off(&mut sim, B);
+    stop(&mut sim, B);
+    sim.clear_all();
+    sim.run_until(|sim| sim.leader(scans) == Some(A));
+    let backups = back_up_controllers(&mut sim);
+    configure(&mut sim, A, scans, "min.insync.replicas", "1");
+    assert_eq!(sim.write(&Parcel::plain(scans, "first")), 0);
+    black_out_brokers(&mut sim);
+    restore_controllers(&mut sim, &backups);
+
+    start(&mut sim, &CONTROLLERS);
+    start(&mut sim, &[B, C]);
+    sim.checks.expect_loss_from(scans, Offset::ZERO);
+    sim.run_for(seconds(30));
 
     let batches = sim.fetch_at(B, scans, 0).unwrap();
     assert!(batches.iter().all(|it| it.header.base > Offset::ZERO), "an offset was used again");
