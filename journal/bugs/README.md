@@ -157,6 +157,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Fixed: stalls, crashes and other broken promises
 
+- [A broker that had not heard restored controllers put a healthy one in doubt about its users, again and again](stale-broker-raises-doubt-after-a-restore.md)
 - [A partition whose disks were full could not move to the brokers that were added for it](full-disks-keep-added-brokers-out.md)
 - [An operator's command made restored controllers begin a second history, with one broker of three back](operator-command-begins-a-second-history.md)
 - [An `accept_loss` that was left in a file consented to another loss](consent-fits-another-loss.md)
@@ -353,7 +354,6 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Creating one huge topic, and some large Metadata requests, each hold up writes for one long step](large-changes-and-listings-take-one-step.md)
 - [Two histories of the metadata that both changed topics cannot be joined](diverged-metadata.md)
 - [Emptied controllers found a second cluster if an emptied broker reaches them first](empty-broker-founds-a-second-cluster.md)
-- [A broker that has not heard restored controllers can put a healthy one in doubt about its users, again and again](stale-broker-raises-doubt-after-a-restore.md)
 - [A change of coordinator fails the transactions of franz-go, if it is held to Kafka 2.0](old-franz-go-fails-at-a-new-coordinator.md)
 - [A link that drops many packets gets a running broker fenced](lossy-link-fences-a-broker.md)
 - [Writes stop if every controller lacks a link to some broker that is needed](no-controller-reaches-every-needed-broker.md)

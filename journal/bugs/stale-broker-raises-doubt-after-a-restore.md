@@ -1,19 +1,20 @@
-# A broker that has not heard restored controllers can put a healthy one in doubt about its users, again and again
+# A broker that had not heard restored controllers put a healthy one in doubt about its users, again and again
 
-Open. A stall, in no release. It came with [telling a fenced broker the version of the users](thawed-broker-shows-later-records.md), which cured a worse bug. One fix is left to try.
+Fixed. A stall, in no release. It came with [telling a fenced broker the version of the users](thawed-broker-shows-later-records.md), which cured a worse bug. Found in the review of that fix.
 
-**How it showed.** In a unit test, a broker is told a later version of the users and ACLs, and a controller then shows that there is none. Told the same version again, it is in doubt again, and so serves only the super users of its configuration. It was not run on a whole cluster.
+**How it showed.** In a unit test, a broker was told a later version of the users and ACLs, and a controller then showed that there is none. Told the same version again, it was in doubt again, and so served only the super users of its configuration.
 
-By reading, that takes controllers that were restored to before a change of users or ACLs, and a broker that has the change, has not taken their metadata, and has the healthy one as fenced. Each answer to a ping, twice a second, then raises a doubt until the next heartbeat is answered.
-It ends once the stale broker takes the restored metadata, is stopped, or is fenced, since a fenced broker is not pinged.
+By reading, that took controllers that were restored to before a change of users or ACLs, and a broker that had the change, had not taken their metadata, and had the healthy one as fenced. Each answer to a ping, twice a second, then raised a doubt until the next heartbeat was answered.
 
 **Cause.** A version is a count, and does not say to which history of the metadata it belongs.
 
-**Fix.** None was built. The two small ones would each let a thawed broker serve a revoked user again:
+**Fix.** A broker tells the position of its metadata with the version. Once a controller has answered a later heartbeat without that version, the receiver ignores that very pair from that very broker (`broker/src/access_watch.rs`).
+A stale broker's position stands still, so it raises one doubt. When it has taken the restored metadata, it is believed again.
 
-- A broker could ignore a version that a controller has once denied. But the restored history reaches the same number with later changes.
-- A broker that hears no controller could tell no version. But then nobody warns one that thaws while the controllers are down.
+Two smaller fixes would each have let a thawed broker serve a revoked user. To ignore a version that was once denied fails when the restored history reaches the same number.
+And if a broker that hears no controller told no version, nobody would warn one that thaws while the controllers are down.
 
-What is left is to send the position of the metadata with the version, and to ignore only a position that a controller has denied.
+**Cost.** Three messages of feature level 3 carry a position beside the version. A stale broker still puts a healthy one in doubt once, until its next heartbeat is answered.
 
-**Tests.** `a_version_that_restored_controllers_have_lost_raises_a_doubt_only_once` is expected to fail.
+**Tests.** `a_version_that_restored_controllers_have_lost_raises_a_doubt_only_once` was the expected failure, and now has two stale brokers.
+`the_same_version_raises_a_doubt_again_once_the_restored_controllers_have_reached_it` is its control. Neither the bug nor the fix was run on a whole cluster.

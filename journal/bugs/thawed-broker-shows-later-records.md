@@ -16,4 +16,4 @@ A broker that is given a later version is in doubt at once, before the records c
 Also `a_thawed_broker_serves_users_again_once_it_has_caught_up` and `an_answer_from_before_a_freeze_does_not_end_the_doubt_that_another_broker_has_raised`. No real virtual machine was paused.
 
 **Review.** Read, and the tests with logins on real processes were run. A broker that is up in its own metadata is never told a later version by one that lags behind it.
-[One case is open](stale-broker-raises-doubt-after-a-restore.md): a broker may tell a version that restored controllers have lost.
+A broker could tell a version that restored controllers had lost, which [is fixed](stale-broker-raises-doubt-after-a-restore.md).

@@ -9,6 +9,9 @@
 //! lease has run out. But it has been fenced meanwhile, so the others tell a fenced broker their version
 //! whenever it pings them, and with all records that they send it.
 //!
+//! A later version may be one that restored controllers have lost. Once a controller has shown that, the
+//! broker that told it is not believed again until its metadata has changed.
+//!
 //! # Invariant
 //!
 //! Users and ACLs are relied on only if no other broker is known to have later ones, and if within
@@ -18,12 +21,13 @@
 
 use std::cmp::max_by_key;
 use std::collections::BTreeMap;
+use std::mem::take;
 use std::time::Duration;
 
-use hawser_model::metadata::{AccessVersion, Position};
+use hawser_model::metadata::Position;
 use hawser_model::{FeatureLevel, Instant, NodeId, Now};
 use hawser_protocol::peer::Message;
-use hawser_protocol::peer::control::{ACCESS_LEASE, AccessReport, ClockReading};
+use hawser_protocol::peer::control::{ACCESS_LEASE, AccessClaim, AccessReport, ClockReading};
 use hawser_protocol::peer::pull::Feed;
 
 use crate::outbox::Outbox;
@@ -41,15 +45,21 @@ pub struct AccessWatch {
     up_to_date_at: Now,
     /// The last report of each other broker, since this one was up to date.
     reports: BTreeMap<NodeId, AccessReport>,
-    /// Later users and ACLs than this broker had, and when it last heard of them.
-    missed: Option<(AccessVersion, Instant)>,
+    /// The brokers that have told of later users and ACLs than this one has, and when each first told so.
+    missed: BTreeMap<NodeId, (AccessClaim, Instant)>,
+    /// The last claim of each broker that a controller has shown to be of a lost history.
+    denied: BTreeMap<NodeId, AccessClaim>,
     reported_at: Option<Now>,
     is_cut_off: bool,
 }
 
 /// The version of the users and ACLs, if that broker may have missed it without knowing.
-pub fn version_to_tell(view: &View, broker: NodeId) -> Option<AccessVersion> {
-    (is_watching(view) && !view.cluster.is_up(broker)).then(|| view.cluster.access().version())
+pub fn version_to_tell(view: &View, broker: NodeId) -> Option<AccessClaim> {
+    (is_watching(view) && !view.cluster.is_up(broker)).then(|| own_claim(view))
+}
+
+fn own_claim(view: &View) -> AccessClaim {
+    AccessClaim { version: view.cluster.access().version(), position: view.cluster.position }
 }
 
 fn is_watching(view: &View) -> bool {
@@ -58,12 +68,12 @@ fn is_watching(view: &View) -> bool {
 
 impl AccessWatch {
     pub fn up_to_date_at(up_to_date_at: Now) -> Self {
-        let (awaited, reports, missed, reported_at, is_cut_off) = Default::default();
-        Self { awaited, up_to_date_at, reports, missed, reported_at, is_cut_off }
+        let (awaited, reports, missed, denied, reported_at, is_cut_off) = Default::default();
+        Self { awaited, up_to_date_at, reports, missed, denied, reported_at, is_cut_off }
     }
 
     pub fn is_in_doubt(&self) -> bool {
-        self.is_cut_off || self.missed.is_some()
+        self.is_cut_off || !self.missed.is_empty()
     }
 
     pub fn rights_age(&self, view: &View) -> Duration {
@@ -82,7 +92,7 @@ impl AccessWatch {
         match message {
             Message::AccessReport(report) => self.take_report(view, out, from, **report),
             Message::AccessVersion(theirs) | Message::Feed(Feed::Items { access: theirs, .. }) => {
-                self.learn_of(view, *theirs)
+                self.learn_of(view, from, *theirs)
             }
             Message::Ping if let Some(ours) = version_to_tell(view, from) => {
                 out.send(from, Message::AccessVersion(ours))
@@ -91,22 +101,31 @@ impl AccessWatch {
         }
     }
 
-    fn learn_of(&mut self, view: &View, theirs: AccessVersion) {
-        if theirs > view.cluster.access().version() && is_watching(view) {
+    fn learn_of(&mut self, view: &View, from: NodeId, theirs: AccessClaim) {
+        let is_later = theirs.version > view.cluster.access().version();
+        // A repetition must not outdate the heartbeat that is under way. Nor may a late message
+        // replace the claim of a later version.
+        let is_news =
+            |(known, _): &(AccessClaim, _)| theirs != *known && theirs.version >= known.version;
+        if is_later
+            && is_watching(view)
+            && self.missed.get(&from).is_none_or(is_news)
+            && self.denied.get(&from) != Some(&theirs)
+        {
             self.warn_once();
             let now = view.clock.reading(view.config.boot).taken_at;
-            self.missed = self.missed.max(Some((theirs, now)));
+            self.missed.insert(from, (theirs, now));
         }
     }
 
     fn take_report(&mut self, view: &View, out: &mut Outbox, from: NodeId, report: AccessReport) {
-        let ours = view.cluster.access().version();
+        let ours = own_claim(view);
         self.reports.insert(from, report);
         // A broker that hears no controller may have a version that restored controllers have lost.
         if self.rights_age(view) >= REPORT_AFTER {
-            self.learn_of(view, report.version);
+            self.learn_of(view, from, report.claim);
         }
-        if report.version < ours {
+        if report.claim.version < ours.version {
             out.send(from, Message::AccessVersion(ours));
         }
     }
@@ -120,18 +139,20 @@ impl AccessWatch {
         }
     }
 
-    /// Call it in every step. It takes constant time but once in each [`REPORT_INTERVAL`].
+    /// Call it in every step. Unless in doubt, it takes constant time but once in each [`REPORT_INTERVAL`].
     pub fn review(&mut self, view: &View, out: &mut Outbox) {
         let (cluster, age) = (&view.cluster, |moment| view.clock.most_time_since(moment));
-        let ours = cluster.access().version();
-        self.missed.take_if(|(theirs, _)| *theirs <= ours);
+        let ours = own_claim(view);
+        self.missed.retain(|_, (theirs, _)| theirs.version > ours.version);
         let applied = self.awaited.take_if(|(index, _)| *index <= cluster.position.index);
         if let Some((_, asked_at)) = applied.filter(|&(_, at)| age(at) < ACCESS_LEASE) {
             // A later version may have been lost with the controllers' disks. But an answer from before
             // a freeze does not show that.
-            let missed = self.missed.filter(|(_, heard_at)| *heard_at > asked_at.instant);
+            let (mut missed, mut denied) = (take(&mut self.missed), take(&mut self.denied));
+            let lost = missed.extract_if(.., |_, (_, heard_at)| *heard_at < asked_at.instant);
+            denied.extend(lost.map(|(broker, (claim, _))| (broker, claim)));
             let at = max_by_key(self.up_to_date_at, asked_at, |it| it.instant);
-            *self = Self { missed, ..Self::up_to_date_at(at) };
+            *self = Self { missed, denied, ..Self::up_to_date_at(at) };
         }
         let silence = self.rights_age(view);
         let is_due = self.reported_at.is_none_or(|at| age(at) >= REPORT_INTERVAL);
@@ -143,7 +164,7 @@ impl AccessWatch {
         let (mut brokers, mut alike) = (1, 1);
         for other in cluster.brokers().filter(|it| it.id != view.config.id) {
             let theirs = self.reports.get(&other.id);
-            let report = AccessReport { version: ours, clock, heard: theirs.map(|it| it.clock) };
+            let report = AccessReport { claim: ours, clock, heard: theirs.map(|it| it.clock) };
             out.send(other.id, Message::AccessReport(report.into()));
             let is_recent =
                 |it: ClockReading| it.boot == clock.boot && age(it.moment()) < ACCESS_LEASE;
@@ -160,7 +181,7 @@ impl AccessWatch {
 
 #[cfg(test)]
 mod tests {
-    use hawser_model::metadata::{Broker, Record};
+    use hawser_model::metadata::{AccessVersion, Broker, Record};
 
     use super::*;
     use crate::Effect;
@@ -176,7 +197,13 @@ mod tests {
     }
 
     fn fresh_report(view: &View, version: AccessVersion) -> AccessReport {
-        AccessReport { version, clock: ClockReading::default(), heard: Some(reading(view)) }
+        let claim = AccessClaim { version, ..AccessClaim::default() };
+        AccessReport { claim, clock: ClockReading::default(), heard: Some(reading(view)) }
+    }
+
+    fn later_version_at(index: u64) -> Message {
+        let (version, position) = (AccessVersion::default().next(), Position { term: 1, index });
+        Message::AccessVersion(AccessClaim { version, position })
     }
 
     fn pause(view: &mut View, time: Duration) {
@@ -243,8 +270,7 @@ mod tests {
         let Rig(Shared { mut view, mut out, .. }, mut watch) = Rig::new();
         let asked = reading(&view);
         pause(&mut view, TICK);
-        let later = Message::AccessVersion(AccessVersion::default().next());
-        watch.hear(&view, &mut out, NodeId::new(2), &later);
+        watch.hear(&view, &mut out, NodeId::new(2), &later_version_at(7));
 
         watch.hear_from_controller(view.cluster.position, asked);
         watch.review(&view, &mut out);
@@ -262,22 +288,42 @@ mod tests {
         assert!(!Rig::new().doubts_within(REPORT_AFTER - SECOND, Some(later)));
     }
 
-    // A known bug: journal/bugs/stale-broker-raises-doubt-after-a-restore.md
-    #[test]
-    #[should_panic(expected = "it is in doubt again")]
-    fn a_version_that_restored_controllers_have_lost_raises_a_doubt_only_once() {
-        let Rig(Shared { mut view, mut out, .. }, mut watch) = Rig::new();
-        let lost = Message::AccessVersion(AccessVersion::default().next());
-        watch.hear(&view, &mut out, NodeId::new(2), &lost);
-        pause(&mut view, TICK);
-        watch.hear_from_controller(view.cluster.position, reading(&view));
-        watch.review(&view, &mut out);
-        assert!(!watch.is_in_doubt());
+    /// Both other brokers keep telling a version, and a controller shows that there is none.
+    fn told_a_lost_version() -> Rig {
+        let mut rig = Rig::new();
+        let Rig(Shared { view, out, .. }, watch) = &mut rig;
+        let mut tell = |watch: &mut AccessWatch, view: &mut View| {
+            watch.hear(view, out, NodeId::new(2), &later_version_at(7));
+            watch.hear(view, out, NodeId::new(3), &later_version_at(8));
+            pause(view, TICK);
+        };
+        tell(watch, view);
+        let asked = reading(view);
+        pause(view, TICK);
+        tell(watch, view);
+        watch.hear_from_controller(view.cluster.position, asked);
+        watch.review(view, out);
+        assert!(!watch.is_in_doubt(), "a repetition has outdated the controller's answer");
+        rig
+    }
 
-        pause(&mut view, TICK);
-        watch.hear(&view, &mut out, NodeId::new(2), &lost);
+    #[test]
+    fn a_version_that_restored_controllers_have_lost_raises_a_doubt_only_once() {
+        let Rig(Shared { view, mut out, .. }, mut watch) = told_a_lost_version();
+
+        watch.hear(&view, &mut out, NodeId::new(2), &later_version_at(7));
+        watch.hear(&view, &mut out, NodeId::new(3), &later_version_at(8));
 
         assert!(!watch.is_in_doubt(), "it is in doubt again");
+    }
+
+    #[test]
+    fn the_same_version_raises_a_doubt_again_once_the_restored_controllers_have_reached_it() {
+        let Rig(Shared { view, mut out, .. }, mut watch) = told_a_lost_version();
+
+        watch.hear(&view, &mut out, NodeId::new(2), &later_version_at(9));
+
+        assert!(watch.is_in_doubt());
     }
 
     fn finds_an_old_answer_after(sleep: fn(&mut View, Duration)) {

@@ -20,7 +20,7 @@ pub use frame::{BadFrame, Greeting, Hello, Unsendable};
 
 use bytes::Bytes;
 use hawser_model::NodeId;
-use hawser_model::metadata::{AccessVersion, Position};
+use hawser_model::metadata::Position;
 
 #[derive(Clone, Debug)]
 pub enum Message {
@@ -50,7 +50,7 @@ pub enum Message {
     /// Follows a `Pong` if the sender's metadata, which is at this position, has the receiver down.
     Fenced(Position),
     /// The version of the sender's users and ACLs. It answers a report of an earlier one.
-    AccessVersion(AccessVersion),
+    AccessVersion(control::AccessClaim),
     AccessReport(Box<control::AccessReport>),
 }
 
@@ -97,7 +97,7 @@ hawser_format::schema! {
         9 StatusQuery(message: status_query::Message),
         10 Ping,
         11 Pong,
-        15 AccessVersion(version: AccessVersion) [since 3],
+        15 AccessVersion(claim: control::AccessClaim) [since 3],
         16 AccessReport(report: Box<control::AccessReport>) [since 3],
         25 RangeDelayed(request: backfill::RangeRequest) [since 3],
         29 Detour { 0 from: NodeId, 1 to: NodeId, 2 message: Box<transaction::Message> } [since 3],

@@ -140,10 +140,18 @@ pub struct Registration {
 /// none either. It is several times what it takes to open links to them all and hear from them.
 pub const ACCESS_LEASE: Duration = Duration::from_secs(10);
 
+/// The version of a broker's users and ACLs, and the position of its metadata. Controllers that were
+/// restored give out the same versions again, so only both together name one state of the users.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct AccessClaim {
+    pub version: AccessVersion,
+    pub position: Position,
+}
+
 /// What a broker tells each of the others while it hears no controller.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct AccessReport {
-    pub version: AccessVersion,
+    pub claim: AccessClaim,
     pub clock: ClockReading,
     /// The `clock` of the receiver's last report. It proves that this one was sent after that.
     pub heard: Option<ClockReading>,
@@ -474,7 +482,8 @@ hawser_format::schema! {
         19 standbys: Vec<NodeId> [since 3, ignorable],
         20 disks: Vec<DiskId> [since 3, ignorable],
     }
-    struct AccessReport { 0 version: AccessVersion, 1 clock: ClockReading, 2 heard: Option<ClockReading> }
+    fixed AccessClaim { version: AccessVersion, position: Position }
+    struct AccessReport { 0 claim: AccessClaim, 1 clock: ClockReading, 2 heard: Option<ClockReading> }
     struct ClockReading {
         0 wall: Timestamp, 1 boot: Nonce, 2 taken_at: Instant,
         3 suspension: Interruption [since 3, ignorable],

@@ -13,9 +13,9 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use hawser_model::metadata::AccessVersion;
 use hawser_model::{BrokerEpoch, LeaderEpoch, Nonce, Offset, PartitionId, ReplicaId};
 
+use super::control::AccessClaim;
 use crate::batch::Batch;
 
 /// Identifies one session of a stream. A follower's later session replaces an earlier one.
@@ -104,7 +104,7 @@ pub enum Feed {
         envelope: Envelope,
         items: Vec<Item>,
         /// The version of the leader's users and ACLs, if it has the follower as fenced. Otherwise zero.
-        access: AccessVersion,
+        access: AccessClaim,
     },
     /// The leader has missed a pull of this session, or does not know the session. The follower
     /// must open a new one.
@@ -220,7 +220,7 @@ hawser_format::schema! {
     fixed Progress { durable: Offset, adopted: bool, complete: bool, clean: Offset }
 
     enum Feed {
-        0 Items { 0 envelope: Envelope, 1 items: Vec<Item>, 2 access: AccessVersion [since 3, ignorable] },
+        0 Items { 0 envelope: Envelope, 1 items: Vec<Item>, 2 access: AccessClaim [since 3, ignorable] },
         1 Reset(session: Session),
     }
     fixed Item { replica_id: ReplicaId, attempt: Attempt, step: Step }
