@@ -17,17 +17,20 @@ Where the count finds no rival, the skip is half as long. Without that, the fix 
 
 - The partition waits for its last holder, where two of three used to be enough. If no broker has turned up for 10 s, it skips about five billion offsets. So does a restart in which that holder, or its disk, is merely later than that.
 - A holder that is removed or emptied before it has been heard costs the same skip, and no wait.
+- So an operator who starts three stopped brokers by hand, the last over 10 s after the second, sees the offsets leap, and consumer lag with them. That cannot be undone.
 - The skip has [the effects of any other](../../docs/guarantees.md#skipped-offsets), and the partitions of the internal topics make it too.
 
 A broker that was released before the restart is no holder, and costs nothing. Failovers and rolling restarts are as they were. No format has changed.
 
-**Cures that were rejected unbuilt.** The lone leader could skip when min ISR is lowered. But it would first commit the batches that it already has, at offsets which the other branch uses, and each other way to go on would need a rule of its own.
+**Cures that were rejected unbuilt.** The lone leader could skip when min ISR is lowered. But it would first commit the batches that it already has, at offsets which the other branch uses. The restored branch would write where its consumers had been shown a gap. And each other way to go on would need a rule of its own.
 
 **What is left.** A skip does not cover [uncommitted batches that the absent holder had replaced](removed-rival-replaced-uncommitted-batches.md), and [two branches can still skip to one offset](two-branches-skip-to-one-offset.md).
 
 **Tests.** `nor_those_that_were_committed_after_min_isr_was_lowered` was the expected failure. `restored_controllers_skip_past_the_offsets_to_which_a_restart_with_one_dead_broker_had_skipped` fails if both skips are equally long.
 `a_clean_restart_with_one_dead_broker_needs_no_operator_for_an_uncommitted_batch` is a control.
-The simulator also ran 495 restarts in random orders, with and without the fix. 34 used an offset again without it, and none with it, and the same ones stayed offline. The same 29 stopped early, at an unanswered command or at a record that the script had declared lost. No real processes were run.
+The simulator also ran 495 restarts in random orders, with and without the fix. 34 used an offset again without it, and none with it, and the same ones stayed offline. The same 29 stopped early, at an unanswered command or at a record that the script had declared lost.
+
+What a needless skip does to clients is tested by `a_transaction_stays_whole_through_the_skips_of_a_clean_restart`, and on real processes by `over_skipped_offsets`, which all seven stock clients play.
 
 Six stories had demanded that one dead broker or disk cost a restart nothing. They now demand the exact offset after the skip, and those with a time limit allow the 10 s:
 `a_disk_that_does_not_open_costs_a_restart_of_everything_one_skip_and_no_operator`, `a_clean_restart_with_one_dead_broker_goes_on_unaided_beside_a_replica_that_was_released`,

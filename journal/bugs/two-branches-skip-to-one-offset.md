@@ -9,6 +9,7 @@ With any settings, the two branches can also have different leaders in one leade
 **Cause.** A skip's target depends only on where the log ends, and on the earlier skips that the metadata has. Restored controllers have lost the later ones, and the later epochs.
 
 **What was tried.** A skip is half as long where the absent holders are too few to have gone on. That parts the branches if each made one skip, and only one of them saw enough absent holders. Here both do.
+Two short skips also come as far as one long one. So the unconditional skip has added a case: the lost branch has had two restarts of everything since the backup, each without a holder.
 
 **Cures that are left to try.** Neither has been built. The target could depend on which replica is elected, since two branches elect different ones, but a second skip can then land on another's target.
 Or it could grow with the time since the topic was created. That trusts a clock, and takes a batch for every billion offsets.

@@ -82,6 +82,16 @@ impl Subject {
         self.restart_together(&ids)
     }
 
+    /// Stops every node, the brokers cleanly, and starts all but one broker again.
+    pub fn restart_without(&mut self, dead: u32) -> Result<()> {
+        let cluster = self.as_hawser()?;
+        let controllers = Vec::from_iter(cluster.controllers().map(|node| node.id));
+        cluster.kill_together(&controllers)?;
+        cluster.brokers().try_for_each(|node| cluster.terminate(node.id))?;
+        let others = cluster.nodes().iter().map(|node| node.id).filter(|&id| id != dead);
+        self.restart_together(&Vec::from_iter(others))
+    }
+
     /// Restarts a broker in a rack.
     pub fn move_to_rack(&mut self, id: u32, rack: &str) -> Result<()> {
         let cluster = self.as_hawser()?;

@@ -14,11 +14,12 @@ mod sequences;
 mod streams;
 mod tools;
 
-/// Each plays `every_codec`, `through_a_blackout` and `eager_group`, and those listed for it.
+/// Each plays `every_codec`, `through_a_blackout`, `over_skipped_offsets` and `eager_group`, and those listed for it.
 macro_rules! plays {
     ($($module:ident($client:ident): $($scenario:ident),+;)*) => {$(
         mod $module {
-            plays!(@each $client: every_codec, through_a_blackout, eager_group, $($scenario),+);
+            plays!(@each $client: every_codec, through_a_blackout, over_skipped_offsets, eager_group,
+                $($scenario),+);
         }
     )*};
     (@each $client:ident: $($scenario:ident),+) => {$(

@@ -56,6 +56,47 @@ pub fn through_a_blackout(client: Client) -> Result<()> {
     cluster.finish()
 }
 
+/// A restart of everything without one broker skips offsets. One group reads up to those
+/// while no record follows them, and another reads the whole topic later.
+pub fn over_skipped_offsets(client: Client) -> Result<()> {
+    let mut cluster = Subject::hawser(3)?;
+    let admin = cluster.admin();
+    admin.create_topic(TOPIC, 1)?;
+    let write = |cluster: &Subject, scans| {
+        let mut producer = client.producer(cluster, TOPIC, &["none"])?;
+        producer.write(&lines(scans))?;
+        producer.finish()
+    };
+    let reads = |member: &Program, scans: Range<usize>| {
+        retry(|| Ledger::parse(&member.output())?.check_holds_exactly(scans.clone()))
+    };
+    write(&cluster, 0..50)?;
+    let member = client.consumer(&cluster, TOPIC, GROUP, "eager")?;
+    reads(&member, 0..50)?;
+    retry(|| {
+        ensure!(admin.committed_offsets(GROUP)? == [50], "the group has not committed");
+        Ok(())
+    })?;
+    member.finish()?;
+    write(&cluster, 50..100)?;
+
+    cluster.restart_without(3)?;
+    retry(|| {
+        ensure!(admin.end_offsets(TOPIC)?[0] > 100, "no offset was skipped");
+        admin.committed_offsets(GROUP)
+    })?;
+    let member = client.consumer(&cluster, TOPIC, GROUP, "eager")?;
+    reads(&member, 50..100)?;
+    write(&cluster, 100..150)?;
+
+    reads(&member, 50..150)?;
+    member.finish()?;
+    let newcomer = client.consumer(&cluster, TOPIC, "audit", "eager")?;
+    reads(&newcomer, 0..150)?;
+    Ledger::parse(&newcomer.finish()?)?.check_same_as(&Ledger::read(&cluster, TOPIC)?)?;
+    cluster.finish()
+}
+
 pub fn eager_group(client: Client) -> Result<()> {
     group_through_deaths_and_a_move(client, "eager")
 }
