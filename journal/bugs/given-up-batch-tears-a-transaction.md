@@ -12,7 +12,7 @@ and the write-off keeps them. A `read_committed` fetch gets empty batches in the
 
 **Cost.** The metadata and the heartbeats have a new field at feature level 3, and nothing is hidden below that. An unclean election of a replica with gaps waits for a read of its log, and for a second if the first finds more corruption.
 
-Only the first 1,000 of a replica are hidden. None is in a topic that has been compacted, since a hidden record would still replace its key's earlier value. One that was hidden before that is shown again.
+None is hidden in a topic that has been compacted, since a hidden record would still replace its key's earlier value. One that was hidden before that is shown again.
 
 **Tests.** `only_the_transaction_that_has_lost_a_batch_is_hidden_and_none_of_it_is_deleted` fails without the fix. `a_corrupt_batch_at_any_position_costs_only_itself` and its neighbours used to demand that the rest is shown. They now demand that no whole transaction is named, that each torn one is unless a header is lost,
 that those are hidden and still stored, and that all else is shown. `a_corrupt_batch_found_at_a_restart_costs_only_its_transaction` has seven stock consumers read past a hidden batch. The script that first showed the bug passes, and has been removed.
@@ -32,4 +32,4 @@ and `a_transaction_whose_batch_a_follower_has_is_not_hidden_by_the_loss_of_anoth
 The stories of `last_replica.rs` are as strict as before the fix: they excuse only the records of a transaction that the operator was told of, and that has really lost a batch. The stock clients' renamed test demands the same records as it did.
 
 **Third review.** By reading, a whole transaction could still be hidden in one way. A leader reports only its first 1,000 gaps, so a later one that a follower could fill was not seen. Now a transaction that reaches beyond a full report is not hidden.
-`a_transaction_that_reaches_beyond_the_reported_gaps_may_lack_only_what_a_follower_has` failed until then. It tests the controller's choice alone. No way was found to show an aborted record, or to join two transactions across skipped offsets.
+`a_transaction_that_reaches_beyond_the_reported_gaps_may_lack_only_what_a_follower_has` failed until then. [Since then](only-a-thousand-torn-transactions-are-hidden.md) it is hidden if it has a batch in a reported gap. No way was found to show an aborted record, or to join two transactions across skipped offsets.

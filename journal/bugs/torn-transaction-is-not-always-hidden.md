@@ -6,7 +6,7 @@ Open. A wrong answer. What [hiding torn transactions](given-up-batch-tears-a-tra
 A `read_committed` consumer gets the transaction's other records. `hawser elect-unclean` warns of this, and [names the transaction](unclean-election-names-only-hidden-transactions.md) if the lost batch still has its header.
 
 **Cause.** A transaction is hidden only if the log has its commit marker, and the header of the lost batch. Even then it is not if it may be whole, or be two: if its sequence is out of turn,
-or if a lost header or a gap that a follower can still fill lies among its batches. Nor is it if it reaches beyond the 1,000th gap of a leader.
+or if a lost header or a gap that a follower can still fill lies among its batches.
 
 **Fix.** Hiding these too was built, and undone, since it hid acknowledged records of whole transactions. A marker has no sequence number, so a lost last batch looks like another producer's lost batch within a whole transaction.
 A sequence that skips was tried as proof of the others, and is none: a client may skip that of a refused batch.

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use hawser_model::{Instant, Offset, ReplicaId};
 use hawser_protocol::peer::control::{
-    Candidate, Heartbeat, MOST_REPORTED_GAPS, MOST_REPORTED_TORN, Proposal, ReplicaReport, Torn,
+    Candidate, Heartbeat, MOST_REPORTED_GAPS, Proposal, ReplicaReport, Torn,
 };
 use hawser_replication::{Follower, LocalReplica, Log};
 
@@ -153,7 +153,7 @@ impl ReplicaManager {
             bytes: hosted.bytes,
             bytes_per_second: (traffic as f64 / elapsed.as_secs_f64()) as u64,
             backfill,
-            gaps: reported_gaps(&hosted.replica.log),
+            gaps: most_pressing_gaps(view, &hosted.replica),
             torn: reported_torn(view, &hosted.replica),
             in_conflict: hosted.replica.follower().is_some_and(Follower::is_in_conflict),
         })
@@ -165,12 +165,27 @@ fn reported_torn(view: &View, replica: &LocalReplica) -> Torn {
         return Torn::default();
     }
     let found = replica.log.torn_transactions();
-    let is_unknown = found.is_none();
     Torn {
-        is_unknown,
-        transactions: found.into_iter().flatten().take(MOST_REPORTED_TORN).collect(),
+        is_unknown: found.is_none(),
+        transactions: found.unwrap_or_default(),
         suspected: replica.log.suspected_transactions().take(MOST_REPORTED_GAPS).collect(),
     }
+}
+
+/// A follower may keep gaps that were given up while its leader has others. Those must not crowd the
+/// others out of its report.
+fn most_pressing_gaps(view: &View, replica: &LocalReplica) -> Vec<Range<Offset>> {
+    if replica.leader().is_some() {
+        return reported_gaps(&replica.log);
+    }
+    let (gaps, partition) = (replica.log.gaps(), view.cluster.partition(replica.partition));
+    let is_given_up = |gap: &&Range<Offset>| {
+        let ends = [gap.start, Offset::new(gap.end.get() - 1)];
+        partition.is_some_and(|it| ends.into_iter().all(|end| it.has_written_off(end)))
+    };
+    let excess = gaps.len().saturating_sub(MOST_REPORTED_GAPS);
+    let passed_over = gaps.iter().take(excess).take_while(is_given_up).count();
+    gaps[passed_over..].iter().take(MOST_REPORTED_GAPS).cloned().collect()
 }
 
 fn reported_gaps(log: &Log) -> Vec<Range<Offset>> {

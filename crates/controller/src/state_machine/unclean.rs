@@ -7,6 +7,7 @@
 //! replica is replaced by a fresh one. The offsets that no remaining replica has are written off,
 //! or none could ever become complete, and they are exactly those that the operator is told of.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use hawser_model::metadata::{
@@ -16,9 +17,7 @@ use hawser_model::metadata::{
 use hawser_model::{LogPosition, Offset, PartitionId, ReplicaId};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::admin::Place;
-use hawser_protocol::peer::control::{
-    Candidate, MOST_REPORTED_GAPS, ProducerStateCondition, ReplicaReport, Torn,
-};
+use hawser_protocol::peer::control::{Candidate, ProducerStateCondition, ReplicaReport, Torn};
 
 use super::index::place;
 use super::mover::{Mover, Queue, staying_brokers, target_places};
@@ -213,14 +212,12 @@ fn write_off_leaders_gaps(
 }
 
 /// The reported transactions that lie across no other gap than these. Another gap is yet to be filled,
-/// and may have the only batch that a transaction lacks. So may one that the report had no room for.
+/// and may have the only batch that a transaction lacks.
 fn torn_by(gaps: &[Range<Offset>], report: &ReplicaReport) -> Vec<TornTransaction> {
-    let reported_end = report.gaps.get(MOST_REPORTED_GAPS - 1).map_or(Offset::MAX, |gap| gap.end);
     let is_torn = |it: &&TornTransaction| {
         let offsets = std::slice::from_ref(&it.offsets);
         intersection(offsets, &report.gaps) == intersection(offsets, gaps)
             && gaps.iter().any(|gap| it.overlaps(gap))
-            && it.offsets.end <= reported_end
     };
     report.torn.transactions.iter().filter(is_torn).cloned().collect()
 }
@@ -400,7 +397,9 @@ fn describe_unhidden(
 fn with_earlier_hidden(torn: &[TornTransaction], partition: &Partition) -> Vec<TornTransaction> {
     let earlier = partition.written_off.iter().flat_map(|it| &it.hidden);
     let retained = |it: &&TornTransaction| it.offsets.end > partition.start.offset;
-    earlier.filter(retained).filter(|it| !torn.contains(it)).chain(torn).cloned().collect()
+    let key = |it: &TornTransaction| (it.producer, it.offsets.start, it.offsets.end);
+    let new = BTreeSet::from_iter(torn.iter().map(key));
+    earlier.filter(retained).filter(|it| !new.contains(&key(it))).chain(torn).cloned().collect()
 }
 
 /// A replica of an earlier epoch than a skip's may have records at the skipped offsets.
@@ -480,7 +479,7 @@ fn start_again(
 
 #[cfg(test)]
 mod tests {
-    use hawser_model::{DiskId, LeaderEpoch, NodeId, ProducerId, TopicId};
+    use hawser_model::{DiskId, LeaderEpoch, NodeId, TopicId};
 
     use super::*;
 
@@ -531,26 +530,5 @@ mod tests {
         let candidates = [deposed, lacking(2, 0..1, position(2, 100))];
 
         assert_eq!(choose_survivor(&candidates, &[]).unwrap().1.node, NodeId::new(2));
-    }
-
-    #[test]
-    fn a_transaction_that_reaches_beyond_the_reported_gaps_may_lack_only_what_a_follower_has() {
-        let span = |first, count| Offset::new(first)..Offset::new(first + count);
-        let gaps = Vec::from_iter((0..MOST_REPORTED_GAPS as u64).map(|it| span(10 * it + 1, 1)));
-        let across =
-            |first| TornTransaction { producer: ProducerId::new(7), offsets: span(first, 5) };
-        let (first, last) = (across(0), across(gaps[gaps.len() - 1].start.get() - 1));
-        let report = ReplicaReport {
-            partition: PartitionId { topic: TopicId::default(), index: 0 },
-            replica_id: ReplicaId::new(1),
-            bytes: 0,
-            bytes_per_second: 0,
-            backfill: None,
-            gaps: gaps.clone(),
-            in_conflict: false,
-            torn: Torn { transactions: vec![first.clone(), last], ..Torn::default() },
-        };
-
-        assert_eq!(torn_by(&gaps, &report), [first]);
     }
 }

@@ -391,14 +391,12 @@ pub const MOST_REPORTED_GAPS: usize = 1000;
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Torn {
     pub is_unknown: bool,
-    /// Up to [`MOST_REPORTED_TORN`].
+    /// All that have a batch in one of the reported gaps.
     pub transactions: Vec<TornTransaction>,
     /// The others that have a batch in a gap and may commit without it: they are open, or lost headers
     /// leave doubt. They are only named to the operator. Up to [`MOST_REPORTED_GAPS`].
     pub suspected: Vec<TornTransaction>,
 }
-
-pub const MOST_REPORTED_TORN: usize = 1000;
 
 /// Whether a replica knows its producers and the outcomes of their transactions.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -419,7 +417,8 @@ pub struct ReplicaReport {
     pub bytes: u64,
     pub bytes_per_second: u64,
     pub backfill: Option<BackfillReport>,
-    /// The oldest of the replica's gaps, ascending, up to [`MOST_REPORTED_GAPS`].
+    /// The oldest of the replica's gaps, ascending, up to [`MOST_REPORTED_GAPS`]. A follower passes over
+    /// those that were given up already, to make room for later ones.
     pub gaps: Vec<Range<Offset>>,
     /// The replica has committed records that its leader lacks, and has stopped following.
     pub in_conflict: bool,

@@ -6,7 +6,8 @@
 //! A transaction is found only if the header of one of its batches is in a gap, and the log has its
 //! commit marker. So no transaction is hidden that is whole, and no record that is written later.
 //! A sequence that skips proves nothing, since a client may skip that of a batch that was refused.
-//! Each range that is found overlaps a gap. A result is given only for the gaps that the log has now.
+//! That gap is one that the replica reports, since the controller cannot tell whether a later one will be
+//! filled. A result is given only for the gaps that the log has now.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -14,6 +15,7 @@ use std::ops::Range;
 use hawser_model::metadata::TornTransaction;
 use hawser_model::{Offset, ProducerId, Sequence};
 use hawser_protocol::batch::{BatchHeader, Kind, Outcome, Stamp};
+use hawser_protocol::peer::control::MOST_REPORTED_GAPS;
 use hawser_storage::Headers;
 
 use super::Log;
@@ -23,6 +25,8 @@ use crate::gaps::Gaps;
 pub(super) struct TornSearch {
     /// The log's, when the search began.
     gaps: Gaps,
+    /// Spans those of them for which a report has no room.
+    unreported: Range<Offset>,
     next: Offset,
     has_reached_end: bool,
     /// The end of the latest offsets so far that have no header.
@@ -55,7 +59,7 @@ impl Log {
         // Reading finds more corruption, so a search that is under way is not begun again at once.
         let read_end = self.stored_end().min(self.tail.start());
         self.torn_search.take_if(|it| it.next >= read_end && it.gaps != gaps);
-        let begin = || TornSearch { gaps, ..TornSearch::default() }.into();
+        let begin = || TornSearch::new(gaps, self.gaps.ranges()).into();
         let search = self.torn_search.get_or_insert_with(begin);
         search.pass_over(self.start);
         search.has_reached_end = search.next >= read_end;
@@ -104,6 +108,13 @@ impl Log {
 }
 
 impl TornSearch {
+    /// `committed` are those of the `gaps` that are not in a severed tail.
+    fn new(gaps: Gaps, committed: &[Range<Offset>]) -> Self {
+        let ends = committed.get(MOST_REPORTED_GAPS).zip(committed.last());
+        let unreported = ends.map(|(first, last)| first.start..last.end).unwrap_or_default();
+        Self { gaps, unreported, ..Self::default() }
+    }
+
     /// Moves on to `end`, past offsets that have no header.
     fn pass_over(&mut self, end: Offset) {
         if end > self.next {
@@ -131,7 +142,8 @@ impl TornSearch {
             has_batch_in_gap: false,
             is_in_doubt: false,
         });
-        open.has_batch_in_gap |= self.gaps.contains(header.base);
+        open.has_batch_in_gap |=
+            self.gaps.contains(header.base) && !self.unreported.contains(&header.base);
         open.is_in_doubt |= sequence != open.due || self.unknown_end > open.offsets.end;
         open.offsets.end = header.end();
         open.due = sequence.map(|it| it.plus(header.contents.span));
@@ -160,9 +172,15 @@ mod tests {
     /// Whether a committed transaction is found that has these offsets and sequences, if the first
     /// is in a gap.
     fn is_found(batches: &[(u64, u32)]) -> bool {
+        is_found_among(1, batches)
+    }
+
+    /// The log has this many gaps, at the even offsets from 0 on.
+    fn is_found_among(count: u64, batches: &[(u64, u32)]) -> bool {
         let (id, epoch, time) = (ProducerId::new(7), ProducerEpoch::new(0), Timestamp::new(0));
-        let mut search = TornSearch::default();
-        search.gaps.add(Offset::ZERO..Offset::new(1));
+        let mut gaps = Gaps::default();
+        (0..count).for_each(|it| gaps.add(Offset::new(2 * it)..Offset::new(2 * it + 1)));
+        let mut search = TornSearch::new(gaps.clone(), gaps.ranges());
         for &(offset, sequence) in batches {
             let stamp = Stamp { id, epoch, sequence: Some(Sequence::ZERO.plus(sequence)) };
             let batch = Builder::new().transactional(stamp).record(time, None, None).finish();
@@ -181,5 +199,12 @@ mod tests {
     #[test]
     fn batches_with_a_lost_header_between_them_may_be_of_two_transactions() {
         assert!(!is_found(&[(0, 0), (2, 1)]));
+    }
+
+    #[test]
+    fn a_transaction_that_reaches_beyond_the_reported_gaps_may_lack_only_what_a_follower_has() {
+        let (count, beyond) = (MOST_REPORTED_GAPS as u64 + 1, 2 * MOST_REPORTED_GAPS as u64);
+        assert!(!is_found_among(count, &[(beyond - 1, 0), (beyond, 1)]));
+        assert!(is_found_among(count, &[(beyond - 2, 0), (beyond - 1, 1), (beyond, 2)]));
     }
 }

@@ -26,8 +26,6 @@ use crate::recovered::SeveredBatch;
 use crate::segment::{Origin, Segment, Unsorted};
 use crate::state_file::names;
 
-/// Keeps the checkpoint small when much of a disk is corrupt.
-const MOST_CORRUPT_HEADERS: usize = 1000;
 /// A read goes through at most this many segments.
 const MOST_SOURCES: usize = 64;
 
@@ -50,7 +48,8 @@ pub struct Log {
     /// Whether batches have been truncated since the last append.
     pub(super) is_truncated: bool,
     /// The headers of committed batches that were found corrupt, by offset. The producer state can
-    /// be rebuilt from headers alone, so it need not be lost with such a batch.
+    /// be rebuilt from headers alone, so it need not be lost with such a batch. All are kept, since
+    /// one that is missing leaves doubt about every transaction that was open there.
     corrupt: BTreeMap<Offset, BatchHeader>,
     /// Needs no bound of its own: each place has split or removed an extent of the history.
     pub lost: Vec<Lost>,
@@ -326,9 +325,7 @@ impl Log {
     }
 
     fn note_corrupt(&mut self, header: BatchHeader) {
-        if self.corrupt.len() < MOST_CORRUPT_HEADERS {
-            self.corrupt.insert(header.base, header);
-        }
+        self.corrupt.insert(header.base, header);
     }
 
     /// The headers of the corrupt batches that begin in the range, repaired since or not.

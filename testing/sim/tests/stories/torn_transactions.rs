@@ -326,10 +326,18 @@ fn a_torn_transaction_is_hidden_in_its_other_partitions_too() {
     assert!(shown.is_empty(), "another partition shows its part");
 }
 
-// A known bug: journal/bugs/only-a-thousand-torn-transactions-are-hidden.md
 #[test]
-#[should_panic(expected = "torn transactions are shown")]
 fn any_number_of_torn_transactions_are_hidden() {
+    tear_1001_transactions(1);
+}
+
+#[test]
+fn so_are_those_of_more_gaps_than_one_election_gives_up() {
+    tear_1001_transactions(2);
+}
+
+/// With a stride of 1 their lost batches make one gap, and otherwise one each.
+fn tear_1001_transactions(stride: usize) {
     let (mut sim, first) = truck(Protocol::V2);
     let scans = first.scans;
     let named =
@@ -337,21 +345,25 @@ fn any_number_of_torn_transactions_are_hidden() {
     let mut trucks = Vec::from_iter((0..1001).map(named));
     for value in ["debit", "fee", "credit"] {
         for truck in &mut trucks {
-            truck.write(&mut sim, &format!("{value} of {}", truck.name)).unwrap();
+            for part in 0..stride {
+                truck.write(&mut sim, &format!("{value} {part} of {}", truck.name)).unwrap();
+            }
         }
     }
     trucks.iter_mut().for_each(|truck| truck.end(&mut sim, Commit).unwrap());
     sim.run_for(seconds(5));
     let batches = sim.consume_batches(scans);
     sim.checks.expect_loss_before(scans, batches.last().unwrap().header.end());
-    let fees = &batches[1001..2002];
+    let fees = &batches[1001 * stride..2002 * stride];
     for node in brokers_of(&sim, scans) {
-        fees.iter().for_each(|fee| corrupt(&mut sim, scans, node, fee, &[0]));
+        fees.iter().step_by(stride).for_each(|fee| corrupt(&mut sim, scans, node, fee, &[0]));
     }
     sim.run_for(seconds(30));
 
-    elect_unclean(&mut sim, scans);
-    sim.run_for(seconds(3));
+    for _ in 0..stride {
+        elect_unclean(&mut sim, scans);
+        sim.run_for(seconds(100));
+    }
 
     let shown = read_committed(&mut sim, &first, 1 << 20);
     assert!(shown.is_empty(), "torn transactions are shown: {shown:?}");
