@@ -46,6 +46,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A confirmed outage deleted records that were young by their timestamps, if their stamp had lain in the future](outage-overrules-a-future-stamps-dates.md)
 - [Requests on one connection took effect out of order](pipelined-requests-change-places.md)
 - [Batches stayed missing although their sector could be read again](readable-again-sector-stays-a-gap.md)
+- [A sector of the journal that worked again was not read if its file's index was rebuilt meanwhile](rebuilt-index-forgets-a-bad-sector.md)
 - [A record's value could pass for storage's own frames](record-passes-for-frames.md)
 - [At feature level 2, recovery took a record's value for the journal behind a lost header](record-passes-for-the-journal-behind-damage.md)
 - [Under restored controllers, replicas that had been released led, and used offsets again](records-committed-on-two-branches.md)
@@ -362,7 +363,6 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A broker that is left behind together with most others keeps its clients](brokers-left-behind-with-most-others.md)
 - [After a restart of the controllers, two running replicas can wait for a dead one until an operator removes it](restarted-quorum-waits-for-a-dead-holder.md)
 - [A lost page of the producers' archive can double a batch, or let a fenced epoch write](lost-page-lets-a-first-batch-in.md)
-- [A sector of the journal that works again is not read if its file's index was rebuilt meanwhile](rebuilt-index-forgets-a-bad-sector.md)
 - [A commit that its coordinator has lost is aborted in the partitions that its markers had not reached](forgotten-commit-ends-in-two-ways.md)
 - [A committed transaction is aborted in a partition that has lost its marker and five later aborts](skipped-commit-takes-a-later-abort.md)
 - [After 1,023 re-creations of topics, a new producer's first batch is taken on trust at any sequence](newcomer-counts-as-older-than-its-topic.md)

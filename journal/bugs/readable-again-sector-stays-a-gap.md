@@ -10,7 +10,7 @@ A segment that was unreadable as a whole had its file removed.
 **Fix.** From feature level 3 on, the catalog remembers where a gap's batches lay, and keeps that file until the gap is filled or deleted. The disk tries them again after `storage.scrub_pause`, and then ever more
 rarely, down to once an hour. What it can read is stored anew, like a backfilled chunk. A place is dropped when the replica's compaction marks move, since its keys may be stale by then.
 
-At first it remembered [only 100 places](only-some-bad-sectors-are-tried-again.md) for each replica. It does not find batches that a journal file's index does not list, as when that index was [rebuilt while the sector was bad](rebuilt-index-forgets-a-bad-sector.md).
+At first it remembered [only 100 places](only-some-bad-sectors-are-tried-again.md) for each replica. Nor did it find batches that a journal file's index does not list, as when that index was [rebuilt while the sector was bad](rebuilt-index-forgets-a-bad-sector.md).
 
 **Cost.** A field in the checkpoint at level 3. A gap that nobody can repair keeps one segment file or journal file, even on a full disk, until retention or an operator removes it.
 

@@ -26,7 +26,7 @@ use bytes::BytesMut;
 
 use self::group_commit::Layout;
 pub use self::index::Run;
-pub use self::indexes::Indexes;
+pub use self::indexes::{Indexes, Rescan};
 use self::outline::Outline;
 use crate::folder::Folder;
 use crate::fs::{Access, BLOCK_BYTES, File, if_found, unless_full};

@@ -51,6 +51,10 @@ pub struct Walk {
     pub cursor: Option<Cursor>,
     /// The bytes of the batches that have been gone through.
     pub bytes: u64,
+    /// For a walk within one journal file: the runs to go by, in place of those in its index.
+    pub runs: Option<Vec<Run>>,
+    /// Whether it has stopped at batches that should be in the journal, but that no index lists.
+    pub has_met_unlisted: bool,
     corruption: Vec<Corruption>,
 }
 
@@ -74,6 +78,8 @@ pub struct Cursor {
     high: u64,
     /// The offset that has been reached at `low`.
     offset: Offset,
+    /// In the journal: no file before this one has a batch from `offset` on.
+    earliest_file: JournalId,
 }
 
 impl Walk {
@@ -110,6 +116,8 @@ impl Walk {
             purpose: Purpose::Reading,
             cursor: None,
             bytes: 0,
+            runs: None,
+            has_met_unlisted: false,
             corruption: Vec::new(),
         }
     }
@@ -296,7 +304,10 @@ impl Walker<'_> {
                 }
             }
             match found.filter(|&(_, base)| base <= self.next()) {
-                Some(found) => (cursor.low, cursor.offset) = found,
+                Some((file, base)) => {
+                    (cursor.low, cursor.offset, cursor.earliest_file) =
+                        (file, base, JournalId(file))
+                }
                 None => cursor.high = middle - 1,
             }
             if self.turn.is_over() {
@@ -318,41 +329,42 @@ impl Walker<'_> {
                 return Ok(Flow::Break(()));
             }
             let Some(runs) = self.runs(unsorted, file.0)? else { return Ok(Flow::Break(())) };
-            let flow = self.walk_runs(unsorted, file, &runs, cursor.offset, end)?;
+            let flow = self.walk_runs(file, &runs, *cursor, end)?;
             if flow.is_break() || self.next() >= end {
                 return Ok(flow);
             }
-            cursor.offset = runs.last().map_or(cursor.offset, |last| last.stretch.offsets.end);
+            if let Some(last) = runs.last() {
+                (cursor.offset, cursor.earliest_file) = (last.stretch.offsets.end, file);
+            }
             (cursor.low, cursor.high) = (file.0 + 1, file.0 + 1);
             if self.turn.is_over() && file < unsorted.last.file {
                 return Ok(Flow::Break(()));
             }
         }
-        // The catalog has these offsets in the journal, but no index lists them.
-        let site = Site::Journal(unsorted.first, unsorted.last);
-        Ok(self.note_corruption(site, cursor.offset..end, None))
+        Ok(self.note_unlisted(cursor.earliest_file, unsorted.last.file, cursor.offset..end))
     }
 
-    /// Goes through the runs in one journal file. Those in earlier files ended at `reached`.
+    /// Goes through the runs in one journal file. The cursor is behind those in earlier files.
     fn walk_runs(
         &mut self,
-        unsorted: Unsorted,
         file: JournalId,
         runs: &[Run],
-        mut reached: Offset,
+        Cursor { offset: mut reached, mut earliest_file, .. }: Cursor,
         end: Offset,
     ) -> io::Result<Flow> {
         let (behind, ahead) =
             runs.split_at(runs.partition_point(|it| it.stretch.offsets.end <= self.next()));
-        reached = behind.last().map_or(reached, |last| last.stretch.offsets.end);
-        let (site, mut scanner) = (Site::Journal(unsorted.first, unsorted.last), None);
+        if let Some(last) = behind.last() {
+            (reached, earliest_file) = (last.stretch.offsets.end, file);
+        }
+        let mut scanner = None;
         for Run { stretch, greatest_time } in ahead {
             if self.next() >= end {
                 break;
             } else if stretch.offsets.start > self.next() {
-                return Ok(self.note_corruption(site, reached..stretch.offsets.start, None));
+                return Ok(self.note_unlisted(earliest_file, file, reached..stretch.offsets.start));
             }
-            reached = stretch.offsets.end;
+            (reached, earliest_file) = (stretch.offsets.end, file);
             if *greatest_time < self.walk.earliest || self.walk.purpose == Purpose::FindingGaps {
                 self.pass(reached.min(end));
                 continue;
@@ -393,7 +405,10 @@ impl Walker<'_> {
     /// The segment's runs in one journal file. `None` while the file's index is being rebuilt.
     fn runs(&self, unsorted: Unsorted, file: u64) -> io::Result<Option<Vec<Run>>> {
         let (Files { folder, indexes, .. }, file) = (self.files, JournalId(file));
-        let mut runs = indexes.runs(folder, file, self.walk.replica_id)?;
+        let mut runs = match &self.walk.runs {
+            Some(runs) => Some(runs.clone()),
+            None => indexes.runs(folder, file, self.walk.replica_id)?,
+        };
         let is_own = |Run { stretch, .. }: &Run| {
             unsorted.overlaps(file.at(stretch.bytes.start), file.at(stretch.bytes.end - 1))
         };
@@ -457,8 +472,14 @@ impl Walker<'_> {
         let is_at_start =
             self.next() <= start && (is_in_journal || self.walk.earliest == BEFORE_ALL_TIME);
         let high = if is_at_start { all.start } else { all.end };
-        let whole =
-            Cursor { segment: segment.id, is_in_journal, low: all.start, high, offset: start };
+        let whole = Cursor {
+            segment: segment.id,
+            is_in_journal,
+            low: all.start,
+            high,
+            offset: start,
+            earliest_file: JournalId(0),
+        };
         self.walk.cursor.filter(is_here).unwrap_or(whole)
     }
 
@@ -483,6 +504,13 @@ impl Walker<'_> {
     fn hand_over(&mut self, batch: Batch) -> Flow {
         self.walk.range.start = batch.header.end();
         (self.visit)(batch)
+    }
+
+    /// The catalog has these offsets in the journal, but no index lists them. They lie in the files
+    /// from `first` to `last`.
+    fn note_unlisted(&mut self, first: JournalId, last: JournalId, offsets: Range<Offset>) -> Flow {
+        self.walk.has_met_unlisted = true;
+        self.note_corruption(Site::Journal(first.at(0), last.at(u64::MAX)), offsets, None)
     }
 
     /// Breaks unless the corrupt batches all lie before those that are wanted.

@@ -308,10 +308,10 @@ impl Log {
         let mut lost = Vec::new();
         for (segment, from) in hit {
             for range in self.history.cut(from..offsets.end, |it| it.id == segment.id) {
-                if let Some(place) = Lost::at(site, range.clone(), segment).filter(|_| remembers)
-                    && !self.lost.last_mut().is_some_and(|last| last.absorb(place))
-                {
-                    self.lost.push(place);
+                for place in Lost::at(site, range.clone(), segment).filter(|_| remembers) {
+                    if !self.lost.last_mut().is_some_and(|last| last.absorb(place)) {
+                        self.lost.push(place);
+                    }
                 }
                 lost.push(range);
             }

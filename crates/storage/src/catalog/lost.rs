@@ -31,20 +31,29 @@ hawser_format::schema! {
 }
 
 impl Lost {
-    /// `None` if the reader could not say which journal file had the batches.
-    pub fn at(site: Site, offsets: Range<Offset>, segment: Segment) -> Option<Self> {
-        let segment = match site {
-            Site::Segment(_) => Segment { unsorted: None, ..segment.ending_at(segment.sorted.end) },
-            Site::Journal(first, last) if first.file == last.file => {
-                let all = segment.unsorted?;
-                let (first, last) = (first.file.at(0), first.file.at(u64::MAX));
-                let (first, last) = (all.first.max(first), all.last.min(last));
-                Segment { unsorted: Some(Unsorted { first, last, bytes: 0 }), ..segment }
+    /// One place for each file that may have had the batches.
+    pub fn at(site: Site, offsets: Range<Offset>, segment: Segment) -> impl Iterator<Item = Self> {
+        let segments = match (site, segment.unsorted) {
+            (Site::Segment(_), _) => {
+                vec![Segment { unsorted: None, ..segment.ending_at(segment.sorted.end) }]
             }
-            Site::Journal(..) => return None,
+            (Site::Journal(first, last), Some(all)) => {
+                let within = |file: JournalId| {
+                    let (first, last) =
+                        (all.first.max(file.at(0)), all.last.min(file.at(u64::MAX)));
+                    Segment { unsorted: Some(Unsorted { first, last, bytes: 0 }), ..segment }
+                };
+                let files = first.max(all.first).file.0..=last.min(all.last).file.0;
+                files.map(JournalId).map(within).collect()
+            }
+            (Site::Journal(..), None) => Vec::new(),
         };
-        let lost = Self { start: offsets.start, end: offsets.end.min(segment.end), segment };
-        Some(lost).filter(Self::is_consistent)
+        let place = move |segment: Segment| Self {
+            start: offsets.start,
+            end: offsets.end.min(segment.end),
+            segment,
+        };
+        segments.into_iter().map(place).filter(Self::is_consistent)
     }
 
     pub fn is_consistent(&self) -> bool {

@@ -33,6 +33,24 @@ pub struct Indexes {
     most_run_bytes: u64,
 }
 
+/// A new index of a journal file, for the batches that its own lacks because their sector was bad when
+/// that was rebuilt. It never replaces that one, since another sector may be bad now.
+pub struct Rescan {
+    pub file: JournalId,
+    index: Index,
+    position: u64,
+}
+
+impl Rescan {
+    pub fn of(file: JournalId) -> Self {
+        Self { file, index: Index::default(), position: 0 }
+    }
+
+    pub fn runs(&self, replica_id: ReplicaId) -> Vec<Run> {
+        self.index.runs.get(&replica_id).cloned().unwrap_or_default()
+    }
+}
+
 impl Indexes {
     pub fn new(options: &Options) -> Self {
         let (in_memory, unfinished, ends) = Default::default();
@@ -78,6 +96,14 @@ impl Indexes {
         Ok(())
     }
 
+    /// Reads the next piece of the file, and returns its size in bytes: 0 once the rescan is whole.
+    pub fn advance(&self, folder: &Folder, rescan: &mut Rescan) -> io::Result<u64> {
+        let (file, from) = (rescan.file, rescan.position);
+        let end = folder.size(Name::Journal(file))?.min(self.end_of(file));
+        rescan.position = self.index_piece(folder, file, from..end, &mut rescan.index)?;
+        Ok(rescan.position - from)
+    }
+
     /// Writes out one of the indexes in memory that are for files before `head`, and returns its
     /// file's number and its size.
     pub fn store_one(
@@ -100,13 +126,17 @@ impl Indexes {
         self.in_memory.lock().len() > 1
     }
 
+    fn end_of(&self, file: JournalId) -> u64 {
+        self.ends.get(&file).copied().unwrap_or(u64::MAX)
+    }
+
     fn load(
         &self,
         folder: &Folder,
         file: JournalId,
         only: Option<ReplicaId>,
     ) -> io::Result<Option<Index>> {
-        let end = self.ends.get(&file).copied().unwrap_or(u64::MAX);
+        let end = self.end_of(file);
         if end == 0 {
             return Ok(Some(Index::default()));
         }
@@ -123,10 +153,28 @@ impl Indexes {
         }
     }
 
-    /// Returns true once the index is whole. A batch is left out if its header is beyond repair, or
-    /// the file ends within it.
+    /// Returns true once the index is whole.
     fn rebuild_piece(&self, folder: &Folder, file: JournalId, end: u64) -> io::Result<bool> {
-        let (mut index, mut position) = self.unfinished.lock().remove(&file).unwrap_or_default();
+        let (mut index, from) = self.unfinished.lock().remove(&file).unwrap_or_default();
+        let position = self.index_piece(folder, file, from..end, &mut index)?;
+        if position < end {
+            self.unfinished.lock().insert(file, (index, position));
+        } else {
+            self.in_memory.lock().insert(file, Arc::new(index));
+        }
+        Ok(position >= end)
+    }
+
+    /// Indexes the front of `rest`, and returns how far it has come. A batch is left out if its header
+    /// is beyond repair, or the file ends within it.
+    fn index_piece(
+        &self,
+        folder: &Folder,
+        file: JournalId,
+        rest: Range<u64>,
+        index: &mut Index,
+    ) -> io::Result<u64> {
+        let Range { start: mut position, end } = rest;
         let mut scanner = Scanner::open(folder, Name::Journal(file), Access::Buffered, end)?;
         scanner.read_ahead_bytes = 4 * self.piece_bytes;
         let until = end.min(position + scanner.read_ahead_bytes);
@@ -146,11 +194,6 @@ impl Indexes {
                 index.add(replica_id, &header, frame.position..position, self.most_run_bytes);
             }
         }
-        if position < end {
-            self.unfinished.lock().insert(file, (index, position));
-        } else {
-            self.in_memory.lock().insert(file, Arc::new(index));
-        }
-        Ok(position >= end)
+        Ok(position)
     }
 }

@@ -19,6 +19,7 @@ use super::fill::Fills;
 use crate::catalog::Lost;
 use crate::files::Files;
 use crate::fs::Access;
+use crate::journal::Rescan;
 use crate::pacer::Cost;
 use crate::walk::{Cursor, Walk};
 
@@ -31,6 +32,8 @@ pub struct Rereader {
     pause: Duration,
     /// What is left of this round, the next one last.
     round: Vec<Attempt>,
+    /// The latest of this round. It serves all the places in its file.
+    rescan: Option<Rescan>,
 }
 
 struct Attempt {
@@ -38,10 +41,13 @@ struct Attempt {
     lost: Lost,
     from: Offset,
     cursor: Option<Cursor>,
+    /// Its journal file's index has turned out to lack some of the batches.
+    needs_rescan: bool,
 }
 
 pub struct Job {
     attempt: Attempt,
+    rescan: Option<Rescan>,
     walk: Walk,
     batches: Vec<Batch>,
 }
@@ -55,12 +61,18 @@ impl Rereader {
             Some(at) if now < at || self.has_work() => return,
             None => self.pause = cx.catalog.options.scrub_pause.max(cx.catalog.options.tick),
             Some(_) => {
-                self.pause = LONGEST_PAUSE.min(2 * self.pause);
+                (self.pause, self.rescan) = (LONGEST_PAUSE.min(2 * self.pause), None);
                 for (&replica_id, log) in cx.catalog.logs() {
-                    let attempt =
-                        |&lost: &Lost| Attempt { replica_id, lost, from: lost.start, cursor: None };
+                    let attempt = |&lost: &Lost| Attempt {
+                        replica_id,
+                        lost,
+                        from: lost.start,
+                        cursor: None,
+                        needs_rescan: false,
+                    };
                     self.round.extend(log.lost.iter().map(attempt));
                 }
+                self.round.sort_by_key(|it| it.lost.journal_file());
             }
         }
         self.next_round = Some(now + self.pause.min(LONGEST_PAUSE));
@@ -73,17 +85,25 @@ impl Rereader {
     /// `None` if nothing is left to try at the next place.
     pub fn next_job(&mut self, cx: &Context) -> Option<Job> {
         let attempt = self.round.pop()?;
-        let Attempt { replica_id, lost, from, cursor } = attempt;
+        let Attempt { replica_id, lost, from, cursor, needs_rescan } = attempt;
+        self.rescan.take_if(|it| Some(it.file) != lost.journal_file());
         let log = cx.catalog.logs().get(&replica_id).filter(|_| from < lost.end)?;
         let gap = log.missing(from..lost.end).into_iter().next()?;
         let mut walk = Walk::of_lost(lost, replica_id, gap.clone(), cx.piece_bytes);
         (walk.access, walk.cursor) = (Access::Direct, cursor);
-        Some(Job { attempt: Attempt { from: gap.start, ..attempt }, walk, batches: Vec::new() })
+        let file = lost.journal_file().filter(|_| needs_rescan);
+        let rescan = file.map(|file| self.rescan.take().unwrap_or_else(|| Rescan::of(file)));
+        Some(Job {
+            attempt: Attempt { from: gap.start, ..attempt },
+            rescan,
+            walk,
+            batches: Vec::new(),
+        })
     }
 
     pub fn finish(
         &mut self,
-        Job { attempt, walk, batches }: Job,
+        Job { attempt, rescan, walk, batches }: Job,
         fills: &mut Fills,
         compactor: &mut Compactor,
         cx: &Context,
@@ -95,12 +115,22 @@ impl Rereader {
             let chunk = Chunk { range: attempt.from..walk.range.start, batches };
             fills.add_reread(attempt.replica_id, chunk, attempt.lost, cx.commits.submitted());
         }
-        self.round.push(Attempt { from: walk.reached(), cursor: walk.cursor, ..attempt });
+        self.rescan = rescan.or(self.rescan.take());
+        self.round.push(match walk.has_met_unlisted && !attempt.needs_rescan {
+            true => Attempt { from: walk.range.start, cursor: None, needs_rescan: true, ..attempt },
+            false => Attempt { from: walk.reached(), cursor: walk.cursor, ..attempt },
+        });
     }
 }
 
 impl Job {
     pub fn run(&mut self, files: &Files) -> io::Result<Cost> {
+        if let Some(rescan) = &mut self.rescan {
+            match files.indexes.advance(&files.folder, rescan)? {
+                0 => self.walk.runs = Some(rescan.runs(self.attempt.replica_id)),
+                bytes => return Ok(Cost::of_read(bytes)),
+            }
+        }
         self.batches = self.walk.collect(files)?;
         Ok(Cost::of_read(self.walk.bytes))
     }

@@ -152,9 +152,7 @@ fn any_number_of_sectors_that_can_be_read_again_cost_nothing() {
     }
 }
 
-// A known bug: journal/bugs/rebuilt-index-forgets-a-bad-sector.md
 #[test]
-#[should_panic(expected = "readable batches stay missing")]
 fn a_sector_that_can_be_read_again_costs_nothing_although_its_index_was_rebuilt() {
     let mut rig = lose_a_sector_for_a_while(".journal", 1 << 20, |rig| {
         rig.files(".index").iter().for_each(|name| rig.memory.remove(name).unwrap());
@@ -164,6 +162,36 @@ fn a_sector_that_can_be_read_again_costs_nothing_although_its_index_was_rebuilt(
     rig.pass(5 * A_PASS_OF_THE_SCRUB);
 
     assert_eq!(rig.restart().replicas[0].missing, [], "readable batches stay missing");
+    assert_eq!(rig.read(0..60), Ok(batches(0..60)));
+}
+
+#[test]
+fn nor_does_one_whose_loss_only_the_rebuilt_index_has_shown() {
+    // The sector has the first, the last or other batches of its file, and of their segment.
+    for offset in (0..180).step_by(10) {
+        let mut rig = Rig::keeping_in(".journal", Options { segment_bytes: 1 << 20, ..quiet() });
+        for from in [0, 60, 120] {
+            rig.append(from..from + 60);
+            rig.save(from + 60, &LARGE_STATE);
+            rig.checkpoint();
+        }
+        let (name, at) = rig.find(".journal", offset);
+        let intact = rig.contents(&name);
+        rig.memory.spoil_block(&name, at);
+        rig.files(".index").iter().for_each(|name| rig.memory.remove(name).unwrap());
+        assert!(rig.read(0..180).is_err());
+        rig.save(180, b"a reason for a checkpoint");
+        rig.checkpoint();
+        rig.options = Options::tiny();
+        assert_ne!(rig.restart().replicas[0].missing, []);
+        rig.pass(3 * A_PASS_OF_THE_SCRUB);
+
+        rig.overwrite(&name, 0, &intact);
+        rig.pass(10 * A_PASS_OF_THE_SCRUB);
+
+        assert_eq!(rig.restart().replicas[0].missing, [], "{offset}");
+        assert!(rig.read(0..180) == Ok(batches(0..180)), "{offset}");
+    }
 }
 
 #[test]
