@@ -1,13 +1,19 @@
-# A lost page of the producers' archive can double a batch, or let a fenced epoch write
+# A lost page of the producers' archive could double a batch, or let a fenced epoch write
 
-Open. A wrong answer. Found by reading.
+Fixed, for as long as the log has the producer's batches. A wrong answer. Found by reading.
 
-**How it shows.** Both files of a page are lost on the leader, and no in-sync follower has an intact one. A producer of that page retries the first batch of an epoch above 0, and it is stored twice. Or an instance that it has fenced sends such a batch, and it is stored.
+**How it showed.** Both files of a page were lost on the leader, and no in-sync follower had an intact one. A producer of that page retried the first batch of an epoch above 0, and it was stored twice. Or an instance that it had fenced sent such a batch, and it was stored.
 
-**Cause.** The page's producers are refused with `UNKNOWN_PRODUCER_ID` until they take a new epoch, and any batch at sequence 0 of an epoch above 0 passes for that.
+**Cause.** The page's producers are refused with `UNKNOWN_PRODUCER_ID` until they take a new epoch, and any batch at sequence 0 of an epoch above 0 passed for that.
 
-**Fix.** None has been built. Letting such a batch wait for a search of the log, as an old retry does, was designed and rejected. The batches behind it would be refused meanwhile, so the client would take yet another epoch and begin another search.
-And after the loss of an index page, every new producer would have the whole log read. What is left to try is to rebuild a lost page from the log once, in the background, while its producers get a retriable error.
-Nothing can help a producer whose batches have left the log.
+**Fix.** Such a batch waits for a search of the log, as an old retry does. A header of a later epoch fences it, and one of its own epoch makes it a retry. The batches behind it get a retriable error meanwhile,
+since a refusal would make the client take yet another epoch. A search that outlasts its request goes on with the next retry.
 
-**Tests.** `a_retry_is_stored_once_although_every_replica_has_lost_its_page` and `a_fenced_epoch_stays_fenced_although_every_replica_has_lost_its_page` are expected to fail.
+**What no fix can do.** Once the producer's batches have left the log too, no byte tells its retry from a new epoch, and [it is believed](../../docs/guarantees.md#producers). Refusing it was built, and dropped.
+Clients answer that refusal by sending the same records in the next epoch, so they would be stored all the same, or the producer would never get in.
+
+**Cost.** Each producer of a lost page has the log's headers read once, back to its latest batch. After the loss of an index page every new producer seems to be one of them, and has all the headers read before its first write.
+While the leader has a gap that is not given up, they wait. No format changes.
+
+**Tests.** `a_retry_is_stored_once_although_every_replica_has_lost_its_page` and `a_fenced_epoch_stays_fenced_although_every_replica_has_lost_its_page` were expected failures.
+Their new neighbours cover a lost index, the batches behind the first, and the producers that must still get in.

@@ -32,8 +32,8 @@ impl Log {
         let verdict = match self.state_with_sequence(stamp.id) {
             Archived::State(producer) => producer.judge(stamp),
             Archived::Unread(page) => Verdict::Unread(page),
-            // The refusal makes the client take a new epoch, and that must be let in.
-            Archived::Lost if begins_later_epoch(stamp) => Verdict::Next,
+            // The refusal makes the client take a new epoch.
+            Archived::Lost if begins_later_epoch(stamp) => Verdict::MayBeginEpoch,
             Archived::Lost => Verdict::Forgotten,
             Archived::Absent => self.producer_state.expired.judge(stamp),
         };

@@ -6,14 +6,17 @@
 //! that producer's newest batch whose stamp is not after the retry's. The search goes back from the
 //! producer's latest batch, in windows that double, and ends at that batch or at the log's start.
 //! It reads one bounded piece at a time, and keeps one header.
+//!
+//! So a search for an epoch's first batch passes every header of that epoch and of later ones.
 
 use std::ops::Range;
 
-use hawser_model::Offset;
+use hawser_model::{Offset, ProducerEpoch};
 use hawser_protocol::batch::{BatchHeader, Stamp, Submitted};
 
 use super::Log;
 use super::producers::is_original;
+use crate::producer_state::Verdict;
 
 /// How many offsets the first window has.
 const FIRST_WINDOW: u64 = 1024;
@@ -27,6 +30,8 @@ pub struct RetrySearch {
     /// The window has been read up to here.
     next: Offset,
     newest: Option<BatchHeader>,
+    /// The highest epoch among the producer's headers so far, and whether a batch of it has a sequence.
+    highest: Option<(ProducerEpoch, bool)>,
 }
 
 impl Log {
@@ -35,7 +40,8 @@ impl Log {
         let latest = base.or_else(|| self.producer(stamp.id)?.latest_batch());
         let (floor, end) = (base.unwrap_or_default(), latest.map_or(self.end(), |it| it + 1));
         let window = before(end, FIRST_WINDOW).max(floor)..end;
-        let mut search = RetrySearch { stamp, floor, next: window.start, window, newest: None };
+        let mut search =
+            RetrySearch { stamp, floor, next: window.start, window, newest: None, highest: None };
         if let Some(batches) = self.in_memory(search.window.clone()) {
             search.take(batches.map(|batch| &batch.header), end);
         }
@@ -64,13 +70,26 @@ impl RetrySearch {
     pub fn take<'a>(&mut self, headers: impl Iterator<Item = &'a BatchHeader>, end: Offset) {
         let is_no_later = |other: Stamp| {
             let sequences = other.sequence.zip(self.stamp.sequence);
-            other.id == self.stamp.id
-                && (other.epoch < self.stamp.epoch
-                    || sequences.is_some_and(|(other, own)| !other.is_after(own)))
+            other.epoch < self.stamp.epoch
+                || sequences.is_some_and(|(other, own)| !other.is_after(own))
         };
-        let candidates = headers.filter(|it| it.contents.producer.is_some_and(is_no_later));
-        self.newest = candidates.last().copied().or(self.newest);
+        for header in headers {
+            if let Some(other) = header.contents.producer.filter(|it| it.id == self.stamp.id) {
+                self.highest = self.highest.max(Some((other.epoch, other.sequence.is_some())));
+                self.newest = is_no_later(other).then_some(*header).or(self.newest);
+            }
+        }
         self.next = self.next.max(end);
+    }
+
+    /// What the finished search for an epoch's first batch says of that batch. A producer of which
+    /// the log has no header is believed: if refused, it would send the same records in yet another epoch.
+    pub fn judge_first_batch(&self) -> Verdict {
+        match self.highest {
+            Some((epoch, _)) if epoch > self.stamp.epoch => Verdict::Fenced,
+            Some((epoch, true)) if epoch == self.stamp.epoch => Verdict::SequenceUsed,
+            _ => Verdict::Next,
+        }
     }
 
     /// What the finished search has found.

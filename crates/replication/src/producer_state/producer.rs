@@ -60,6 +60,9 @@ pub enum Verdict {
     Unverifiable,
     /// The producer has probably written here, and its state has been dropped or is corrupt.
     Forgotten,
+    /// The producer's page of the archive is lost, and this is the first batch of an epoch above 0.
+    /// Only a search of the log can tell whether that epoch is new.
+    MayBeginEpoch,
     /// Nothing can be said until this page of the archive has been read.
     Unread(u32),
     /// The sequence is not 0, and the producer has never written a record to this log.

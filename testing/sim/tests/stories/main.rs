@@ -23,6 +23,7 @@ mod late_metadata;
 mod late_requests;
 mod left_behind;
 mod links;
+mod lost_pages;
 mod mending;
 mod moves;
 mod overload;

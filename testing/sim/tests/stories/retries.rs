@@ -29,14 +29,14 @@ pub fn producers_in_memory(sim: &mut Sim, id: PartitionId) -> Vec<i64> {
 }
 
 /// Others write on until every earlier producer has expired.
-fn outlast_expiry(sim: &mut Sim, scans: PartitionId) {
+pub fn outlast_expiry(sim: &mut Sim, scans: PartitionId) {
     for second in 0..20 {
         sim.write(&Parcel::plain(scans, &format!("second {second}")));
         sim.run_for(seconds(1));
     }
 }
 
-fn quick_expiry(page_producers: usize) -> Setup {
+pub fn quick_expiry(page_producers: usize) -> Setup {
     let mut setup = short_memory(3);
     (setup.broker.producer_expiry, setup.broker.page_producers) = (seconds(8), page_producers);
     setup
@@ -291,7 +291,7 @@ fn an_index_on_disk_that_the_leader_has_lost_is_mended() {
 }
 
 /// Deletes a broker's files of saved producer state, pages included, that have one of `endings`.
-fn delete_saved_state(sim: &mut Sim, scans: PartitionId, node: NodeId, endings: &[&str]) {
+pub fn delete_saved_state(sim: &mut Sim, scans: PartitionId, node: NodeId, endings: &[&str]) {
     let bay = sim.disk_holding(scans, node);
     let mut files = sim.drive(bay).files.files();
     files.retain(|(name, _)| endings.iter().any(|it| name.ends_with(it)));
@@ -344,52 +344,6 @@ fn a_producer_goes_on_in_a_new_epoch_once_every_replica_has_lost_its_page() {
 
     sim.write(&trucks[0].sender.reborn().pack("in a new epoch"));
     sim.run_until_settled();
-}
-
-/// The truck writes its first batch, at offset 0. Every replica then loses the page that it expires into.
-fn lose_page_of(truck: fn(Sender) -> Sender) -> (Sim, Sender, Parcel) {
-    let (mut sim, scans, first_self) = three_replicas_in(quick_expiry(50));
-    let first = truck(first_self).pack("first");
-    sim.write(&first);
-    for number in 0..200 {
-        let scan = sim.sender(scans).pack(&format!("other {number}"));
-        sim.write(&scan);
-    }
-    outlast_expiry(&mut sim, scans);
-    let mut van = sim.sender(scans);
-    write_history(&mut sim, &mut van, 40);
-    sim.run_for(seconds(40));
-    for node in [A, B, C] {
-        delete_saved_state(&mut sim, scans, node, &[".state", ".twin"]);
-    }
-    (sim, first_self, first)
-}
-
-/// Sends a batch to its leader until the answer is final.
-fn final_answer(sim: &mut Sim, parcel: &Parcel) -> Result<u64, ErrorCode> {
-    let mut attempts = (0..100).map(|_| {
-        sim.run_for(millis(500));
-        let leader = sim.leader(parcel.partition).ok_or(ErrorCode::NotLeaderOrFollower)?;
-        sim.write_at(leader, parcel)
-    });
-    attempts.find(|it| !it.is_err_and(|code| code.is_retriable())).expect("no answer is final")
-}
-
-// A known bug: journal/bugs/lost-page-lets-a-first-batch-in.md
-#[test]
-#[should_panic(expected = "committed where sequence 1 was due")]
-fn a_retry_is_stored_once_although_every_replica_has_lost_its_page() {
-    let (mut sim, _, first) = lose_page_of(|it| it.reborn());
-    assert_eq!(final_answer(&mut sim, &first), Ok(0));
-}
-
-// A known bug: journal/bugs/lost-page-lets-a-first-batch-in.md
-#[test]
-#[should_panic(expected = "committed after epoch 2 had fenced it")]
-fn a_fenced_epoch_stays_fenced_although_every_replica_has_lost_its_page() {
-    let (mut sim, first_self, _) = lose_page_of(|it| it.reborn().reborn());
-    let answer = final_answer(&mut sim, &first_self.reborn().pack("zombie"));
-    assert_eq!(answer, Err(ErrorCode::InvalidProducerEpoch));
 }
 
 #[test]

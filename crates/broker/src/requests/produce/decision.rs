@@ -16,7 +16,7 @@ use hawser_replication::{Log, RetrySearch, Verdict};
 
 use super::failed_sends::Attempt;
 use super::refusals::{Origin, Refusals};
-use super::retries::{Original, find_original};
+use super::retries::{Original, find_original, judge_first_batch};
 use crate::replicas::Leading;
 use crate::requests::context::Context;
 use crate::view::Named;
@@ -49,7 +49,7 @@ pub fn decide(
     refusals: &mut Refusals,
     batch: &Submitted,
     origin: &Origin,
-    search: Option<Box<RetrySearch>>,
+    mut search: Option<Box<RetrySearch>>,
 ) -> Result<(ReplicaId, Decision), ErrorCode> {
     let named = cx.view.find(&origin.topic, origin.index)?;
     refuse_internal(named)?;
@@ -71,9 +71,23 @@ pub fn decide(
         }
         verdict => verdict,
     };
+    let (has_waited, may_begin_epoch) = (search.is_some(), verdict == Verdict::MayBeginEpoch);
+    if may_begin_epoch {
+        let earlier = search.or_else(|| refusals.unfinished_searches.take(named.id, stamp));
+        let mut own = earlier.unwrap_or_else(|| log.begin_retry_search(stamp, None).into());
+        if let Some(range) = own.advance(log) {
+            // The batches behind it inherit this. A refusal would make the client take another epoch.
+            refusals.record(origin, None, ErrorCode::NotLeaderOrFollower, cx.view.now());
+            return Ok((replica_id, Decision::Read(range, own)));
+        }
+        verdict = judge_first_batch(log, named.partition, batch, &own)?;
+        search = Some(own);
+    }
     // The transaction may have ended during the search, so the batch must be admitted anew.
     let is_used = matches!(verdict, Verdict::Duplicate(_) | Verdict::SequenceUsed);
-    if search.is_some() && batch.contents.kind == Kind::Transactional && !is_used {
+    if has_waited && batch.contents.kind == Kind::Transactional && !is_used {
+        let finished = search.filter(|_| may_begin_epoch);
+        finished.into_iter().for_each(|it| refusals.unfinished_searches.keep(named.id, it));
         return Err(ErrorCode::RequestTimedOut);
     }
     let attempt = Attempt::of(batch, named.id, origin.connection)

@@ -7,10 +7,11 @@
 
 use std::ops::Range;
 
+use hawser_model::metadata::Partition;
 use hawser_model::{Offset, PartitionId, Timestamp, TimestampKind};
-use hawser_protocol::batch::{Stamp, Submitted};
+use hawser_protocol::batch::{Kind, Stamp, Submitted};
 use hawser_protocol::kafka::ErrorCode;
-use hawser_replication::{Log, RetrySearch};
+use hawser_replication::{Log, RetrySearch, Verdict};
 
 use crate::generations::Generations;
 use crate::view::Named;
@@ -70,7 +71,6 @@ pub fn find_original(
     if let Some(range) = search.advance(log) {
         return Ok(Original::Unread(range, search));
     }
-    let is_being_repaired = || log.gaps().iter().any(|gap| !partition.has_written_off(gap.start));
     match (search.original(batch), base) {
         (Some(found), _) => {
             let time = found.contents.max_timestamp;
@@ -82,7 +82,26 @@ pub fn find_original(
             Ok(Original::At { base: found.base, log_append_time: is_stamped.then_some(time) })
         }
         (None, Some(base)) => Ok(without_header(base)),
-        (None, None) if is_being_repaired() => Err(ErrorCode::RequestTimedOut),
+        (None, None) if is_being_repaired(log, partition) => Err(ErrorCode::RequestTimedOut),
         (None, None) => Ok(Original::Absent),
     }
+}
+
+/// Settles a [`Verdict::MayBeginEpoch`], by a search that is over.
+pub fn judge_first_batch(
+    log: &Log,
+    partition: &Partition,
+    batch: &Submitted,
+    search: &RetrySearch,
+) -> Result<Verdict, ErrorCode> {
+    match search.judge_first_batch() {
+        Verdict::Next if is_being_repaired(log, partition) => Err(ErrorCode::RequestTimedOut),
+        // No retry crosses a marker, and a producer is archived only after its transaction's marker.
+        Verdict::SequenceUsed if batch.contents.kind != Kind::Plain => Ok(Verdict::OutOfOrder),
+        verdict => Ok(verdict),
+    }
+}
+
+fn is_being_repaired(log: &Log, partition: &Partition) -> bool {
+    log.gaps().iter().any(|gap| !partition.has_written_off(gap.start))
 }
