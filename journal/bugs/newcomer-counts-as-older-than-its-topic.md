@@ -1,12 +1,16 @@
-# After 1,023 re-creations of topics, a new producer's first batch is taken on trust at any sequence
+# After 1,023 re-creations of topics, a new producer's first batch was taken on trust at any sequence
 
-Open. A wrong answer, but to no client that is known. What is left of the review's R15.
+Fixed from feature level 3 on. A wrong answer, but to no client that is known. What was left of the review's R15.
 
-**How it shows.** A cluster has re-created 1,023 topics. Once it has deleted 4,096, every new topic counts as re-created. A new producer's batch that overtakes its first one is then refused once, and stored if it is the first to be retried.
-That reorders the records of a client that does not retry from its oldest batch. Only a unit test of the ids has shown it.
+**How it showed.** A cluster had re-created 1,023 topics. Once it has deleted 4,096, every new topic counts as re-created. A new producer's batch that overtook its first one was then refused once, and stored if it was the first to be retried.
+That reorders the records of a client that does not retry from its oldest batch.
 
-**Cause.** A producer id has ten bits for the re-creations that preceded it. Beyond those it counts as older than the topic, so its sequence [may have begun anywhere](../../docs/guarantees.md#producers).
+**Cause.** A producer id has ten bits for the re-creations that preceded it. Beyond those it counted as older than the topic, so its sequence [may have begun anywhere](../../docs/guarantees.md#producers).
 
-**Fix.** None has been tried. The topic could note which producer ids had been issued when it was created.
+**Fix.** An id counts only the re-creations since its range was chosen, and the metadata notes how many came before. The change that brings a range's count to 512 also gives its broker a new range.
+A range of which nothing is noted counts from 0, as before, so its ids can only seem older than they are.
 
-**Tests.** `a_producer_does_not_predate_a_topic_that_was_re_created_before_it` is expected to fail.
+**Cost.** A new field in the metadata at level 3. From the 512th re-creation on it grows by about ten bytes for each range. Every 512 re-creations use up one of the million ranges for each broker, as a start does.
+
+**Tests.** `a_producer_does_not_predate_a_topic_that_was_re_created_before_it` was an expected failure, and now renews its range as the controller does.
+`older_and_younger_producers_are_told_apart_after_any_number_of_re_creations` runs a cluster through 1,030.

@@ -170,6 +170,9 @@ impl ControllerLink {
             }
             _ => {}
         }
+        // The range may be renewed. A salvage below feature level 3 forgets it, and the process must not.
+        self.producer_range =
+            view.registered().and_then(|own| own.chosen_range).or(self.producer_range);
         Ok(shown.is_some())
     }
 

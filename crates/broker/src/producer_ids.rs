@@ -44,7 +44,11 @@ impl ProducerIds {
 
     pub fn issue(&mut self, range: ProducerRange, cluster: &Cluster) -> ProducerId {
         self.issued += 1;
-        ProducerId::issued_by(range, cluster.reused_names().last(), self.permute(self.issued))
+        ProducerId::issued_by(
+            range,
+            cluster.reused_names().since_base(range),
+            self.permute(self.issued),
+        )
     }
 
     pub fn has_ids_left(&self) -> bool {

@@ -35,6 +35,7 @@ mod outcome;
 pub mod overview;
 mod pending;
 mod placement;
+mod producer_ranges;
 mod progress;
 mod racks;
 mod relief;
@@ -195,6 +196,8 @@ impl StateMachine {
         }
         self.disks.follow(pending, id, heartbeat);
         self.sessions.follow_state(pending, id, heartbeat.stopping);
+        // For a range that fell due while the feature level was too low, or that a salvage brought.
+        producer_ranges::renew_if_due(pending, id);
         pending.set_unreachable(id, &heartbeat.unreachable);
         unheard::hear(pending, &self.disks, id, heartbeat);
         arrivals::hear(pending, id, heartbeat.stored_before);

@@ -30,7 +30,7 @@ number! {
 }
 
 number! {
-    /// The producer ids that one run of one broker may issue.
+    /// The producer ids that only one run of one broker may issue.
     ProducerRange(u32), "{}"
 }
 
@@ -46,18 +46,19 @@ impl ProducerRange {
 }
 
 /// The layout of an id that Hawser issues, from the highest bit: a 0, a 1, the issuing process's
-/// range (20 bits), the last [`Recreation`] (10 bits), and a serial number (32 bits).
+/// range (20 bits), the re-creations since that range's base (10 bits), and a serial number (32 bits).
 impl ProducerId {
     /// Apache Kafka counts its ids up from 0, so ids in a topic copied from Kafka never have this
     /// bit.
     const ISSUED_HERE: u64 = 1 << 62;
     const BOUND: u64 = 1 << 61;
-    const RECREATIONS: u32 = 1 << 10;
+    pub(crate) const RECREATIONS: u32 = 1 << 10;
 
     /// Each run of each broker owns a range of ids, so issuing one needs no controller.
-    pub const fn issued_by(range: ProducerRange, last: Recreation, serial: u32) -> Self {
-        let last = if last.get() < Self::RECREATIONS { last.get() } else { Self::RECREATIONS - 1 };
-        let high = range.0 * Self::RECREATIONS + last;
+    pub const fn issued_by(range: ProducerRange, recreations: u32, serial: u32) -> Self {
+        let count =
+            if recreations < Self::RECREATIONS { recreations } else { Self::RECREATIONS - 1 };
+        let high = range.0 * Self::RECREATIONS + count;
         Self(Self::ISSUED_HERE | (high as u64) << 32 | serial as u64)
     }
 
@@ -74,10 +75,10 @@ impl ProducerId {
         self.0 / Self::BOUND == 1
     }
 
-    /// Whether this id may have been issued before that re-creation of a topic. An id can count
-    /// only 1,023 re-creations, so every id is taken to be older than any re-creation after those.
-    pub fn may_predate(self, topic: Recreation) -> bool {
-        self.0 < Self::ISSUED_HERE || (self.0 >> 32) as u32 % Self::RECREATIONS < topic.get()
+    /// Its range, and the re-creations that it has counted. `None` if Hawser has not issued it.
+    pub(crate) fn origin(self) -> Option<(ProducerRange, u32)> {
+        let high = (self.0.checked_sub(Self::ISSUED_HERE)? >> 32) as u32;
+        Some((ProducerRange(high / Self::RECREATIONS), high % Self::RECREATIONS))
     }
 }
 

@@ -18,6 +18,7 @@ use super::limits::{check_limit_on_configs, check_limit_on_replicas, check_limit
 use super::outcome::{Outcome, reject};
 use super::pending::PendingImage;
 use super::placement::{Placer, has_only_failed_disks, listed_disks, usable_brokers};
+use super::producer_ranges;
 use super::reporter::EventText;
 use crate::notes::Note;
 use crate::rules;
@@ -86,6 +87,7 @@ fn create_topic(
         pending.log_event(EventText::topic_created(name, shape.partitions, shape.replicas));
         put_topic(pending, id, name, settings.clone());
         add_partitions(pending, id, &shape, placer);
+        producer_ranges::renew_all_due(pending);
         let took_default = matches!(layout, Layout::Counts { replicas: None, .. });
         if took_default && shape.replicas < pending.settings().default_replication_factor.into() {
             pending.note(Note::Growing(id, true));

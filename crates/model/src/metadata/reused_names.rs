@@ -9,12 +9,17 @@
 //! issuing broker had seen. So a producer that is older than a topic is never mistaken for a newer
 //! one. When too many names have been deleted to remember, a new producer may be mistaken for an
 //! older one, which at worst costs that producer one retry.
+//!
+//! An id has only ten bits for that number, so it counts from the *base* of its range: the last number
+//! when that range was chosen. A broker is given a new range in the change that half fills its count.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
-use crate::Recreation;
+use crate::{ProducerId, ProducerRange, Recreation};
 
 const MOST_REMEMBERED: usize = 4096;
+/// Half of what an id can count, so that a range is renewed with room to spare.
+const RENEWED_AFTER: u32 = ProducerId::RECREATIONS / 2;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ReusedNames {
@@ -23,15 +28,42 @@ pub struct ReusedNames {
     /// Once a name has been dropped from `deleted`, no name is known to be new.
     has_forgotten: bool,
     last: Recreation,
+    /// Of the ranges whose base is not 0. None is dropped, since a producer may live for any time.
+    bases: BTreeMap<ProducerRange, Recreation>,
 }
 
 hawser_format::schema! {
-    struct ReusedNames { 0 deleted: VecDeque<String>, 1 has_forgotten: bool, 2 last: Recreation }
+    struct ReusedNames {
+        0 deleted: VecDeque<String>, 1 has_forgotten: bool, 2 last: Recreation,
+        3 bases: BTreeMap<ProducerRange, Recreation> [since 3],
+    }
 }
 
 impl ReusedNames {
-    pub fn last(&self) -> Recreation {
-        self.last
+    /// The re-creations that a new id of this range counts.
+    pub fn since_base(&self, range: ProducerRange) -> u32 {
+        self.last.get().saturating_sub(self.base(range))
+    }
+
+    pub fn is_due_for_renewal(&self, range: ProducerRange) -> bool {
+        self.since_base(range) >= RENEWED_AFTER
+    }
+
+    /// Whether this id may have been issued before that re-creation of a topic.
+    pub fn may_predate(&self, id: ProducerId, topic: Recreation) -> bool {
+        id.origin()
+            .is_none_or(|(range, count)| self.base(range).saturating_add(count) < topic.get())
+    }
+
+    fn base(&self, range: ProducerRange) -> u32 {
+        self.bases.get(&range).map_or(0, |it| it.get())
+    }
+
+    /// Notes a range of which no id has been issued yet.
+    pub(super) fn chosen(&mut self, range: ProducerRange) {
+        if self.last.get() >= RENEWED_AFTER {
+            self.bases.insert(range, self.last);
+        }
     }
 
     pub(super) fn deleted(&mut self, name: String) {
@@ -57,10 +89,15 @@ impl ReusedNames {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{ProducerId, ProducerRange};
 
-    fn new_producer(names: &ReusedNames) -> ProducerId {
-        ProducerId::issued_by(ProducerRange::new(3), names.last(), 7)
+    /// Renews the broker's range first, if that is due.
+    fn new_producer(names: &mut ReusedNames) -> ProducerId {
+        let mut range = names.bases.last_key_value().map_or(ProducerRange::new(3), |it| *it.0);
+        if names.is_due_for_renewal(range) {
+            range = ProducerRange::new(range.get() + 1);
+            names.chosen(range);
+        }
+        ProducerId::issued_by(range, names.since_base(range), 7)
     }
 
     fn recreate(names: &mut ReusedNames, name: &str) -> Recreation {
@@ -71,25 +108,23 @@ mod tests {
     #[test]
     fn a_producer_predates_a_re_created_topic_however_many_are_re_created_in_its_life() {
         let mut names = ReusedNames::default();
-        let producer = new_producer(&names);
+        let mut producers = vec![new_producer(&mut names)];
         let scans = recreate(&mut names, "scans");
         for _ in 0..3000 {
             let other = recreate(&mut names, "other");
-            assert!(producer.may_predate(scans) && producer.may_predate(other));
+            assert!(names.may_predate(producers[0], scans));
+            assert!(producers.iter().all(|&it| names.may_predate(it, other)));
+            producers.push(new_producer(&mut names));
         }
     }
 
-    // A known bug: journal/bugs/newcomer-counts-as-older-than-its-topic.md
     #[test]
-    #[should_panic(expected = "a newcomer counts as older")]
     fn a_producer_does_not_predate_a_topic_that_was_re_created_before_it() {
         let mut names = ReusedNames::default();
         for count in 1..3000 {
             let scans = recreate(&mut names, "scans");
-            assert!(
-                !new_producer(&names).may_predate(scans),
-                "a newcomer counts as older: {count}"
-            );
+            let newcomer = new_producer(&mut names);
+            assert!(!names.may_predate(newcomer, scans), "a newcomer counts as older: {count}");
         }
     }
 

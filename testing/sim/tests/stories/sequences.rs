@@ -136,6 +136,26 @@ fn a_producer_that_is_younger_than_a_re_created_topic_starts_at_zero() {
     assert_eq!([sim.write(&first), sim.write(&second)], [0, 1]);
 }
 
+#[test]
+fn older_and_younger_producers_are_told_apart_after_any_number_of_re_creations() {
+    let (mut sim, mut scans, _) = three_replicas();
+    for _ in 0..1030 {
+        scans = sim.recreate_partition(scans, [A, B, C]);
+    }
+    let mut older = sim.sender(scans);
+    sim.write(&older.pack("in the deleted topic"));
+    let scans = sim.recreate_partition(scans, [A, B, C]);
+    let mut younger = sim.sender(scans);
+    let (first, second) = (younger.pack("first"), younger.pack("second"));
+
+    for _ in 0..3 {
+        assert_eq!(sim.write_at(A, &second), OUT_OF_ORDER);
+    }
+    assert_eq!([sim.write(&first), sim.write(&second)], [0, 1]);
+
+    assert_eq!(sim.write(&older.carried_over_to(scans).pack("carried over")), 2);
+}
+
 /// The simulator found this and the next as seed 21105860.
 #[test]
 fn a_retriable_error_in_one_topic_is_not_passed_on_to_another() {

@@ -61,7 +61,7 @@ pub fn decide(
     };
     let Leading { replica_id, log, .. } = cx.leading(named.partition)?;
     let mut verdict = match log.judge(batch) {
-        Verdict::UnknownProducer | Verdict::Forgotten if may_have_lost_state(origin, named) => {
+        Verdict::UnknownProducer | Verdict::Forgotten if may_have_lost_state(cx, origin, named) => {
             Verdict::Unverifiable
         }
         // Waiting for the page would let the producer's later batches overtake this one.
@@ -234,9 +234,14 @@ fn due_sequence(log: &Log, stamp: Stamp) -> Sequence {
 
 /// Whether the producer may have begun its sequence in records that have been lost together with
 /// their producer state: in a deleted topic of the same name, or in an unclean election.
-fn may_have_lost_state(origin: &Origin, Named { topic, partition, .. }: Named) -> bool {
+fn may_have_lost_state(
+    cx: &Context,
+    origin: &Origin,
+    Named { topic, partition, .. }: Named,
+) -> bool {
+    let names = cx.view.cluster.reused_names();
     partition.written_off.is_some()
-        || topic.recreation.zip(origin.sent_id).is_some_and(|(it, id)| id.may_predate(it))
+        || topic.recreation.zip(origin.sent_id).is_some_and(|(it, id)| names.may_predate(id, it))
 }
 
 /// Whether the batches before this one may be among records that an election has skipped. Some

@@ -43,7 +43,8 @@ impl UsedRanges {
 }
 
 impl Cluster {
-    /// For the next process to register. `None` if the feature level cannot store it.
+    /// For the next process to register, or to have its range renewed. `None` if the feature level
+    /// cannot store it.
     pub fn next_producer_range(&self) -> Option<ProducerRange> {
         let from = (self.position.term % u64::from(ALL.end)) as u32;
         (self.feature_level >= CHOSEN_SINCE)
@@ -52,6 +53,9 @@ impl Cluster {
 
     pub(super) fn use_producer_range(&mut self, range: ProducerRange) {
         self.used_ranges = self.used_ranges();
+        if self.used_ranges.first_unused(range.get()) == range.get() {
+            self.reused_names.chosen(range);
+        }
         self.used_ranges.add(range.get()..range.get() + 1);
     }
 
