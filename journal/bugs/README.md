@@ -344,7 +344,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A change of coordinator hangs a transactional producer of kafka-python 2.2 or 2.3, if its application has set the client id](kafka-python-2-hangs-at-a-new-coordinator.md)
 - [Restored controllers commit batches that an absent or removed holder had replaced](removed-rival-replaced-uncommitted-batches.md)
 - [Restored controllers skip to the very offset to which the lost branch had skipped](two-branches-skip-to-one-offset.md)
-- [An offset is used again if every holder's last write is damaged, and its outline is cut short or deleted](cut-outline-hides-a-damaged-end.md)
+- [An offset is used again if every holder's last write is damaged, and its outline is cut to what a crash could leave](cut-outline-hides-a-damaged-end.md)
 - [Equal records are acknowledged and dropped if a client of Produce version 7 restarts its sequence after one batch](equal-first-batch-dropped-in-old-versions.md)
 - [A transaction of which a batch was given up is still shown in its other partitions](torn-transaction-shows-in-other-partitions.md)
 - [A transaction of which a batch was given up is shown if it was still open, or if lost headers leave doubt](torn-transaction-is-not-always-hidden.md)

@@ -10,7 +10,7 @@ Fixed. A wrong answer. It was listed among the limits of the guarantees, and the
 That holds whatever the bytes are, zeros and unreadable sectors included. It is noted in the file `durable` before the outline is cut. A disk that fills up in the middle of a frame now cuts that off at once.
 
 **Cost.** Recovery reads the last outline once more. No format changes. If an earlier build left part of a frame on a full disk, the first opening may report a damaged end although nothing is lost.
-[An outline that is cut short or deleted still hides the damage](cut-outline-hides-a-damaged-end.md).
+[An outline that is cut to what a crash could leave still hides the damage](cut-outline-hides-a-damaged-end.md).
 
 **Tests.** `nor_does_it_if_a_bad_sector_has_the_end_of_every_outline_too` and `damage_at_the_end_of_both_the_journal_and_its_outline_does_not_pass_for_a_torn_write` failed before the fix.
 `damage_at_the_end_of_an_outline_alone_is_no_loss_wherever_the_checkpoint_lies` is the control. The simulator no longer excuses this case. Storage's model test still excuses any damage to both files.

@@ -144,6 +144,33 @@ pub fn goes_beyond(folder: &Folder, at: JournalPosition) -> Result<bool, OpenErr
     Ok(explained < size)
 }
 
+/// Whether the outline's file is too short for these group commits, which follow its last intact frame
+/// and were each followed by another. It has then been cut or deleted, and may have had any number more.
+/// Nothing follows from those that found the disk full, or have no key: an old release kept no outlines.
+pub fn is_cut(
+    folder: &Folder,
+    id: JournalId,
+    reach: Option<&Reach>,
+    descriptions: &[Vec<u8>],
+) -> io::Result<bool> {
+    let (name, noted) = (Name::Outline(id), durable_end::load(folder)?);
+    let had_frame = |description: &&Vec<u8>| {
+        let byte = (&description[..]).get_u64_le();
+        id.at(byte) >= noted && folder.salt(Name::Journal(id)).scheme(byte).is_keyed()
+    };
+    let add_frame =
+        |at, it: &Vec<u8>| at + (bare_header_bytes(folder.salt(name), at) + it.len()) as u64;
+    let intact_bytes = reach.map_or(0, |it| it.frame.end);
+    Ok(folder.size(name)? < descriptions.iter().filter(had_frame).fold(intact_bytes, add_frame))
+}
+
+/// Whether the outline's file is gone, although nothing says that the disk had no space to make it.
+pub fn is_deleted(folder: &Folder, at: JournalPosition) -> io::Result<bool> {
+    Ok(folder.salt(Name::Journal(at.file)).scheme(at.byte).is_keyed()
+        && durable_end::load(folder)? < at.file.at(BLOCK)
+        && folder.open(Name::Outline(at.file), Access::Buffered)?.is_none())
+}
+
 /// Outlines the group commit that has these `bytes`. Its padding may be among the records or not.
 pub fn describe(
     folder: &Folder,

@@ -6,6 +6,8 @@
 //! fsynced itself. So one that is wrong in more than one bit is a torn write only if no later one
 //! can be found, and the outline has no trace of it. Otherwise it was durable, and has been damaged
 //! since. If the outline has it, it is put together in memory, and the file is left as it is.
+//! An outline that is seen to be cut or deleted cannot show where the journal ended, so that counts as
+//! damage too.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
@@ -102,11 +104,11 @@ impl<'a> Replay<'a> {
         let Some(found) = group_commit::read(&mut self.scanner, at.byte)? else {
             let is_cut_short = self.scanner.end < at.byte + BLOCK;
             let is_lossy = !self.is_written || is_cut_short || goes_on()?;
-            let ending = if is_lossy { Ending::Lossy } else { self.ending_at(at)? };
+            let ending = if is_lossy { Ending::Lossy } else { self.ending_at(at, false)? };
             return self.read_outlined(at, ending);
         };
         if found.condition == Condition::Flawed && !goes_on()? {
-            return self.read_outlined(at, self.ending_at(at)?);
+            return self.read_outlined(at, self.ending_at(at, true)?);
         }
         let records = match found.condition {
             Condition::CutShort => None,
@@ -178,13 +180,20 @@ impl<'a> Replay<'a> {
     }
 
     /// For a journal that has no group commit after this position, and no intact one at it.
-    fn ending_at(&self, at: JournalPosition) -> Result<Ending, OpenError> {
-        let has_damaged_frame = !self.is_outlined(at) && outline::goes_beyond(self.folder, at)?;
-        if has_damaged_frame {
-            // That frame is about to be cut off, and recovery may then be interrupted.
+    /// `has_begun` says whether there is a flawed one.
+    fn ending_at(&self, at: JournalPosition, has_begun: bool) -> Result<Ending, OpenError> {
+        let unoutlined = self.to_outline.get(&at.file).map_or(&[][..], Vec::as_slice);
+        // A crash explains why the last group commit that was begun has no frame.
+        let followed = &unoutlined[..unoutlined.len().saturating_sub(usize::from(!has_begun))];
+        let has_lost_frame = !self.is_outlined(at)
+            && (outline::goes_beyond(self.folder, at)?
+                || (has_begun || at.byte > BLOCK) && outline::is_deleted(self.folder, at)?
+                || outline::is_cut(self.folder, at.file, self.outlines.get(&at.file), followed)?);
+        if has_lost_frame {
+            // The outline is about to be made whole, and recovery may then be interrupted.
             durable_end::raise(self.folder, at.file.at(at.byte + BLOCK))?;
         }
-        let was_durable = has_damaged_frame
+        let was_durable = has_lost_frame
             || self.is_outlined(at)
             || self.outlines.keys().any(|&id| id > at.file)
             || at < durable_end::load(self.folder)?;

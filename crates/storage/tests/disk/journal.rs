@@ -79,9 +79,11 @@ fn a_write_larger_than_a_journal_file_is_stored() {
 fn a_corrupt_last_group_commit_that_no_outline_has_is_a_torn_tail() {
     let mut rig = Rig::new();
     rig.append(0..1);
+    let outline = rig.files(".outline").pop().unwrap();
+    let size = rig.contents(&outline).len() as u64;
     rig.append(1..2);
     rig.corrupt_record(".journal", 1);
-    rig.lose_outlines();
+    rig.shorten(&outline, size);
 
     let found = rig.restart();
 

@@ -233,6 +233,41 @@ fn a_power_loss_is_no_damage_though_the_disk_fills_up_and_the_outline_keeps_only
     }
 }
 
+#[test]
+fn a_damaged_end_is_reported_if_its_outline_lacks_more_than_a_crash_explains() {
+    for (outlined, is_blank) in [(0, true), (17, true), (0, false), (18, false)] {
+        let mut rig = Rig::with(one_large_file());
+        append_singly(&mut rig, 0..outlined);
+        let outline = rig.files(".outline").pop().unwrap();
+        let size = rig.contents(&outline).len() as u64;
+        append_singly(&mut rig, outlined..20);
+
+        match is_blank {
+            true => blank(&rig, 19, u64::MAX),
+            false => rig.corrupt_record(".journal", 19),
+        }
+        match outlined {
+            0 => rig.memory.remove(&outline).unwrap(),
+            _ => rig.shorten(&outline, size),
+        }
+
+        assert!(rig.restart().damaged_end, "{outlined}, {is_blank}");
+    }
+}
+
+#[test]
+fn so_is_a_blank_second_group_commit_of_a_file_whose_outline_is_deleted() {
+    let mut rig = Rig::with(one_large_file());
+    rig.append(0..1);
+    rig.seal();
+    append_singly(&mut rig, 1..3);
+
+    blank(&rig, 2, u64::MAX);
+    rig.remove(&rig.files(".outline").into_iter().max().unwrap());
+
+    assert!(rig.restart().damaged_end);
+}
+
 // A known bug: journal/bugs/cut-outline-hides-a-damaged-end.md
 #[test]
 #[should_panic(expected = "a durable write is lost unnoticed")]

@@ -378,9 +378,7 @@ fn nor_does_it_if_a_bad_sector_has_the_end_of_every_outline_too() {
     }
 }
 
-// A known bug: journal/bugs/cut-outline-hides-a-damaged-end.md
 #[test]
-#[should_panic(expected = "an offset was used twice")]
 fn nor_does_it_if_every_outline_is_deleted() {
     (0..8).for_each(|number| damage_the_last_write(number, [A, B, C], Some(Damage::Deletion)));
 }

@@ -47,7 +47,8 @@ fn add_sequel(reference: &mut Reference, later: &[Reference], found: &RecoveredR
 
 impl World {
     pub(super) fn check_recovered(&mut self, recovered: Recovered) {
-        assert!(self.has_journal_corrupted || !recovered.lossy && !recovered.damaged_end);
+        assert!(self.has_journal_corrupted || !recovered.lossy);
+        assert!(self.has_journal_corrupted || self.has_outline_cut || !recovered.damaged_end);
         let writes = (recovered.position % LEAP) as usize;
         // Without its outline, damage to the very end of the journal looks like a torn write.
         let is_excused = self.has_journal_corrupted && self.may_lack_outline;

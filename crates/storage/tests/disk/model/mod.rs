@@ -156,6 +156,8 @@ struct World {
     /// The ranges that the disk has reported missing, by replica instance.
     admitted: Vec<(u64, Range<Offset>)>,
     has_journal_corrupted: bool,
+    /// Whether an outline has been deleted or cut short. It then cannot show that the journal is whole.
+    has_outline_cut: bool,
     /// The replicas that the last recovery said had lost their tails.
     lost_tails: Vec<ReplicaId>,
     /// Whether an outline has been damaged since the disk was last opened.
@@ -183,6 +185,7 @@ impl World {
             questions: BTreeMap::new(),
             admitted: Vec::new(),
             has_journal_corrupted: false,
+            has_outline_cut: false,
             lost_tails: Vec::new(),
             may_lack_outline: false,
             writes_until_raised: [0, 0, 20, 100, 300][seed as usize % 5],
@@ -247,7 +250,8 @@ impl World {
     /// A damaged journal goes on in a new file, for which the disk may have to wait.
     fn has_no_room_for_a_new_journal(&self) -> bool {
         let is_spent = !self.fs.files().iter().any(|(name, size)| name == "emergency" && *size > 0);
-        self.trouble.fills() && self.has_journal_corrupted && is_spent && !self.fs.has_died()
+        let is_damaged = self.has_journal_corrupted || self.has_outline_cut;
+        self.trouble.fills() && is_damaged && is_spent && !self.fs.has_died()
     }
 
     fn step(&mut self, work_queues: &WorkQueues) {

@@ -84,8 +84,10 @@ impl World {
             file.write_at(at, &vec![byte; most.min((size - at) as usize)])?;
             file.sync()
         };
+        let harm = self.random.random_range(0..7);
+        self.has_outline_cut |= name.ends_with(".outline") && harm < 2;
         // These fail if the disk has just died.
-        _ = match self.random.random_range(0..7) {
+        _ = match harm {
             0 => self.fs.remove(name),
             1 => self.fs.open(name, Access::Buffered).and_then(|file| file.resize(at)),
             2 | 3 => overwrite(block, 0, BLOCK_BYTES),
