@@ -1,6 +1,7 @@
 //! Deletions and retention free a full disk, whatever has filled it, and a busy disk does not fill
 //! with what they have deleted.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -397,6 +398,46 @@ fn a_delete_frees_a_full_disk_although_an_uncommitted_tail_is_larger_than_a_jour
     });
     rig.pass(6 * A_WHILE);
     assert!(!rig.is_full(), "the disk is still full");
+}
+
+/// Whether a delete frees a full disk on which the batches at `corrupt` have become gaps. The disk has
+/// about 80,000 offsets, and 750 in each journal file.
+fn is_freed_despite_gaps(corrupt: impl Iterator<Item = u64>) -> bool {
+    let (mut rig, corrupt) = (shared_disk(32 * MIB), BTreeSet::from_iter(corrupt));
+    rig.write_until_full(Duration::ZERO, |rig, n| write_both(rig, n, (750, 250)));
+    for name in rig.files(".journal") {
+        let text = String::from_iter(rig.contents(&name).iter().map(|it| char::from(it & 0x7f)));
+        for (at, label) in text.match_indices("<parcel ") {
+            let offset = text[at + label.len()..].split_once('>').and_then(|it| it.0.parse().ok());
+            if offset.is_some_and(|it| corrupt.contains(&it)) {
+                (0..2).for_each(|bit| rig.memory.flip_bit(&name, at as u64 * 8 + bit));
+            }
+        }
+    }
+    rig.take_all_free_space();
+    corrupt.iter().for_each(|&it| assert!(rig.read_at_once(it..it + 1).is_err()));
+    rig.queue(vec![Change::Delete { replica_id: NEIGHBOUR }]);
+    rig.pass(6 * A_WHILE);
+    !rig.is_full()
+}
+
+#[test]
+fn a_delete_frees_a_full_disk_although_its_later_journal_files_have_gaps() {
+    assert!(is_freed_despite_gaps((50_000..66_000).step_by(750)));
+}
+
+// A known bug: journal/bugs/gaps-keep-a-disk-full.md
+#[test]
+#[should_panic(expected = "the disk is still full")]
+fn so_it_does_if_they_have_thousands() {
+    assert!(is_freed_despite_gaps((50_000..66_000).step_by(2)), "the disk is still full");
+}
+
+// A known bug: journal/bugs/gaps-keep-a-disk-full.md
+#[test]
+#[should_panic(expected = "the disk is still full")]
+fn so_it_does_if_its_oldest_journal_files_have_a_gap_each() {
+    assert!(is_freed_despite_gaps((0..12_000).step_by(750)), "the disk is still full");
 }
 
 #[test]
