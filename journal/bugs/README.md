@@ -214,6 +214,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A producer kept retrying at a leader that was cut off, and never looked for its successor](cut-off-leader-keeps-a-retrying-producer.md)
 - [A broker that had lost the controllers kept naming itself as the coordinator](left-behind-broker-keeps-its-clients.md)
 - [Two brokers that were left behind together kept their clients](brokers-left-behind-together-keep-their-clients.md)
+- [A healthy broker sent its clients away if the brokers with the next ids had died with the controllers](broker-judges-by-the-first-that-it-asks.md)
 - [A controller that the brokers could not reach took over, and stayed](cut-off-standby-stays.md)
 - [A full disk with a damaged journal did not open, if its standby file was used up](damaged-full-disk-does-not-open.md)
 - [Records were kept longer if the cluster time went back twice](date-outlives-a-second-restore.md)
@@ -342,6 +343,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [An abort is fatal to librdkafka if its AddPartitionsToTxn never reaches the coordinator, and its last transaction was committed](empty-abort-kills-librdkafka.md)
 - [A running broker can kill an aiokafka producer whose client id does not begin with `aiokafka`](closure-kills-aiokafka.md)
 - [A change of coordinator hangs a transactional producer of kafka-python 2.2 or 2.3, if its application has set the client id](kafka-python-2-hangs-at-a-new-coordinator.md)
+- [An admin client of kafka-python 2 cannot ask about a group if its client id begins with `kafka-python-producer`](kafka-python-2-admin-passes-for-a-producer.md)
 - [Restored controllers commit batches that an absent or removed holder had replaced](removed-rival-replaced-uncommitted-batches.md)
 - [Restored controllers skip to the very offset to which the lost branch had skipped](two-branches-skip-to-one-offset.md)
 - [An offset is used again if every holder's last write is damaged, and its outline is cut to what a crash could leave](cut-outline-hides-a-damaged-end.md)

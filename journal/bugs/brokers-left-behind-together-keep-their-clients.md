@@ -17,5 +17,4 @@ Among 150 brokers it takes 19 s to ask them all.
 **Review.** At first a broker connected to all others at once, even in a slow failover of the controller, pinged them for good, and named their broken links in its heartbeats.
 `a_short_outage_of_the_controllers_does_not_connect_every_broker_to_every_other` and `brokers_that_share_nothing_ping_each_other_only_while_no_controller_answers` showed the first two. All three are fixed.
 [Brokers that are left behind with most others](brokers-left-behind-with-most-others.md) still keep their clients.
-That change was read, and its stories were run. The last 20 links are too new to count as broken, so in a large cluster a broker that is cut off can find out 2.5 s later.
-And a broker judges by those that it has asked so far. If over 20 brokers with the next ids die with the controllers, it can send clients away until it has asked enough others. Neither case was run.
+That change was read, and its stories were run. In a large cluster a broker then [judged by those that it had asked so far](broker-judges-by-the-first-that-it-asks.md), which is fixed.

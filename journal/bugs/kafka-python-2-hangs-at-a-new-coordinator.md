@@ -19,7 +19,7 @@ Under any id they still hang if their coordinator's broker stops or dies while t
 They also hang if they are sent to a coordinator that refuses the connection, as a dead one does until it is fenced.
 
 **Cost.** Such a producer logs node ids that no broker has, and has a connection of its own to each of its two coordinators. No other client that gives no name may have a client id that begins with `kafka-python-producer`:
-an admin client of kafka-python 2 takes the made-up id for a broker's, and hangs when it asks about a group. Its lookup cannot be told from a producer's.
+an admin client of kafka-python 2 takes the made-up id for a broker's, and [hangs when it asks about a group](kafka-python-2-admin-passes-for-a-producer.md).
 
 **Tests.** `kafka_python_2_follows_its_coordinators_away_and_back` and `kafka_python_2_goes_on_at_coordinators_that_have_returned` fail without the fix. Their control is `kafka_python_2s_late_offsets_are_kept_out_of_its_next_transaction`.
 `kafka_python_2_goes_on_at_a_coordinator_that_has_returned_under_a_client_id_of_its_applications` is expected to fail.

@@ -57,9 +57,10 @@ impl Links {
         broken.map(|(&node, _)| node).collect()
     }
 
-    /// Whether most links are broken, or later metadata than this broker's has it fenced.
+    /// Whether most other running brokers are out of reach, or later metadata than this broker's has
+    /// it fenced. A broker that has not been pinged yet counts as within reach.
     pub fn show_exclusion(&self, view: &View) -> bool {
-        self.links.values().filter(|it| it.is_broken).count() * 2 > self.links.len()
+        self.links.values().filter(|it| it.is_broken).count() * 2 > running_others(view).count()
             || self.fenced_by > Some(view.cluster.position)
     }
 
@@ -111,14 +112,16 @@ impl Links {
         });
     }
 
-    /// Each broker begins with those after its own id, so that none is everyone's first.
+    /// Each broker begins with those after its own id, so that none is everyone's first. One whose
+    /// last pings have mostly had no answer may be cut off, and asks all the rest at once.
     fn reach_further(&mut self, view: &View) {
-        let own = view.config.id;
-        let running = view.cluster.brokers().filter(|it| it.is_up()).map(|it| it.id);
-        let (after, before): (Vec<_>, Vec<_>) = running
-            .filter(|it| *it != own && !self.links.contains_key(it))
-            .partition(|&it| it > own);
-        let next = after.into_iter().chain(before).take(MOST_NEW_LINKS_PER_INTERVAL);
+        let silent = self.links.values().filter(|it| it.unanswered.is_some()).count();
+        let most =
+            if silent * 2 > self.links.len() { usize::MAX } else { MOST_NEW_LINKS_PER_INTERVAL };
+        let (after, before): (Vec<_>, Vec<_>) = running_others(view)
+            .filter(|it| !self.links.contains_key(it))
+            .partition(|&it| it > view.config.id);
+        let next = after.into_iter().chain(before).take(most);
         self.links.extend(next.map(|node| (node, Link::default())));
     }
 
@@ -157,14 +160,17 @@ impl Links {
 
     /// The brokers within reach take turns, since any of them may lack the onward link.
     fn next_go_between(&mut self, view: &View) -> Option<NodeId> {
-        let running = view.cluster.brokers().filter(|it| it.is_up()).map(|it| it.id);
         let is_cut_off = |node: &NodeId| self.links.get(node).is_some_and(|it| it.is_broken);
-        let near = Vec::from_iter(running.filter(|it| *it != view.config.id && !is_cut_off(it)));
+        let near = Vec::from_iter(running_others(view).filter(|it| !is_cut_off(it)));
         let via = near[self.detours.checked_rem(near.len())?];
         self.detours += 1;
         self.use_link(via);
         Some(via)
     }
+}
+
+fn running_others(view: &View) -> impl Iterator<Item = NodeId> {
+    view.cluster.brokers().filter(|it| it.is_up() && it.id != view.config.id).map(|it| it.id)
 }
 
 pub fn answer_ping(env: &mut Env, from: NodeId) {

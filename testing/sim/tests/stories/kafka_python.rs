@@ -132,3 +132,25 @@ fn kafka_python_2s_late_offsets_are_kept_out_of_its_next_transaction() {
     sim.run_for(seconds(1));
     assert_eq!(producer.committed(&mut sim), Ok(-1));
 }
+
+/// Its admin client looks the coordinator's id up among the brokers.
+fn admin_client_finds_a_group(client_id: &'static str) {
+    let (mut sim, mut admin) = Producer::new(client_id);
+    admin.look_up(&mut sim, GROUP);
+
+    let found = admin.coordinators[&GROUP];
+    let is_listed = sim.cluster().brokers().any(|it| it.id.get() as i32 == found);
+    assert!(is_listed, "no broker has the coordinator's id");
+}
+
+#[test]
+fn kafka_python_2s_admin_client_finds_a_group() {
+    admin_client_finds_a_group("kafka-python-2.3.3");
+}
+
+// A known bug: journal/bugs/kafka-python-2-admin-passes-for-a-producer.md
+#[test]
+#[should_panic(expected = "no broker has the coordinator's id")]
+fn kafka_python_2s_admin_client_finds_a_group_under_a_producers_client_id() {
+    admin_client_finds_a_group(DEFAULT_ID);
+}

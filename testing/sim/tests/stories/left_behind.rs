@@ -8,6 +8,7 @@ use hawser_model::metadata::Topic;
 use hawser_protocol::kafka::messages::{
     ApiVersionsRequest, FindCoordinatorRequest, HeartbeatRequest, MetadataRequest,
 };
+use hawser_sim::story::Connection;
 
 use crate::groups::{GROUP, coordinate, setup};
 use crate::stage::*;
@@ -125,6 +126,39 @@ fn nor_because_the_only_broker_that_one_replicates_with_is_down_too() {
     setup().controllers().chain([B]).for_each(|it| sim.kill(it, Crash));
 
     assert!(!sends_clients_elsewhere(&mut sim, A));
+}
+
+/// `None` if the client keeps its connection for 15 s.
+fn time_until_a_client_is_sent_away(sim: &mut Sim, client: &Connection) -> Option<Duration> {
+    let began = sim.now();
+    while sim.now() - began < seconds(15) {
+        if sim.request_on(client, &MetadataRequest::default(), 9).is_err() {
+            return Some(sim.now() - began);
+        }
+        sim.run_for(millis(100));
+    }
+    None
+}
+
+#[test]
+fn nor_because_the_brokers_that_one_asks_first_are_down_too() {
+    let mut sim = Sim::with(Setup { brokers: 60, ..Setup::default() });
+    let client = sim.open(A);
+    sim.run_for(seconds(1));
+    setup().controllers().chain((2..=29).map(NodeId::new)).for_each(|it| sim.kill(it, Crash));
+
+    assert_eq!(time_until_a_client_is_sent_away(&mut sim, &client), None);
+}
+
+#[test]
+fn a_broker_that_is_cut_off_from_a_large_cluster_finds_out_within_five_seconds() {
+    let mut sim = Sim::with(Setup { brokers: 60, ..Setup::default() });
+    let client = sim.open(A);
+    sim.run_for(seconds(1));
+    cut_off(&mut sim, A);
+
+    let took = time_until_a_client_is_sent_away(&mut sim, &client);
+    assert!(took.is_some_and(|it| it < seconds(5)), "{took:?}");
 }
 
 /// [`B`] leads nothing, and what it sees would be the same if the controllers, [`C`] and [`D`] had died.
