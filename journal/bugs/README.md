@@ -54,6 +54,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [After damage to the journal, recovery removed the segments that the lost part had named](recovery-removed-unnamed-segments.md)
 - [A replica was cut back to a holder whose disk was older still](replica-cut-back-to-an-older-holder.md)
 - [Brokers deleted acknowledged topics when the controllers' metadata had gone back](restored-controllers-delete-topics.md)
+- [Restored controllers used offsets again if their first leader was replaced before its first decision](successor-misses-a-restart-of-the-quorum.md)
 - [Retiring a node's first disk took the controller's store with it](retired-disk-took-the-metadata.md)
 - [The retry of a batch that an unclean election had given up was refused](retry-of-given-up-batch-refused.md)
 - [A returning replica was cut if it had not noted that its further records were committed](returning-replica-cut-unseen.md)

@@ -97,7 +97,7 @@ impl Active {
             decided: Vec::new(),
             held: VecDeque::new(),
             access_answers: AccessAnswers::new(since, ended),
-            first_disks: FirstDisks::new(since, image.has_skipped_terms()),
+            first_disks: FirstDisks::new(since, image),
             // In an ordinary founding the other voters store the log a moment later.
             next_warning: since + WARNING_INTERVAL,
         }

@@ -12,6 +12,8 @@ use hawser_model::{Instant, NodeId};
 use hawser_protocol::peer::admin::{Operation, Request};
 use hawser_protocol::peer::control::Heartbeat;
 
+use crate::image::MetadataImage;
+
 /// After a restart of the quorum, changes wait this long for half of the brokers. The first to be
 /// back may have been down when the controllers were backed up.
 const WAIT_FOR_HALF: Duration = Duration::from_secs(300);
@@ -23,8 +25,11 @@ pub struct FirstDisks {
 }
 
 impl FirstDisks {
-    pub fn new(now: Instant, follows_restart: bool) -> Self {
-        let waits_for_half_until = if follows_restart { now + WAIT_FOR_HALF } else { now };
+    /// A controller that takes over during the wait for half of the brokers begins it again.
+    pub fn new(now: Instant, image: &MetadataImage) -> Self {
+        let unheard = image.cluster.brokers().filter(|it| image.notes.is_unheard(it.id)).count();
+        let must_wait = image.follows_restart || 2 * unheard > image.cluster.brokers().len();
+        let waits_for_half_until = if must_wait { now + WAIT_FOR_HALF } else { now };
         Self { shown: BTreeSet::new(), waits_for_half_until }
     }
 

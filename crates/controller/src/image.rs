@@ -48,6 +48,9 @@ pub struct MetadataImage {
     terms: Vec<Position>,
     /// The latest salvage, if committed decisions were ever lost.
     salvage: Option<Salvage>,
+    /// A term was drawn at random, as after a restart of the quorum, and nothing has been decided
+    /// since. That term's leader may have been replaced before it could note the restart.
+    pub follows_restart: bool,
     recent: Recent,
 }
 
@@ -59,6 +62,7 @@ pub struct ImageSnapshot {
     applied: Position,
     terms: Vec<Position>,
     salvage: Option<Salvage>,
+    follows_restart: bool,
 }
 
 /// Every change that follows index `after`.
@@ -94,11 +98,12 @@ impl MetadataImage {
     }
 
     pub fn decode(snapshot: &Item) -> Result<Self, Unreadable> {
-        let ImageSnapshot { cluster, notes, event_log, applied, terms, salvage } =
+        let ImageSnapshot { cluster, notes, event_log, applied, terms, salvage, follows_restart } =
             hawser_format::decode(&snapshot.data)?;
         let notes = notes.unpacked()?;
         let recent = Recent { after: cluster.position.index, ..Recent::default() };
-        let image = Self { cluster, notes, event_log, applied, terms, salvage, recent };
+        let image =
+            Self { cluster, notes, event_log, applied, terms, salvage, follows_restart, recent };
         (applied == snapshot.position).then_some(image).ok_or(Unreadable::Malformed)
     }
 
@@ -110,6 +115,7 @@ impl MetadataImage {
             applied: self.applied,
             terms: self.terms.clone(),
             salvage: self.salvage.clone(),
+            follows_restart: self.follows_restart,
         };
         let data = hawser_format::encode(&snapshot, self.cluster.feature_level());
         Item { position: self.applied, data, members: None }
@@ -123,8 +129,11 @@ impl MetadataImage {
         };
         let opens_term = position.term > self.applied.term;
         if opens_term {
+            let has_skipped = |last: &Position| position.term - last.term > LEAST_TERMS_SKIPPED;
+            self.follows_restart |= self.terms.last().is_some_and(has_skipped);
             self.terms.push(position);
         }
+        self.follows_restart &= data.is_empty();
         self.applied = position;
         notes.iter().for_each(|note| self.notes.apply(note));
         event_log.into_iter().for_each(|entry| self.event_log.push(entry));
@@ -154,11 +163,6 @@ impl MetadataImage {
         position.index <= self.applied.index && term == position.term
     }
 
-    /// Whether the latest term was drawn at random, as after a restart of the quorum.
-    pub fn has_skipped_terms(&self) -> bool {
-        matches!(self.terms[..], [.., before, latest] if latest.term - before.term > LEAST_TERMS_SKIPPED)
-    }
-
     /// Where the log began again after the last salvage.
     pub fn resumed(&self) -> Option<Position> {
         self.salvage.as_ref().map(|salvage| salvage.resumed)
@@ -184,6 +188,7 @@ hawser_format::schema! {
     struct ImageSnapshot {
         0 cluster: Arc<Cluster>, 1 notes: Notes, 2 event_log: EventLog, 3 applied: Position,
         4 terms: Vec<Position>, 5 salvage: Option<Salvage>,
+        6 follows_restart: bool [since 3, ignorable],
     }
     struct Decisions { 0 records: Vec<Record>, 1 notes: Vec<Note>, 2 event_log: Vec<ClusterEvent> }
 }
@@ -225,5 +230,22 @@ mod tests {
 
         assert!((1..=400).all(|boot| image.notes.has_served(id(boot))));
         assert!(!image.notes.has_served(AskId { serial: 8, ..id(1) }));
+    }
+
+    #[test]
+    fn a_restart_is_remembered_through_failovers_and_snapshots_until_something_is_decided() {
+        let records = vec![Record::FeatureLevel(FeatureLevel::NEWEST)];
+        let decided = Decisions { records, ..Decisions::default() }.encode(FeatureLevel::NEWEST);
+        let mut image = MetadataImage::default();
+        let entries: [(u64, &[u8]); 5] =
+            [(1, &decided), (500, &[]), (501, &[]), (501, &decided), (502, &[])];
+
+        let follows = (1..).zip(entries).map(|(index, (term, data))| {
+            image.apply(Position { term, index }, data);
+            image = MetadataImage::restore(&image.snapshot());
+            image.follows_restart
+        });
+
+        assert!(follows.eq([false, true, true, false, false]));
     }
 }

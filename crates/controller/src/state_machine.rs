@@ -125,7 +125,7 @@ impl StateMachine {
             pending.record(Record::Genesis(metadata_log_id));
             pending.record(Record::FeatureLevel(FeatureLevel::NEWEST));
         }
-        if image.has_skipped_terms() {
+        if image.follows_restart {
             unheard::note_restart(&mut pending);
         }
         topic_defaults::record_first(&mut pending);

@@ -31,9 +31,13 @@ impl Sim {
     }
 
     pub fn has_an_active_controller(&self) -> bool {
-        let mut roles =
-            self.nodes.values().filter_map(|it| it.process.as_ref()?.controller.as_ref());
-        roles.any(|role| role.machine.is_active())
+        self.active_controller().is_some()
+    }
+
+    pub fn active_controller(&self) -> Option<NodeId> {
+        self.nodes.iter().find_map(|(&id, node)| {
+            node.process.as_ref()?.controller.as_ref()?.machine.is_active().then_some(id)
+        })
     }
 
     /// Whether the active controller has been shown no disk of this broker since the quorum's restart.

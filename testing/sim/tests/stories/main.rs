@@ -31,6 +31,7 @@ mod producer_ids;
 mod producers;
 mod removed_holders;
 mod restored_controllers;
+mod restored_failovers;
 mod retention;
 mod retries;
 mod salvage;

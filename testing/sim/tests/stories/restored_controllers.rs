@@ -205,7 +205,7 @@ pub fn register_c_with_restored_controllers(
 }
 
 /// [`D`] was down when the controllers were backed up, and still is when `billing` is created.
-fn with_an_old_witness() -> (Sim, PartitionId, [Backup; 3]) {
+pub fn with_an_old_witness() -> (Sim, PartitionId, [Backup; 3]) {
     let mut sim = Sim::with_brokers(4);
     sim.create_partition([A, B, C]);
     sim.kill(D, Crash);

@@ -1,0 +1,64 @@
+//! The active controller changes soon after the controllers were restored from a backup. Its
+//! successor must be as wary as it was.
+
+use std::time::Duration;
+
+use hawser_model::{Offset, TopicId};
+use hawser_protocol::peer::admin::Request;
+
+use crate::restored_controllers::*;
+use crate::salvage::{CONTROLLERS, black_out_brokers};
+use crate::stage::*;
+
+/// Nothing that it has yet to get to the others arrives.
+fn lose_the_active_controller(sim: &mut Sim, after: Duration) {
+    sim.run_until(Sim::has_an_active_controller);
+    let active = sim.active_controller().unwrap();
+    sim.run_for(after);
+    sim.lose(move |packet| packet.from == active);
+    sim.kill(active, PowerLoss);
+}
+
+#[test]
+fn no_offset_is_used_again_if_the_first_restored_leader_dies_before_its_first_decision() {
+    (0..16).for_each(|step| fail_over_without_a_holder(Duration::from_micros(300) * step));
+}
+
+fn fail_over_without_a_holder(after: Duration) {
+    let mut sim = Sim::with_brokers(3);
+    let scans = sim.create_partition_with([A, B], &[("min.insync.replicas", "1")]);
+    sim.stop(B);
+    sim.run_until(|sim| !sim.is_running(B));
+    sim.kill(C, Crash);
+    let backups = back_up_controllers(&mut sim);
+    let first = sim.write(&Parcel::plain(scans, "first"));
+    black_out_brokers(&mut sim);
+    restore_controllers(&mut sim, &backups);
+
+    start(&mut sim, &CONTROLLERS);
+    start(&mut sim, &[B, C]);
+    sim.checks.expect_loss_from(scans, Offset::new(first));
+    lose_the_active_controller(&mut sim, after);
+    sim.run_for(seconds(20));
+
+    let second = sim.write_at(B, &Parcel::plain(scans, "second")).unwrap();
+    assert!(second > first, "two records were acknowledged at one offset");
+}
+
+#[test]
+fn changes_still_wait_for_half_of_the_brokers_after_a_failover() {
+    let (mut sim, billing, backups) = with_an_old_witness();
+    restore_controllers(&mut sim, &backups);
+    start(&mut sim, &CONTROLLERS);
+    sim.start(D);
+    sim.run_for(seconds(40));
+
+    lose_the_active_controller(&mut sim, Duration::ZERO);
+    sim.run_for(seconds(5));
+    sim.ask(D, Request::DeleteTopics(vec![TopicId::new(1)]));
+    sim.run_for(seconds(10));
+
+    sim.clear_all();
+    start_all(&mut sim);
+    assert_served_again(&mut sim, billing);
+}
