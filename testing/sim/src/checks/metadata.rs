@@ -39,6 +39,7 @@ pub struct Metadata {
     has_lost_decisions: bool,
     /// That may happen again with any change, since those controllers have yet to catch up.
     may_lose_decisions: bool,
+    has_met_a_disaster: bool,
     /// The terms in which controllers went on from an older state, unaware of that.
     stray_terms: Set<u64>,
     /// What they have made of that state, for as long as they still do.
@@ -74,6 +75,15 @@ impl Metadata {
         }
     }
 
+    /// Beside a second cluster, the first one's active controller may still be at work.
+    fn is_of_a_stray(&self, change: Position) -> bool {
+        let ours = &self.cluster;
+        let has_taken_over = |stray: &Cluster| {
+            stray.metadata_log_id() == ours.metadata_log_id() || change.term != ours.position.term
+        };
+        self.is_stray(change) || self.stray.as_ref().is_some_and(has_taken_over)
+    }
+
     fn follow_stray(&mut self, after: u64, changes: &[Arc<Change>]) {
         let Some(stray) = self.stray.as_mut().filter(|it| after <= it.position.index) else {
             return;
@@ -101,10 +111,16 @@ impl Checks {
     pub fn allow_lost_decisions(&mut self, is_allowed: bool) {
         self.metadata.may_lose_decisions = is_allowed;
         self.metadata.has_lost_decisions |= is_allowed;
+        self.metadata.has_met_a_disaster |= is_allowed;
     }
 
     pub(crate) fn is_amid_a_disaster(&self) -> bool {
         self.metadata.may_lose_decisions
+    }
+
+    /// Whether controllers that have lost more than Raft makes good are on a branch of their own.
+    pub(crate) fn has_two_histories(&self) -> bool {
+        self.metadata.has_met_a_disaster && self.metadata.stray.is_some()
     }
 
     pub(crate) fn may_lose_decisions(&self) -> bool {
@@ -185,7 +201,7 @@ impl Checks {
     pub(super) fn changes_published(&mut self, mut after: u64, changes: &[Arc<Change>]) {
         for change in changes {
             let metadata = &mut self.metadata;
-            if metadata.stray.is_some() || metadata.stray_terms.contains(&change.position.term) {
+            if metadata.is_of_a_stray(change.position) {
                 metadata.stray_terms.insert(change.position.term);
                 return metadata.follow_stray(after, changes);
             }

@@ -37,6 +37,8 @@ pub struct Admin {
     /// The topics whose deletion it has asked for.
     given_up: Vec<String>,
     asking: Option<(CallId, Errand)>,
+    /// What was said to be done, and has yet to be found in the metadata.
+    acknowledged: Option<Errand>,
 }
 
 enum Errand {
@@ -56,6 +58,7 @@ impl Admin {
             given_up: Vec::new(),
             passing_made: 0,
             asking: None,
+            acknowledged: None,
         }
     }
 
@@ -107,6 +110,21 @@ impl Admin {
         }
     }
 
+    /// While the metadata has two histories, this waits for the one that comes of them.
+    fn check_acknowledged(&mut self, sim: &Sim) {
+        match self.acknowledged.take_if(|_| !sim.checks.has_two_histories()) {
+            Some(Errand::Create(topic)) => {
+                let exists = sim.cluster().topic_named(&topic).is_some();
+                assert!(exists, "{topic} was said to be created, and is not there");
+            }
+            Some(Errand::Delete(topic)) => {
+                let gone = sim.checks.was_deleted(&topic);
+                assert!(gone, "{topic} was said to be deleted, and is still there");
+            }
+            _ => {}
+        }
+    }
+
     fn churn(&mut self, port: &mut Port) -> (CallId, Errand) {
         let passing = port.sim.cluster().topics().find(|topic| topic.name.starts_with("passing"));
         let Some((topic, count)) = passing.map(|it| (it.name.clone(), it.partitions.len())) else {
@@ -137,6 +155,10 @@ impl Admin {
 
 impl Client for Admin {
     fn tick(&mut self, port: &mut Port) -> Duration {
+        self.check_acknowledged(port.sim);
+        if self.acknowledged.is_some() {
+            return millis(50);
+        }
         if let Some(plan) = self.missing(port.sim) {
             if self.asking.is_none() {
                 self.asking = Some(Self::create(port, plan));
@@ -155,30 +177,25 @@ impl Client for Admin {
     }
 
     fn receive(&mut self, port: &mut Port, reply: Reply) {
-        let (sim, (_, errand)) = (&port.sim, self.asking.take().expect("a reply has its call"));
-        match errand {
-            Errand::Create(topic) => {
-                let done = reply
-                    .to::<CreateTopicsRequest>()
-                    .is_some_and(|it| it.topics[0].error_code == 0);
-                let exists = sim.cluster().topic_named(&topic).is_some();
-                assert!(!done || exists, "{topic} was said to be created, and is not there");
+        let (_, errand) = self.asking.take().expect("a reply has its call");
+        let code = match errand {
+            Errand::Create(_) => {
+                reply.to::<CreateTopicsRequest>().map(|it| it.topics[0].error_code)
             }
-            Errand::Delete(topic) => {
-                let done = reply
-                    .to::<DeleteTopicsRequest>()
-                    .is_some_and(|it| it.responses[0].error_code == 0);
-                let gone = sim.checks.was_deleted(&topic);
-                assert!(!done || gone, "{topic} was said to be deleted, and is still there");
+            Errand::Delete(_) => {
+                reply.to::<DeleteTopicsRequest>().map(|it| it.responses[0].error_code)
             }
-            Errand::Grow | Errand::Reconfigure => {}
-        }
+            Errand::Grow | Errand::Reconfigure => None,
+        };
+        self.acknowledged = (code == Some(0)).then_some(errand);
+        self.check_acknowledged(port.sim);
     }
 
     fn is_done(&self, sim: &Sim) -> Result<(), String> {
         match (self.missing(sim), &self.asking) {
             (Some(plan), _) => Err(format!("{} cannot be created", plan.name)),
             (_, Some(_)) => Err("a change to a topic is unanswered".to_owned()),
+            _ if self.acknowledged.is_some() => Err("the metadata has two histories".to_owned()),
             (None, None) => Ok(()),
         }
     }

@@ -3,6 +3,8 @@
 
 use std::time::Duration;
 
+use hawser_protocol::peer::admin::Place;
+
 use crate::removed_holders::wipe;
 use crate::restored_controllers::start;
 use crate::salvage::CONTROLLERS;
@@ -102,6 +104,49 @@ fn a_stopped_and_a_crashed_replica_go_on_without_a_dead_one_after_a_restart_of_t
 
     assert!([B, C].iter().all(|&it| sim.cluster().is_up(it)));
     assert!(sim.leader(scans).is_some(), "two running replicas have no leader");
+}
+
+/// Two replicas' disks are lost as the controllers restart. The third replica keeps running, and leads
+/// under them. Then it is stopped and started.
+fn last_replica_restarted() -> (Sim, PartitionId) {
+    let (mut sim, scans, mut truck) = three_replicas();
+    sim.write(&truck.pack("first"));
+    let [emptied, dead] = [B, C].map(|node| sim.disk_holding(scans, node));
+    CONTROLLERS.into_iter().chain([B, C]).for_each(|node| sim.kill(node, Crash));
+    sim.wipe(emptied);
+    sim.destroy_disk(dead);
+    start_all(&mut sim);
+    sim.run_until(|sim| [B, C].iter().all(|&it| sim.is_ready(it)));
+    assert_eq!(sim.leader(scans), Some(A));
+
+    sim.stop(A);
+    sim.run_until(|sim| !sim.is_running(A));
+    sim.start(A);
+    sim.run_for(seconds(120));
+    (sim, scans)
+}
+
+// A known bug: journal/bugs/restarted-quorum-waits-for-a-dead-holder.md
+#[test]
+#[should_panic(expected = "the last replica does not lead")]
+fn a_last_replica_that_has_led_since_a_restart_of_the_quorum_leads_again_after_its_own() {
+    let (sim, scans) = last_replica_restarted();
+
+    assert_eq!(sim.leader(scans), Some(A), "the last replica does not lead");
+}
+
+#[test]
+fn the_status_names_the_dead_disk_that_such_a_replica_waits_for() {
+    let (mut sim, scans) = last_replica_restarted();
+    let disk = sim.replica_on(scans, C).unwrap().disk;
+
+    let waits = status(&mut sim, A).under_replicated.into_iter().flat_map(|it| it.waiting_for);
+    let advice = String::from_iter(waits);
+    assert!(advice.contains("`hawser remove-disk 3 "), "{advice}");
+    sim.operate(Operation::RemoveDisk(Place { broker: C, disk })).unwrap();
+    sim.run_for(seconds(30));
+
+    assert_eq!(sim.consume(scans), ["first"]);
 }
 
 #[test]
