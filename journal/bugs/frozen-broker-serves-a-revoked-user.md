@@ -1,6 +1,6 @@
 # A broker whose clocks have all stood still serves a revoked user until it hears another node
 
-Open. Security. What [telling a fenced broker the version of the users](thawed-broker-shows-later-records.md) has left. One fix is left to try, a round trip before every answer, which was judged worse than the bug.
+Open. Security. What [telling a fenced broker the version of the users](thawed-broker-shows-later-records.md) has left. The only kind of fix, a round trip before every request, was tried and not kept.
 
 **How it showed.** In a test, a broker is frozen with all its clocks, as a paused virtual machine may be, and a user's loss of her rights is acknowledged. The broker thaws, hears nobody, and acknowledges her write to a partition of one replica.
 
@@ -9,10 +9,18 @@ What it has taken for other partitions is not acknowledged, and is dropped unles
 
 **Cause.** Until a message comes, its state and all its inputs are the same as if there had been no freeze. In that case it must serve her, so it does in both.
 
-**Fix.** A broker alone has none. There are two ways round, and neither was built, since each does more harm than the bug:
+**What a fix must do.** A freeze can fall between any two steps, and leaves no trace in the broker. So no lease helps, however short. Before it acts on a request, a broker must hear from a node that would know of the change,
+in answer to a message that it sent after the request came. One controller is not enough, since the active one may have been frozen on the same machine. It takes most brokers, or most controllers.
 
-- It could answer a request only after a round trip that began later, to a controller or to most brokers. That slows every request, and a few lost packets then stop a partition that needs no other node.
-- The controller could acknowledge no change of users or ACLs while any broker is silent, since it cannot tell a frozen machine from a dead one. One failed machine would then make all such changes time out. And the frozen broker would serve her all the same.
+The other side cannot do it instead. The controller could acknowledge no change of users or ACLs while any broker is silent, but then one dead machine makes all such changes time out, and the frozen broker serves her all the same.
+
+**What was tried.** A prototype held each request until most brokers had answered a later ping, or the controller a later heartbeat. Requests that came together shared a round. It ran in the simulator, for all clients, since the simulator has no logins.
+
+- A lone write took 3.2 ms instead of 2.8, and 4 more messages among 3 brokers, or 118 among 60. So each broker's rounds cost messages in proportion to the whole cluster, for as long as it has any client.
+- Nine of 565 scenario tests failed, eight of them about a broker that is cut off. Such a broker answers nothing at all, so it no longer sends its clients elsewhere: one client waited for its timeout of 30 s, instead of under 5 s.
+
+The second could be mended with a time limit on each round. The first cannot, short of a new request to the controllers, which would put them on the path of every write. This is a judgement, and no proof that a fix is impossible:
+every cluster with logins would pay on each request, to keep a user from records that she could read before the freeze, and from partitions of one holder, for at most 10 s.
 
 Restart a broker, instead of resuming its machine, or have the hypervisor set its clock when it thaws.
 

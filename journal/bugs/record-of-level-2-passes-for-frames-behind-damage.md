@@ -19,6 +19,9 @@ Asking other replicas first was built for disks that have reached level 3, and n
 The forged batch was then served from that attempt on, unless a repair came first. The attempt comes after 20 s, and a repair fetches the newest offsets first, so it reaches the forged ones last. Waiting longer keeps intact batches from readers for longer,
 and meanwhile `hawser status` would advise giving them all up if no other replica had them. A search that waits for ever loses them. So where no other replica has those offsets, no fix is possible.
 
+The same holds for an index that is rebuilt. A journal file with an honest batch and then other replicas' frames, and one with a single forger's batch that holds those frames, can be equal once the first header is destroyed.
+Not searching there was tried too, and undone: see the review. Only a secret tells the two apart, and the release that wrote these files had none.
+
 Rewriting old files with the key would end the risk sooner than retention does, and has not been built. It would write each upgraded disk once more, and could do nothing for a header that is corrupt by then, nor at level 2.
 
 **Cost.** Each read that meets a corrupt header of level 2 searches up to 4 MiB. A forger can widen that gap to the end of the segment's file, which other replicas then repair.
