@@ -27,7 +27,7 @@ Gone means a replaced disk, or a disk or broker that an operator has removed. At
 still ran after 5 s, and two reports sufficed after 30 s. [Each of those lost records](bugs/old-disks-lead-without-the-intact-one.md).
 
 A winner that was not compared with every holder [skips offsets](bugs/offsets-refilled-after-a-crash.md). The skip is made of empty batches, because
-every part of the system and every client already knows those from compaction. Only reasoned about: a hole in the log, which would have
+every part of the system already knows those from compaction. We thought that every client did too, but [two do not](bugs/skip-stops-consumers.md). Only reasoned about: a hole in the log, which would have
 needed a new case in the tail, the catalog, backfill and the fetch; and copying a returning replica's records into the skip, which would show
 one reader a record where another had been shown none.
 

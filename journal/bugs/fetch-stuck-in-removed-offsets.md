@@ -7,6 +7,7 @@ Fixed. A stall. The review's replication 2.
 **Cause.** Backfill makes a segment of each window, empty ones too. A read ends after 64 segments, and the answer did not say how far it had come, so the consumer asked for the same offset again.
 
 **Fix.** A read that finds no batch is always answered with an empty batch at the end of what it covered. That was done only for offsets that an unclean election had given up.
+[Such a read now goes on to the next record.](removed-offsets-stop-kafkajs.md)
 
 **Cost.** None.
 

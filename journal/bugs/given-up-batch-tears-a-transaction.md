@@ -8,7 +8,7 @@ a `read_committed` consumer got the transaction's other records.
 **Cause.** Readers pass over a range that was given up, and nothing recorded which transaction it belonged to.
 
 **Fix.** Before an unclean election, the replica reads its headers back and reports each committed transaction that has the header of a batch in a gap (`replication/log/torn.rs`). `hawser elect-unclean` names them, also before `--accept-loss`,
-and the write-off keeps them. A `read_committed` fetch gets empty batches in their place. Nothing is deleted, so `read_uncommitted` still reads them.
+and the write-off keeps them. A `read_committed` fetch [passes over them](skip-stops-consumers.md). Nothing is deleted, so `read_uncommitted` still reads them.
 
 **Cost.** The metadata and the heartbeats have a new field at feature level 3, and nothing is hidden below that. An unclean election of a replica with gaps waits for a read of its log, and for a second if the first finds more corruption.
 

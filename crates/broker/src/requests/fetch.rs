@@ -4,6 +4,7 @@
 //! Only the partitions that have changed are examined, however many a fetch session holds.
 
 mod answer;
+mod empty;
 mod look;
 mod memory;
 mod session;
@@ -25,7 +26,7 @@ use crate::waiter::{SessionKey, Waiter};
 pub use answer::Answer;
 use look::Look;
 pub use session::Fetches;
-use session::{Open, Reader, Wanted};
+use session::{EmptyBatches, Open, Reader, Wanted};
 
 /// From this version on, topics are named by id.
 const TOPIC_ID_VERSION: i16 = 13;
@@ -52,6 +53,8 @@ pub fn handle(
     let key = opened.and_then(|key| update(fetches, key, version, &request));
     let key = key.map_err(|code| fetch::Response { error: Some(code), ..Default::default() })?;
     let max_bytes = bytes(request.max_bytes).min(MOST_BYTES);
+    let is_debugging_replica =
+        [request.replica_id, request.replica_state.replica_id].contains(&DEBUGGING_REPLICA);
     let mut open = Open {
         id,
         is_full: request.session_epoch <= 0,
@@ -61,8 +64,8 @@ pub fn handle(
             rights,
             committed_only: request.isolation_level == READ_COMMITTED,
             rack: request.rack_id,
-            is_debugging_replica: [request.replica_id, request.replica_state.replica_id]
-                .contains(&DEBUGGING_REPLICA),
+            is_debugging_replica,
+            empty_batches: EmptyBatches::of(version, request.session_epoch, is_debugging_replica),
         },
         timer: None,
     };

@@ -137,8 +137,12 @@ impl Submitted {
 impl Batch {
     /// Whether the batch is a part of an [`OffsetSkip`].
     pub fn is_skip(&self) -> bool {
-        u64::from(self.header.contents.span) >= OffsetSkip::BATCH_OFFSETS
-            && Fields::split(&self.body).is_ok_and(|(fields, _)| fields.count == 0)
+        u64::from(self.header.contents.span) >= OffsetSkip::BATCH_OFFSETS && self.is_empty()
+    }
+
+    /// Whether it holds no record.
+    pub fn is_empty(&self) -> bool {
+        Fields::split(&self.body).is_ok_and(|(fields, _)| fields.count == 0)
     }
 
     /// Whether it is as its leader appended it: no record has been compacted away or given up.

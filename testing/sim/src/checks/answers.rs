@@ -249,7 +249,21 @@ impl Checks {
                 let id = self.partition_of(&topic.topic, topic.topic_id, result.partition_index);
                 let Some(id) = id else { continue };
                 let high_watermark = offset(result.high_watermark);
-                for batch in Batch::parse_all(records).expect("only intact batches are served") {
+                let batches = Batch::parse_all(records).expect("only intact batches are served");
+                assert!(
+                    batches.len() == 1 || !batches.iter().any(Batch::is_empty),
+                    "{id} served an empty batch among others"
+                );
+                // KafkaJS takes one aborted transaction from the list at each record.
+                for aborted in result.aborted_transactions.unwrap_or_default() {
+                    let first =
+                        batches.iter().find(|it| it.header.base == offset(aborted.first_offset));
+                    assert!(
+                        first.is_some_and(|it| !it.is_empty()),
+                        "{id} lists {aborted:?} at no record"
+                    );
+                }
+                for batch in batches {
                     assert!(
                         batch.header.end() <= high_watermark,
                         "{id} served beyond its watermark"

@@ -74,10 +74,15 @@ impl Checks {
     pub fn comes_next(&self, id: PartitionId, position: Offset, offsets: &Range<Offset>) -> bool {
         let due = self.history(id).into_iter().flat_map(|history| history.from(position));
         let mut skipped = due.take_while(|entry| entry.base < offsets.start).peekable();
-        let is_passed = |entry: &Entry| {
-            self.may_lack_whole(id, entry) || (entry.is_skip() && entry.end() == offsets.end)
+        let is_passed = |entry: &Entry| self.may_lack_whole(id, entry) || entry.is_skip();
+        // No reader is given a skip that records follow, so it may not be known to be committed yet.
+        let follows_a_skip = || {
+            let appended = self.history(id).into_iter().flat_map(|it| it.appended.values());
+            let mut skips = appended.map(|it| it.entry).filter(Entry::is_skip);
+            position < offsets.start && skips.any(|it| it.end() == offsets.start)
         };
-        offsets.contains(&position) || skipped.peek().is_some() && skipped.all(is_passed)
+        offsets.contains(&position)
+            || (skipped.peek().is_some() || follows_a_skip()) && skipped.all(is_passed)
     }
 
     /// Checks all that a replica holds, given from its start on.

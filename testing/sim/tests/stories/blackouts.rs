@@ -7,7 +7,8 @@ use hawser_model::Offset;
 use hawser_protocol::batch::Batch;
 use hawser_protocol::peer::admin::Place;
 use hawser_protocol::peer::control::FromBroker;
-use hawser_sim::clients::{TopicPlan, requests};
+use hawser_sim::clients::TopicPlan;
+use hawser_sim::clients::requests::{self, NO_EPOCH, Want};
 use hawser_storage::fs::FileSystem;
 
 use crate::stage::*;
@@ -109,6 +110,34 @@ fn a_lone_survivor_leads_unaided_and_uses_no_offset_that_it_may_have_lost() {
     assert_eq!(sim.write(&Parcel::plain(scans, "third")), end);
     assert_eq!(sim.consume(scans), ["first", "third"]);
     sim.audit();
+}
+
+/// The first offset of each batch that a sessionless fetch is given, if it takes only 100 bytes.
+fn bases_fetched(sim: &mut Sim, scans: PartitionId, offset: u64, version: i16) -> Vec<u64> {
+    let want = Want { offset: Offset::new(offset), leader_epoch: NO_EPOCH, max_bytes: 100 };
+    let request = requests::fetch(&[(&sim.target(scans), want)], millis(100));
+    let data = sim.request(A, &request, version).unwrap().responses.remove(0).partitions.remove(0);
+    let batches = Batch::parse_all(data.records.unwrap()).unwrap();
+    batches.iter().map(|it| it.header.base.get()).collect()
+}
+
+#[test]
+fn skipped_offsets_are_sent_as_an_empty_batch_only_at_the_end_and_never_to_kafka_go() {
+    for setup in [Setup::default(), short_memory(3)] {
+        let (mut sim, scans, disks) = after_a_blackout(setup, &[A]);
+        disks[1..].iter().for_each(|&disk| sim.wipe(disk));
+        sim.checks.expect_loss_from(scans, Offset::new(1));
+        start_all(&mut sim);
+        sim.run_until_settled();
+
+        let end = sim.end_offset_at(A, scans).unwrap();
+        assert_eq!(bases_fetched(&mut sim, scans, 1, 11), [end - 1]);
+        assert_eq!(bases_fetched(&mut sim, scans, 1, 10), [0; 0]);
+        sim.write(&Parcel::plain(scans, &"x".repeat(5000)));
+        for version in [10, 11] {
+            assert_eq!(bases_fetched(&mut sim, scans, 1, version), [end]);
+        }
+    }
 }
 
 #[test]

@@ -4,11 +4,14 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use hawser_model::Offset;
+use hawser_protocol::batch::Outcome::Abort;
 use hawser_protocol::kafka::messages::FetchRequest;
+use hawser_protocol::peer::transaction::Protocol;
 use hawser_sim::clients::requests::{self, NO_EPOCH, Want};
 
 use crate::compaction::EAGER;
 use crate::stage::*;
+use crate::transactions::{Truck, truck_with};
 
 fn from(offset: u64, max_bytes: i32) -> Want {
     Want { offset: Offset::new(offset), leader_epoch: NO_EPOCH, max_bytes }
@@ -41,6 +44,18 @@ fn a_fetch_in_a_long_run_of_removed_offsets_moves_the_consumer_on() {
         position = batches.last().expect("an answer with no batch").header.end().get();
     }
     assert_eq!(sim.consume(places), ["999"]);
+}
+
+#[test]
+fn a_fetch_in_a_long_run_of_removed_offsets_is_answered_with_the_next_record() {
+    let (mut sim, places) = with_an_emptied_start();
+    configure(&mut sim, A, places, "cleanup.policy", "delete");
+    reassign(&mut sim, places, [D, B, C]);
+    assert_eq!(sim.run_until_led_by_another_than(places, A), D);
+    sim.run_for(seconds(1));
+
+    let batches = sim.fetch_at(D, places, 0).unwrap();
+    assert_eq!(Vec::from_iter(batches.iter().map(|it| it.header.base.get())), [999]);
 }
 
 #[test]
@@ -117,4 +132,23 @@ fn a_consumer_is_not_sent_to_a_follower_that_does_not_follow() {
 
     assert_eq!(sim.state(scans, B), Some(InSync));
     assert_eq!(redirection(&mut sim, scans), None);
+}
+
+#[test]
+fn no_aborted_transaction_is_listed_at_a_batch_that_compaction_has_emptied() {
+    let (mut sim, mut truck) =
+        truck_with(Protocol::V2, &[EAGER[0], EAGER[2], ("segment.ms", "3000")]);
+    let mut van = Truck::new(&mut sim, "van", Protocol::V2, truck.scans);
+    truck.write(&mut sim, "emptied").unwrap();
+    sim.run_for(seconds(4));
+    van.write(&mut sim, "kept").unwrap();
+    [&mut truck, &mut van].into_iter().for_each(|it| it.end(&mut sim, Abort).unwrap());
+    sim.run_for(seconds(2));
+    assert_eq!(sim.consume(truck.scans)[0], "kept");
+
+    let request = requests::fetch(&[(&sim.target(truck.scans), from(0, 1 << 20))], millis(100));
+    let response =
+        sim.request(sim.leader(truck.scans).unwrap(), &request.with_isolation_level(1), 11);
+    let aborted = response.unwrap().responses.remove(0).partitions.remove(0).aborted_transactions;
+    assert_eq!(Vec::from_iter(aborted.unwrap().iter().map(|it| it.first_offset)), [1, 2]);
 }

@@ -10,12 +10,13 @@
 
 use std::collections::BTreeMap;
 
-use hawser_model::{Offset, ReplicaId};
-use hawser_protocol::batch::{Batch, BatchHeader, Kind, up_to_bytes};
+use hawser_model::ReplicaId;
+use hawser_protocol::batch::Batch;
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::fetch::{Bounds, Fetched, PartitionResult, Refusal, Response};
 use hawser_storage::ReadError;
 
+use super::empty::{self, Sifted};
 use super::look::{Look, Records, look};
 use super::memory::Grant;
 use super::session::{Fetches, Open, Place, Reader, Session, Wanted};
@@ -33,7 +34,6 @@ const UNCHARGED_READ_BYTES: usize = 1 << 20;
 #[derive(Debug)]
 pub struct Answer {
     response: Response,
-    committed_only: bool,
     /// The partitions that are being read, by their place in the response.
     reads: BTreeMap<usize, (Records, Share)>,
     /// For the records that it has, and the shares of those reads.
@@ -91,8 +91,7 @@ impl Answer {
         if session_id == 0 {
             fetches.close(key);
         }
-        let (committed_only, mut reads) = (open.reader.committed_only, BTreeMap::new());
-        let connection = open.id.connection;
+        let (connection, mut reads) = (open.id.connection, BTreeMap::new());
         let partitions = sources.into_iter().enumerate().map(|(place, (wanted, source))| {
             let result = match source {
                 Source::Known(result) => result,
@@ -102,7 +101,7 @@ impl Answer {
                         end <= Some(records.bounds.high_watermark),
                         "only committed records are served"
                     );
-                    Ok(fetched(cx, &records, batches, committed_only))
+                    Ok(fetched(cx, &records, batches))
                 }
                 Source::IfLeading(replica_id, result) => {
                     cx.confirm_leader(place, replica_id);
@@ -119,8 +118,7 @@ impl Answer {
         });
         let response =
             Response { session_id, partitions: partitions.collect(), ..Response::default() };
-        Self { response, committed_only, reads, grant, put_off: None, connection }
-            .complete(cx, fetches)
+        Self { response, reads, grant, put_off: None, connection }.complete(cx, fetches)
     }
 
     pub fn resume(
@@ -132,11 +130,16 @@ impl Answer {
     ) -> Progress<Self> {
         let result = &mut self.response.partitions[place].result;
         match (self.reads.remove(&place), outcome) {
-            (Some((records, share)), Outcome::Read(mut chunk)) => {
-                if chunk.batches.is_empty() {
-                    chunk.batches.extend(empty_batch_before(cx, &records, chunk.range.end));
-                }
-                let batches = share.of(chunk.batches);
+            (Some((mut records, share)), Outcome::Read(chunk)) => {
+                let batches = match empty::sift_read(cx, &records, chunk.batches, chunk.range.end) {
+                    Sifted::Batches(batches) => share.of(batches),
+                    Sifted::ReadOn(from) => {
+                        records.range.start = from;
+                        share.read(cx, self.connection, place, &records);
+                        self.reads.insert(place, (records, share));
+                        return self.complete(cx, fetches);
+                    }
+                };
                 // A first batch may be larger than its share.
                 let excess =
                     batches.iter().map(Batch::size).sum::<usize>().saturating_sub(share.bytes);
@@ -145,13 +148,13 @@ impl Answer {
                 {
                     self.put_off = Some((place, records, share));
                 } else {
-                    *result = Ok(fetched(cx, &records, batches, self.committed_only));
+                    *result = Ok(fetched(cx, &records, batches));
                 }
             }
             // The range was deleted, or the replica is gone. The next fetch will get the right
             // error.
             (Some((records, _)), Outcome::ReadFailed(ReadError::Gone)) => {
-                *result = Ok(fetched(cx, &records, Vec::new(), self.committed_only));
+                *result = Ok(fetched(cx, &records, Vec::new()));
             }
             (Some(_), Outcome::ReadFailed(ReadError::Missing))
             | (None, Outcome::Confirmed(true)) => {}
@@ -249,7 +252,10 @@ fn source_for(cx: &Context, look: Look, share: Share, in_doubt: bool) -> Source 
         Look::Records(records) => {
             let log = cx.replicas().log(records.replica_id);
             match log.and_then(|log| log.in_memory(records.range.clone())) {
-                Some(found) => Source::Memory(records, share.of(up_to_bytes(found, share.bytes))),
+                Some(found) => {
+                    let batches = empty::sift_tail(cx, &records, found, share.bytes);
+                    Source::Memory(records, share.of(batches))
+                }
                 None => Source::Disk(records, share),
             }
         }
@@ -292,30 +298,9 @@ impl Source {
     }
 }
 
-fn fetched(
-    cx: &Context,
-    records: &Records,
-    mut batches: Vec<Batch>,
-    committed_only: bool,
-) -> Fetched {
+fn fetched(cx: &Context, records: &Records, mut batches: Vec<Batch>) -> Fetched {
     let mut aborted = None;
-    let empty =
-        |header: BatchHeader| Batch::empty_at(Offset::new(header.end().get() - 1), header.epoch);
-    if committed_only {
-        // In a compacted topic, a hidden record may have replaced its key's earlier value.
-        let can_hide =
-            cx.view.cluster.topic(records.partition.topic).is_some_and(|it| !it.ever_compacted);
-        let partition = cx.view.cluster.partition(records.partition);
-        for batch in batches.iter_mut().filter(|it| it.header.contents.kind == Kind::Transactional)
-        {
-            let (header, offsets) = (batch.header, batch.header.base..batch.header.end());
-            // A given-up batch may have been read again, unknown to a rebuilt producer state.
-            if partition.zip(header.contents.producer).is_some_and(|(it, by)| {
-                can_hide && it.hides(by.id, offsets) || it.has_written_off(header.base)
-            }) {
-                *batch = empty(header);
-            }
-        }
+    if records.committed_only {
         // If the log start offset advanced during the read, or compaction purged, the aborted
         // transactions for these batches may have been forgotten, so the batches cannot be sent.
         let log = cx.replicas().log(records.replica_id).filter(|log| {
@@ -327,18 +312,5 @@ fn fetched(
             None => batches.clear(),
         }
     }
-    // Some clients move past an empty batch by its first offset, and not by its last.
-    for skip in batches.iter_mut().filter(|batch| batch.is_skip()) {
-        *skip = empty(skip.header);
-    }
     Fetched { bounds: records.bounds, batches, aborted, read_from: None }
-}
-
-/// A consumer moves past an offset only when it receives a batch that reaches that offset. So if a
-/// read finds only offsets whose records compaction removed or an unclean election lost, an empty
-/// batch stands in for them.
-fn empty_batch_before(cx: &Context, records: &Records, end: Offset) -> Option<Batch> {
-    let last = Offset::new(end.min(records.range.end).get().checked_sub(1)?);
-    let epoch = cx.replicas().log(records.replica_id)?.epochs().at(last);
-    Some(Batch::empty_at(last, epoch.unwrap_or_default()))
 }

@@ -16,7 +16,7 @@ use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::fetch::{Bounds, Fetched, Refusal};
 use hawser_replication::{Follower, Leader, Log};
 
-use super::session::{Reader, Wanted};
+use super::session::{EmptyBatches, Reader, Wanted};
 use crate::requests::context::Context;
 use crate::view::{Named, View};
 
@@ -45,6 +45,8 @@ pub struct Records {
     pub bounds: Bounds,
     /// The log's, before the records are read.
     pub aborted_listed_from: Offset,
+    pub committed_only: bool,
+    pub empty_batches: EmptyBatches,
 }
 
 impl Records {
@@ -109,6 +111,8 @@ fn from(offset: Offset, named: Named, replica_id: ReplicaId, log: &Log, reader: 
             range,
             bounds,
             aborted_listed_from,
+            committed_only: reader.committed_only,
+            empty_batches: reader.empty_batches,
         });
     }
     Look::Nothing {

@@ -82,6 +82,32 @@ pub struct Reader {
     /// Whether the client wants this broker's replica, leader or not, to compare it with the
     /// others.
     pub is_debugging_replica: bool,
+    pub empty_batches: EmptyBatches,
+}
+
+/// The only version of Fetch that kafka-go sends to us.
+const KAFKA_GO_VERSION: i16 = 10;
+
+/// Which empty batches a client is sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum EmptyBatches {
+    /// All that the log has, for a tool that compares replicas.
+    All,
+    /// One that brings the client's position to the end of the log.
+    Last,
+    /// None. kafka-go goes back to offset 1 after a response that has only an empty batch. It waits
+    /// in front of such offsets instead, until a record follows them.
+    Never,
+}
+
+impl EmptyBatches {
+    pub fn of(version: i16, session_epoch: i32, is_debugging_replica: bool) -> Self {
+        match (version, session_epoch) {
+            _ if is_debugging_replica => Self::All,
+            (KAFKA_GO_VERSION, ..0) => Self::Never,
+            _ => Self::Last,
+        }
+    }
 }
 
 #[derive(Clone)]

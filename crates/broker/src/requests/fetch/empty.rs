@@ -1,0 +1,88 @@
+//! Takes a consumer past offsets that have no record for it: those that a leader skipped, that
+//! compaction removed, that an unclean election gave up, or that belong to a torn transaction.
+//!
+//! # Invariant
+//!
+//! A consumer is sent an empty batch only alone, and only if no record follows it. Every client jumps
+//! over a hole to the next record. But KafkaJS never moves by an empty batch, and kafka-go panics at
+//! two in a row.
+
+use hawser_model::Offset;
+use hawser_protocol::batch::{Batch, Kind, up_to_bytes};
+
+use super::look::Records;
+use super::session::EmptyBatches;
+use crate::requests::context::Context;
+
+pub enum Sifted {
+    Batches(Vec<Batch>),
+    /// There is nothing to send before this offset, but there may be beyond it.
+    ReadOn(Offset),
+}
+
+/// What to send of the batches in memory, which reach the end of the range.
+pub fn sift_tail<'a>(
+    cx: &Context,
+    records: &Records,
+    found: impl Iterator<Item = &'a Batch>,
+    max_bytes: usize,
+) -> Vec<Batch> {
+    let mut last = None;
+    let sent = found.inspect(|&it| last = Some(it)).filter(|it| is_sent(cx, records, it));
+    let batches = up_to_bytes(sent, max_bytes);
+    if batches.is_empty() { at_the_end(records, last.map(emptied)) } else { narrowed(batches) }
+}
+
+/// What to send of a read from disk, which has found all that there is before `end`.
+pub fn sift_read(cx: &Context, records: &Records, mut found: Vec<Batch>, end: Offset) -> Sifted {
+    let last = found.last().cloned();
+    found.retain(|it| is_sent(cx, records, it));
+    if !found.is_empty() {
+        return Sifted::Batches(narrowed(found));
+    }
+    let end = last.as_ref().map_or(end, |it| it.header.end()).min(records.range.end);
+    if (records.range.start + 1..records.range.end).contains(&end) {
+        return Sifted::ReadOn(end);
+    }
+    let stand_in = last.as_ref().map(emptied).or_else(|| empty_batch_before(cx, records, end));
+    Sifted::Batches(at_the_end(records, stand_in))
+}
+
+fn at_the_end(records: &Records, stand_in: Option<Batch>) -> Vec<Batch> {
+    Vec::from_iter(stand_in.filter(|_| records.empty_batches != EmptyBatches::Never))
+}
+
+fn is_sent(cx: &Context, records: &Records, batch: &Batch) -> bool {
+    (records.empty_batches == EmptyBatches::All || !batch.is_empty())
+        && !is_hidden(cx, records, batch)
+}
+
+/// Whether the batch belongs to a torn transaction, which a `read_committed` consumer must not see.
+fn is_hidden(cx: &Context, records: &Records, Batch { header, .. }: &Batch) -> bool {
+    if !records.committed_only || header.contents.kind != Kind::Transactional {
+        return false;
+    }
+    let cluster = &cx.view.cluster;
+    // In a compacted topic, a hidden record may have replaced its key's earlier value.
+    let can_hide = cluster.topic(records.partition.topic).is_some_and(|it| !it.ever_compacted);
+    // A given-up batch may have been read again, unknown to a rebuilt producer state.
+    cluster.partition(records.partition).zip(header.contents.producer).is_some_and(|(it, by)| {
+        can_hide && it.hides(by.id, header.base..header.end()) || it.has_written_off(header.base)
+    })
+}
+
+/// An empty batch at this one's last offset, since some clients move past an empty batch by its first.
+fn emptied(Batch { header, .. }: &Batch) -> Batch {
+    Batch::empty_at(Offset::new(header.end().get() - 1), header.epoch)
+}
+
+fn narrowed(mut batches: Vec<Batch>) -> Vec<Batch> {
+    batches.iter_mut().filter(|it| it.is_skip()).for_each(|skip| *skip = emptied(skip));
+    batches
+}
+
+fn empty_batch_before(cx: &Context, records: &Records, end: Offset) -> Option<Batch> {
+    let last = Offset::new(end.get().checked_sub(1)?);
+    let epoch = cx.replicas().log(records.replica_id)?.epochs().at(last);
+    Some(Batch::empty_at(last, epoch.unwrap_or_default()))
+}
