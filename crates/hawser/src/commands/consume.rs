@@ -84,6 +84,25 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     Ok(())
 }
 
+/// Says where an open transaction keeps a reader from records that lie before `until`.
+fn report_open_transactions(
+    brokers: &mut Brokers,
+    topic: &str,
+    partitions: &[i32],
+    until: Position,
+) -> Result<()> {
+    let ends = brokers.locate(topic, partitions, until, Isolation::Everything)?;
+    let stable = brokers.locate(topic, partitions, Position::END, Isolation::Committed)?;
+    let outcome = match until {
+        Position::Last(_) => "which counts as the end unless --uncommitted is given",
+        _ => "so what follows is shown once it has ended",
+    };
+    for (index, offset) in stable.into_iter().filter(|(index, offset)| *offset < ends[index]) {
+        eprintln!("{topic}-{index} has an open transaction at offset {offset}, {outcome}");
+    }
+    Ok(())
+}
+
 impl<'a> Reader<'a> {
     fn new(arguments: &'a Arguments, brokers: &mut Brokers) -> Result<Self> {
         let isolation =
@@ -93,6 +112,10 @@ impl<'a> Reader<'a> {
             brokers.retry(|it| it.locate(&arguments.topic, &partitions, position, isolation))
         };
         let (next, ends) = (locate(arguments.from)?, arguments.until.map(locate).transpose()?);
+        if let Some(until) = arguments.until.filter(|_| !arguments.uncommitted) {
+            brokers
+                .retry(|it| report_open_transactions(it, &arguments.topic, &partitions, until))?;
+        }
         let records_left = arguments.count.unwrap_or(u64::MAX);
         Ok(Self { arguments, isolation, next, ends: ends.unwrap_or_default(), records_left })
     }

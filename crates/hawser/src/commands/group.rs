@@ -137,7 +137,7 @@ fn reset(brokers: &mut Brokers, arguments: &Reset) -> Result<Vec<Moved>> {
     for topic in topics {
         let partitions = brokers.choose(topic, &arguments.partitions)?;
         let locate =
-            |it: &mut Brokers| it.locate(topic, &partitions, arguments.to, Isolation::Committed);
+            |it: &mut Brokers| it.locate(topic, &partitions, arguments.to, Isolation::Everything);
         after.push((topic, brokers.retry(locate)?));
     }
     let mut moved = Vec::new();

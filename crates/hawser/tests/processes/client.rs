@@ -3,16 +3,18 @@
 use std::io::{self, Read, Write};
 use std::net::TcpStream;
 
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
 use bytes::{Bytes, BytesMut};
-use hawser_harness::{PATIENCE, wait_for};
-use hawser_model::Timestamp;
-use hawser_protocol::batch::{Batch, Builder};
+use hawser_harness::{PATIENCE, retry_for, wait_for};
+use hawser_model::{ProducerEpoch, ProducerId, Sequence, Timestamp};
+use hawser_protocol::batch::{Batch, Builder, Stamp};
+use hawser_protocol::kafka::StrBytes;
 use hawser_protocol::kafka::client::{self, Call};
 use hawser_protocol::kafka::messages::fetch_request::{FetchPartition, FetchTopic};
 use hawser_protocol::kafka::messages::metadata_request::MetadataRequestTopic;
 use hawser_protocol::kafka::messages::{
-    FetchRequest, MetadataRequest, MetadataResponse, TopicName,
+    FetchRequest, FindCoordinatorRequest, InitProducerIdRequest, MetadataRequest, MetadataResponse,
+    TopicName,
 };
 
 pub const TOPIC: &str = "scans";
@@ -111,4 +113,28 @@ fn try_read(bootstrap: &str) -> Option<Vec<Bytes>> {
             return (fetched.error_code == 0).then_some(values);
         }
     }
+}
+
+/// Writes one record in a transaction, and never ends that. The cluster must have one broker.
+pub fn leave_a_transaction_open(bootstrap: &str, value: &str) -> Result<()> {
+    let (mut broker, id) = (Connection::to(bootstrap)?, StrBytes::from("billing"));
+    let find = FindCoordinatorRequest::default().with_key_type(1).with_key(id.clone());
+    let init = InitProducerIdRequest::default().with_transaction_timeout_ms(600_000);
+    let init = init.with_transactional_id(Some(id.clone().into()));
+    let producer = retry_for(PATIENCE, || {
+        broker.call(&find, 3)?;
+        let granted = broker.call(&init, 4)?;
+        ProducerId::from_wire(*granted.producer_id).context("no producer id")
+    })?;
+    let stamp =
+        Stamp { id: producer, epoch: ProducerEpoch::new(0), sequence: Some(Sequence::new(0)) };
+    let batch = Builder::new().transactional(stamp);
+    let batch = batch.record(Timestamp::new(1), None, Some(value.as_bytes())).finish();
+    let request =
+        client::produce_request("scans", [(0, &batch)]).with_transactional_id(Some(id.into()));
+    retry_for(PATIENCE, || {
+        let code = broker.call(&request, 12)?.responses[0].partition_responses[0].error_code;
+        ensure!(code == 0, "error {code}");
+        Ok(())
+    })
 }

@@ -38,6 +38,25 @@ fn what_is_produced_is_consumed_from_any_position_in_any_form() -> Result<()> {
 }
 
 #[test]
+fn an_open_transaction_changes_no_offset_that_was_asked_for() -> Result<()> {
+    let cluster = one_broker().start()?;
+    say(&cluster, "topic create scans")?;
+    feed(&mut command(&cluster, "produce scans"), numbers(0..5))?;
+    client::leave_a_transaction_open(cluster.bootstrap(), "5")?;
+    feed(&mut command(&cluster, "produce scans"), numbers(6..10))?;
+
+    for (position, offset) in [("7", 7), ("end", 10)] {
+        let moved = ask(&cluster, &format!("group reset billing -t scans --to {position}"))?;
+        assert_eq!(moved[0]["to"], offset);
+    }
+    assert_eq!(say(&cluster, "consume scans --from 7 --until 7")?, "");
+    let output = command(&cluster, "consume scans --until end").output()?;
+    assert_eq!(String::from_utf8(output.stdout)?, numbers(0..5));
+    assert!(String::from_utf8(output.stderr)?.contains("open transaction at offset 5"));
+    cluster.finish()
+}
+
+#[test]
 fn lines_land_once_and_in_order_although_the_leader_dies() -> Result<()> {
     const HALF: u32 = 100_000;
     let cluster = Cluster::builder().controllers(1).start()?;

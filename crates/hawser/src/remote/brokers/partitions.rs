@@ -87,6 +87,7 @@ impl Brokers<'_> {
     }
 
     /// Where a position lies in each partition. One that is out of range gives the nearer end.
+    /// `isolation` says only where the end is: an offset or a time means the same to every reader.
     pub fn locate(
         &mut self,
         topic: &str,
@@ -94,6 +95,8 @@ impl Brokers<'_> {
         position: Position,
         isolation: Isolation,
     ) -> Result<Offsets> {
+        let isolation =
+            if let Position::Last(_) = position { isolation } else { Isolation::Everything };
         let mut list = |what| self.list_offsets(topic, partitions, what, isolation);
         let starts = list(EARLIEST)?;
         let found = if let Position::Time(time) = position { list(time)? } else { Offsets::new() };
