@@ -52,6 +52,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Under restored controllers, replicas that had been released led, and used offsets again](records-committed-on-two-branches.md)
 - [Restored controllers stopped waiting for a holder as soon as another disk of its broker had opened](holder-is-heard-by-another-disk.md)
 - [After damage to the journal, recovery removed the segments that the lost part had named](recovery-removed-unnamed-segments.md)
+- [`remove-broker` removed the only complete replica, and the status advised that as no loss](removal-ignores-the-gaps-of-others.md)
 - [A replica was cut back to a holder whose disk was older still](replica-cut-back-to-an-older-holder.md)
 - [Brokers deleted acknowledged topics when the controllers' metadata had gone back](restored-controllers-delete-topics.md)
 - [Restored controllers used offsets again if their first leader was replaced before its first decision](successor-misses-a-restart-of-the-quorum.md)
@@ -91,6 +92,8 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 - [Restored controllers used offsets again if a broker that was back showed them only empty disks](empty-disk-passes-for-a-heard-broker.md)
 - [A follower that jumped forgot what only its leader had archived of a producer](jump-overwrites-an-unarchived-producer.md)
+- [On a compacted topic, KafkaJS was shown aborted records and missed committed ones](kafkajs-sees-aborted-records.md)
+- [While a transaction was open, `consume` and `group reset` used another offset than the one asked for](positions-stop-at-an-open-transaction.md)
 - [A transactional write was appended after its abort marker, if its search of the log took that long](write-is-appended-after-a-search-and-its-marker.md)
 - [The retry of a given-up batch set an archived producer's sequence back, and its next retry was stored twice](given-up-retry-sets-back-an-archived-sequence.md)
 - [The second retry of a given-up batch was refused, although the first had stored it](second-retry-of-a-given-up-batch-refused.md)
@@ -162,6 +165,8 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Fixed: stalls, crashes and other broken promises
 
+- [After a move of a compacted partition, KafkaJS stalled and kafka-go read the log again and again](removed-offsets-stop-kafkajs.md)
+- [Skipped offsets crashed kafka-go, and could stall KafkaJS](skip-stops-consumers.md)
 - [A broker that had not heard restored controllers put a healthy one in doubt about its users, again and again](stale-broker-raises-doubt-after-a-restore.md)
 - [A partition whose disks were full could not move to the brokers that were added for it](full-disks-keep-added-brokers-out.md)
 - [An operator's command made restored controllers begin a second history, with one broker of three back](operator-command-begins-a-second-history.md)
@@ -211,6 +216,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A broken link stopped transactions once all controllers were down](broken-link-without-controllers.md)
 - [A transaction stayed open while its partition kept archiving producers, if hashes had moved to disk](marker-starves-for-the-index-on-disk.md)
 - [Far over the budget for producers, open transactions kept new producers out of a small table](open-transactions-shut-out-new-producers.md)
+- [A partition that waited for absent holders took no writes, and raised no alert](status-hides-refused-writes.md)
 - [When every disk was slow, a follower that had a run of bad luck left the ISR](unlucky-follower-leaves-the-isr.md)
 - [A producer kept retrying at a leader that was cut off, and never looked for its successor](cut-off-leader-keeps-a-retrying-producer.md)
 - [A broker that had lost the controllers kept naming itself as the coordinator](left-behind-broker-keeps-its-clients.md)

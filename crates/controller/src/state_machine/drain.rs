@@ -13,7 +13,9 @@ use super::index::place;
 use super::mover::{Mover, Queue, cancel_move, describe_move, plan_of};
 use super::outcome::{Outcome, reject, remark};
 use super::pending::PendingImage;
+use super::progress::ReplicaProgress;
 use super::repair::{evacuate, places_of};
+use super::unclean::gaps_of_all_running_replicas;
 use crate::notes::Note;
 use crate::rules::{Environment, Health};
 
@@ -71,6 +73,7 @@ pub fn undrain(pending: &mut PendingImage, broker: NodeId, disk: Option<DiskId>)
 pub fn remove_broker(
     pending: &mut PendingImage,
     disks: &mut Disks,
+    progress: &ReplicaProgress,
     broker: NodeId,
 ) -> Outcome<Plan> {
     let places = known_places(pending, broker, None)?;
@@ -87,7 +90,10 @@ pub fn remove_broker(
         let mut holders = partition.holders().filter(|it| it.node == broker || can_stand_in(it));
         holders.clone().next().is_some() && holders.all(|holder| holder.node == broker)
     };
-    if let Some(id) = pending.index().partitions_on(broker).into_iter().find(holds_the_last) {
+    let mut partitions = pending.index().partitions_on(broker).into_iter();
+    if let Some(id) =
+        partitions.find(|id| holds_the_last(id) || may_fill_a_gap(pending, progress, *id, broker))
+    {
         let why = format!(
             "broker {broker} has the only complete replica of {}; start it, or give the records \
              up with an unclean election",
@@ -105,6 +111,18 @@ pub fn remove_broker(
     plan.remarks.push(format!("broker {broker} is removed from the cluster"));
     plan.remarks.extend(unplaceable.iter().map(waits));
     Ok(plan)
+}
+
+/// Whether the broker may have records that every running replica is known to lack.
+fn may_fill_a_gap(
+    pending: &PendingImage,
+    progress: &ReplicaProgress,
+    id: PartitionId,
+    broker: NodeId,
+) -> bool {
+    let mut own = pending.partition(id).replicas.iter().filter(|it| it.node == broker);
+    own.any(|it| pending.health(place(it)) != Health::Gone)
+        && !gaps_of_all_running_replicas(pending, progress, id).is_empty()
 }
 
 /// Takes the operator's word that a disk will not come back, so that no election waits for it. If

@@ -12,7 +12,7 @@ use hawser_model::metadata::{DiskState, Replica, ReplicaState, count_brokers};
 use super::arrivals::awaited_replicas;
 use super::pending::{PendingImage, View};
 use super::progress::ReplicaProgress;
-use super::unclean::{running_candidates, unclean_election_command};
+use super::unclean::{gaps_of_all_running_replicas, running_candidates, unclean_election_command};
 use crate::rules::{self, Comparison, Environment, Health, Report};
 
 /// How things would be if the operator removed every broker and disk that is away.
@@ -59,6 +59,11 @@ pub fn awaited_for_election(
     let loss = match rules::compare(partition, &WithoutTheAbsent(pending.view(id))) {
         Comparison::Winner(_) if awaited.is_empty() => {
             return vec!["corrupt batches to be fetched from other replicas".to_owned()];
+        }
+        Comparison::Winner(_)
+            if !gaps_of_all_running_replicas(pending, progress, id).is_empty() =>
+        {
+            "every running replica lacks some acknowledged records".to_owned()
         }
         Comparison::Winner(_) => {
             let mut commands: Vec<_> =

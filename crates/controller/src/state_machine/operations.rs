@@ -96,7 +96,9 @@ impl Operator<'_> {
             }
             Operation::Drain { broker, disk } => drain(pending, self.disks, broker, disk),
             Operation::Undrain { broker, disk } => undrain(pending, broker, disk),
-            Operation::RemoveBroker(broker) => remove_broker(pending, self.disks, broker),
+            Operation::RemoveBroker(broker) => {
+                remove_broker(pending, self.disks, self.progress, broker)
+            }
             Operation::RemoveDisk(disk) => remove_disk(pending, disk),
             Operation::AddController(id, ref peer) => add_controller(pending, id, peer, dry_run),
             Operation::RemoveController(id) => remove_controller(pending, heard, id, dry_run),

@@ -42,9 +42,8 @@ impl StatusSources<'_> {
         under_replicated.sort_by_cached_key(|&id| {
             rules::brokers_in_sync(pending.partition(id).replicas.iter())
         });
-        let is_under_min_isr = |id: &&PartitionId| {
-            pending.partition(**id).leader.is_some() && !pending.partition(**id).meets_min_isr()
-        };
+        let is_under_min_isr =
+            |id: &&PartitionId| pending.partition(**id).leader.is_some() && !self.is_writable(**id);
         let poorly_spread = &pending.racks().poorly_spread;
         let as_requested = poorly_spread.iter().filter(|&&id| is_as_requested(pending, id)).count();
         let totals = Totals {
@@ -109,6 +108,11 @@ impl StatusSources<'_> {
         }
     }
 
+    /// A partition that waits for absent rivals commits nothing, however many replicas are in sync.
+    fn is_writable(&self, id: PartitionId) -> bool {
+        self.pending.partition(id).meets_min_isr() && awaited_rivals(self.pending, id).is_none()
+    }
+
     fn describe_under_replicated(&self, id: PartitionId) -> UnderReplicatedPartition {
         let partition = self.pending.partition(id);
         let target = rules::target(partition);
@@ -120,7 +124,7 @@ impl StatusSources<'_> {
             leader: partition.leading_replica().map(|leader| leader.node),
             in_sync: rules::brokers_in_sync(partition.replicas.iter()) as u32,
             replicas: partition.replication_factor() as u32,
-            writable: partition.meets_min_isr() && rivals.is_none(),
+            writable: self.is_writable(id),
             waiting_for: match partition.leader {
                 Some(_) => {
                     let outlooks = missing.map(|replica| self.awaited_for_replica(id, replica));

@@ -174,6 +174,32 @@ pub fn gaps_that_no_replica_can_fill(
     let running = partition.replicas.iter().filter(|replica| pending.is_running(replica));
     let gaps = running.map(|it| progress.report(it.id).map_or(&[][..], |it| &it.gaps));
     let common = gaps.fold(report.gaps.clone(), |common, gaps| intersection(&common, gaps));
+    unless_written_off(partition, common)
+}
+
+/// The committed offsets that no running replica has, whether or not the partition has a leader.
+pub fn gaps_of_all_running_replicas(
+    pending: &PendingImage,
+    progress: &ReplicaProgress,
+    id: PartitionId,
+) -> Vec<Range<Offset>> {
+    let (partition, view) = (pending.partition(id), pending.view(id));
+    if partition.leader.is_some() {
+        return gaps_that_no_replica_can_fill(pending, progress, id);
+    }
+    let never = Offset::new(u64::MAX);
+    let running = partition.replicas.iter().filter(|replica| pending.is_running(replica));
+    let lacking = running.filter_map(|replica| {
+        let Candidate { gaps, position, .. } = view.candidate(replica)?;
+        Some(Vec::from_iter(gaps.iter().cloned().chain(Some(position.end..never))))
+    });
+    let mut common =
+        lacking.reduce(|common, gaps| intersection(&common, &gaps)).unwrap_or_default();
+    common.retain(|gap| gap.end != never);
+    unless_written_off(partition, common)
+}
+
+fn unless_written_off(partition: &Partition, common: Vec<Range<Offset>>) -> Vec<Range<Offset>> {
     // Reports trail a write-off by a second or so.
     let given_up = partition.written_off.as_ref().map_or(&[][..], |it| &it.gaps);
     if intersection(&common, given_up) == common { Vec::new() } else { common }

@@ -103,8 +103,8 @@ fn encode_totals(status: &Status, out: &mut DescriptorEncoder) -> fmt::Result {
         ),
         (
             "cluster_partitions_under_min_isr",
-            "Partitions that have a leader but an ISR smaller than min.insync.replicas. They \
-             refuse writes.",
+            "Partitions that have a leader but an ISR smaller than min.insync.replicas, or that \
+             wait for absent brokers after a restart of the controllers. They refuse writes.",
             totals.under_min_isr,
         ),
         (

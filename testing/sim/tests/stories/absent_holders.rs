@@ -424,3 +424,18 @@ fn restored_controllers_suspect_an_added_broker_although_its_witness_has_lost_it
     let second = [B, C].into_iter().find_map(|node| sim.write_at(node, &parcel).ok());
     assert!(second != Some(first), "an offset was used again");
 }
+
+#[test]
+fn a_partition_that_waits_for_absent_holders_is_counted_as_refusing_writes() {
+    let mut sim = Sim::with_brokers(4);
+    let scans = sim.create_partition([A, B, C, D]);
+    sim.write(&Parcel::plain(scans, "first"));
+    CONTROLLERS.into_iter().chain([C, D]).for_each(|node| sim.kill(node, Crash));
+    start(&mut sim, &CONTROLLERS);
+    sim.run_for(seconds(20));
+
+    let status = status(&mut sim, A);
+    let refusing = status.under_replicated.iter().filter(|it| !it.writable);
+    assert!(refusing.clone().any(|it| it.in_sync == 2), "{status:?}");
+    assert_eq!(status.totals.under_min_isr + status.totals.offline, refusing.count() as u32);
+}

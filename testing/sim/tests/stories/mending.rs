@@ -7,7 +7,7 @@ use hawser_storage::fs::Damage;
 
 use crate::stage::*;
 use crate::unclean::elect_unclean;
-use crate::write_offs::{PARCELS, corrupt_in_journal, crash_with_a_corrupt_tail, find};
+use crate::write_offs::{PARCELS, corrupt, corrupt_in_journal, crash_with_a_corrupt_tail, find};
 
 #[test]
 fn replicas_that_each_have_another_uncommitted_batch_corrupt_repair_one_another() {
@@ -106,6 +106,41 @@ fn the_last_intact_replica_is_not_removed_until_another_has_mended_its_tail() {
         sim.run_for(seconds(10));
         assert_eq!(sim.consume(scans), PARCELS);
     }
+}
+
+#[test]
+fn a_broker_is_not_removed_while_it_may_have_a_batch_that_every_running_replica_lacks() {
+    for has_leader in [true, false] {
+        let (mut sim, scans, mut truck) = three_replicas();
+        PARCELS.iter().for_each(|value| _ = sim.write(&truck.pack(value)));
+        sim.run_for(seconds(5));
+        let batch = sim.consume_batches(scans).remove(2);
+        let lost = sim.disk_holding(scans, C);
+        if has_leader {
+            [A, C, B].into_iter().for_each(|node| {
+                sim.stop(node);
+                sim.run_until(|sim| !sim.is_running(node));
+            });
+        } else {
+            [A, B, C].into_iter().for_each(|node| sim.kill(node, Crash));
+        }
+        sim.wipe(lost);
+        corrupt(&mut sim, scans, B, &batch, &[0]);
+        [B, C].into_iter().for_each(|node| sim.start(node));
+        sim.run_for(seconds(20));
+        assert_eq!(sim.leader(scans).is_some(), has_leader);
+
+        assert!(!advice(&mut sim, B).contains("no known loss"));
+        let refusal = sim.operate(Operation::RemoveBroker(A)).unwrap_err();
+        assert!(refusal.message.contains("only complete replica"), "{refusal:?}");
+        sim.start(A);
+        sim.run_until_settled();
+        assert_eq!(sim.consume(scans), PARCELS);
+    }
+}
+
+fn advice(sim: &mut Sim, node: NodeId) -> String {
+    status(sim, node).under_replicated.into_iter().flat_map(|it| it.waiting_for).collect()
 }
 
 /// All of [`PARCELS`] are acknowledged, and only [`A`] has noted that when every broker crashes.

@@ -1,0 +1,14 @@
+# `remove-broker` removed the only complete replica, and the status advised that as no loss
+
+Fixed. Lost data (P39, P40). Found by a tester of the operator's tools, both with a leader and without one.
+
+**How it showed.** Broker 1 was down with an intact replica, broker 2 had one corrupt batch, and broker 3 an empty disk. `hawser remove-broker 1` succeeded without a word, although the controller knew of the gap.
+For an offline partition the status recommended it "with no known loss".
+
+**Cause.** Any other holder counted as complete unless its tail was severed. Neither the removal nor the advice looked at gaps.
+
+**Fix.** Both ask which committed offsets every running replica lacks. While there are any, a broker with a replica of that partition is not removed, and the status names the unclean election, which says what is lost.
+
+**Cost.** If that broker is gone for good, the operator must run `elect-unclean` first. Damage that no replica has noticed yet cannot be allowed for.
+
+**Tests.** `a_broker_is_not_removed_while_it_may_have_a_batch_that_every_running_replica_lacks` failed before the fix. Both of the tester's scripts pass.
