@@ -1,6 +1,6 @@
 # Restored controllers used offsets again that one absent broker had committed after min ISR was lowered
 
-Fixed. Lost data. What was left of [one absent holder](one-absent-holder-may-have-gone-on.md), once [added brokers were allowed for](absent-broker-became-a-holder-after-the-backup.md).
+Fixed. Lost data. What was left of [one absent holder](one-absent-holder-may-have-gone-on.md), once [added brokers were allowed for](absent-broker-became-a-holder-after-the-backup.md). Found by a developer or a reviewer; which of them was not recorded.
 
 **How it showed.** Two of a partition's three brokers were stopped, and the controllers were backed up. An operator lowered `min.insync.replicas` to 1, and the third broker acknowledged a record.
 After a blackout all the controllers were restored, and started with only the two stopped brokers. Those acknowledged another record at the same offset.

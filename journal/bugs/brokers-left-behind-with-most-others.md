@@ -1,6 +1,6 @@
 # A broker that is left behind together with most others keeps its clients
 
-Open. A stall. What [the fix for a few such brokers](brokers-left-behind-together-keep-their-clients.md) has left.
+Open. A stall. What [the fix for a few such brokers](brokers-left-behind-together-keep-their-clients.md) has left. Found by a developer or a reviewer; which of them was not recorded.
 
 **How it showed.** In a story, three of five brokers were cut off from the controllers and from the other two, where a partition got a new leader. One of the three led nothing, and closed no connection.
 A client that reaches both sides, and keeps asking that broker, is given the old leader until the network heals.

@@ -1,6 +1,6 @@
 # An offset is used again if every holder's last write is damaged, and its outline is cut to what a crash could leave
 
-Open in part. A wrong answer. What is left of [damage at the end of both files](damaged-outline-hides-a-damaged-end.md). Two fixes are left to try, and each would cost every write or every blackout.
+Open in part. A wrong answer. What is left of [damage at the end of both files](damaged-outline-hides-a-damaged-end.md). Two fixes are left to try, and each would cost every write or every blackout. Found by a developer or a reviewer; which of them was not recorded.
 
 **How it shows.** A record is acknowledged, and its holders crash before they write again. On each, that group commit is damaged or blank, and the outline has lost its length.
 Every disk reopens shorter and reports nothing, and the next record gets the same offset. So it may if the last intact frame of the outline lies before group commits that were never given one, as on a disk that has been full.

@@ -1,6 +1,6 @@
 # Deleting a topic does not free a full disk if uncommitted batches that exceed a journal file are spread over many
 
-Open. A stop. What [writing uncommitted batches again](uncommitted-batches-keep-a-disk-full.md) has left.
+Open. A stop. What [writing uncommitted batches again](uncommitted-batches-keep-a-disk-full.md) has left. Found by a developer or a reviewer; which of them was not recorded.
 
 **How it shows.** In a test, one log goes on writing and never commits, so every journal file of a full disk holds some of its batches. A quarter of the data is deleted, and the disk stays full.
 With the default size of journal files, it takes 56 MiB of uncommitted batches in the logs that begin in one file.

@@ -1,6 +1,6 @@
 # The simulator demanded the purge of a partition's last record
 
-No bug of the broker's. The check was wrong. Seed 426359572 showed it, on `d277c3d`.
+No bug of the broker's. The check was wrong. Seed 426359572 showed it, on `d277c3d`. Found by the simulator.
 
 **How it showed.** A tombstone was reported as overdue, although every replica had ended its purge.
 

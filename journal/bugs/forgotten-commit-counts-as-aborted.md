@@ -1,6 +1,6 @@
 # A committed transaction was hidden in a partition that lost its marker, if the coordinator had forgotten that partition
 
-Fixed. A wrong answer.
+Fixed. A wrong answer. Found by a developer or a reviewer; which of them was not recorded.
 
 **How it showed.** In a story, a partition lost a commit marker in a skip. Before it had asked for that, its producer aborted in 70 other partitions. The committed record then counted as aborted.
 In another, the producer did not come back to the forgotten partition within `broker.coordinator.max_transaction_timeout`, and the same happened.

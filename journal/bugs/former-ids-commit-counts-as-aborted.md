@@ -1,6 +1,6 @@
 # A lost commit marker counted as an abort, if its producer had since used many partitions and got a new producer id
 
-Fixed. A wrong answer. What [a fix](forgotten-commit-counts-as-aborted.md) had left.
+Fixed. A wrong answer. What [a fix](forgotten-commit-counts-as-aborted.md) had left. Found by a developer or a reviewer; which of them was not recorded.
 
 **How it showed.** In a test of the coordinator, a producer committed in one partition and then in 39 others, and ran out of epochs. The coordinator could then no longer name the first partition's marker.
 Had that partition lost it in a skip, and been unable to ask until then, its leader would have aborted the transaction.

@@ -1,6 +1,6 @@
 # A full disk dropped the batches that it should have set aside
 
-Fixed. Lost data. What [the fix for returning replicas](returning-replica-cut-unseen.md) had left.
+Fixed. Lost data. What [the fix for returning replicas](returning-replica-cut-unseen.md) had left. Found by a developer or a reviewer; which of them was not recorded.
 
 **How it showed.** In a test, a disk with no free space was asked to copy uncommitted batches to a `*.log.aside` file, and then to truncate them. It made no file, and truncated them.
 They may be the last copy of records that were acknowledged before a skip.

@@ -1,7 +1,7 @@
 # A change of coordinator hangs a transactional producer of kafka-python 2.2 or 2.3, if its application has set the client id
 
 Open under a client id that does not begin with `kafka-python-producer`, and fixed under the default one. A stall of a stock client, by faults of its own that [the cure for late requests](../late-requests.md) made easier to meet.
-What [a fix](kafka-python-2-hangs-after-an-abort.md) had left.
+What [a fix](kafka-python-2-hangs-after-an-abort.md) had left. Found by a developer or a reviewer; which of them was not recorded.
 
 **How it showed.** Six of six producers of kafka-python 2.3.3 hung within six rounds of preferred leader elections. Nothing was lost, and nothing aborted was read.
 On `ab53891` they all hung when their groups' coordinators moved, and when brokers were restarted. But they survived moves of their transaction coordinators.

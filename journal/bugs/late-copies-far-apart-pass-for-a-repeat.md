@@ -1,6 +1,6 @@
 # An aborted transaction's offsets join the next one if a KafkaJS application sent them twice and both copies are late
 
-Open for the offsets of a client that gives no name, and beyond any cure there. Fixed for all records. A wrong answer, as in Kafka. What was left of [a late write that was sent twice](late-write-sent-twice-is-taken.md). No fix is left to try.
+Open for the offsets of a client that gives no name, and beyond any cure there. Fixed for all records. A wrong answer, as in Kafka. What was left of [a late write that was sent twice](late-write-sent-twice-is-taken.md). No fix is left to try. Found by a developer or a reviewer; which of them was not recorded.
 
 **How it showed.** In a story: a producer of transactions v1 sends a write twice on one connection without an answer, gives the connection up, aborts and begins again. The copies arrive 200 ms apart, and the second is stored.
 The connection must be under 20 s old, so it takes a request timeout of a few seconds, and a client that keeps a connection after a timeout, as KafkaJS does.

@@ -1,6 +1,6 @@
 # Hundreds of TLS links that opened together evicted each other
 
-Fixed. A stall, in no release. It came with [the thread for peers' handshakes](handshakes-on-the-peer-port-hold-up-heartbeats.md).
+Fixed. A stall, in no release. It came with [the thread for peers' handshakes](handshakes-on-the-peer-port-hold-up-heartbeats.md). Found by a reviewer.
 
 **How it showed.** On real processes with RSA keys of 4,096 bits and a busy machine, callers from 150 addresses opened links to one node at once, and retried as nodes do.
 450 links took 9 s instead of 3 to 5. Of 900, which had taken 7 to 10 s, 260 and 575 were still not made after 25 s.

@@ -1,6 +1,6 @@
 # Restored controllers used offsets again that a single absent holder had gone on to commit
 
-Fixed. Lost data. What was left of [records committed on two branches](records-committed-on-two-branches.md).
+Fixed. Lost data. What was left of [records committed on two branches](records-committed-on-two-branches.md). Found by a developer or a reviewer; which of them was not recorded.
 
 **How it showed.** A partition had two replicas and a minimum of one. One of its brokers was stopped, the controllers were backed up, and the other acknowledged a record.
 After a blackout all the controllers were restored, and started without that broker. The stopped one led, and acknowledged another record at the same offset.

@@ -1,6 +1,6 @@
 # In data of feature level 2, a record can pass for the frames behind its own corrupt header
 
-Open, but narrowed. Security and a wrong answer. What [a fix](record-passes-for-frames.md) has left. No fix is left to try where no other replica has the offsets. Rewriting old files would shorten the risk, and is untried.
+Open, but narrowed. Security and a wrong answer. What [a fix](record-passes-for-frames.md) has left. No fix is left to try where no other replica has the offsets. Rewriting old files would shorten the risk, and is untried. Found by a developer or a reviewer; which of them was not recorded.
 
 **How it shows.** A client that knows a disk's id writes a batch of several records, one of which is a row of frames, while the disk is at level 2. Later the header of that batch's frame is corrupted, by more than one bit.
 Reads of that batch's later offsets, and of other batches whose headers the same damage has destroyed, then return the forged batches. It used to be any offsets that followed.

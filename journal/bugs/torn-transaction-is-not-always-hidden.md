@@ -1,6 +1,6 @@
 # A transaction of which a batch was given up is shown if it was still open, or if lost headers leave doubt
 
-Open. A wrong answer. What [hiding torn transactions](given-up-batch-tears-a-transaction.md) has left within their partition.
+Open. A wrong answer. What [hiding torn transactions](given-up-batch-tears-a-transaction.md) has left within their partition. Found by a developer or a reviewer; which of them was not recorded.
 
 **How it shows.** An operator gives up a batch of a transaction that is open, and its producer then commits. Or the header of a committed transaction's batch is lost with it.
 A `read_committed` consumer gets the transaction's other records. `hawser elect-unclean` warns of this, and [names the transaction](unclean-election-names-only-hidden-transactions.md) if the lost batch still has its header.

@@ -1,6 +1,6 @@
 # `hawser elect-unclean` did not name the skipped offsets
 
-Fixed. A broken promise: the command is to name all that is lost.
+Fixed. A broken promise: the command is to name all that is lost. Found by a developer or a reviewer; which of them was not recorded.
 
 **How it showed.** An election had skipped acknowledged records, which an absent or returning replica kept. A later unclean election deleted that replica, and named only a loss after the skip.
 The command also gave only the end of its own skip. And where it gave up the records of several skips, it named only the start of the first.
