@@ -85,7 +85,7 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "{{ $value }} controllers are missing"
-          action: Start them again. If a majority is lost, nothing can fail over.
+          action: Start them again, or repair their disks. If a majority is lost, nothing can fail over.
       - alert: HawserDiskOffline
         expr: hawser_disk_online == 0
         for: 5m

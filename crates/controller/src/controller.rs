@@ -85,6 +85,11 @@ impl Controller {
         self.quorum.has_caught_up()
     }
 
+    /// Whether this controller's store has finished none of its writes for a long time.
+    pub fn is_stalled(&self) -> bool {
+        self.quorum.is_stalled()
+    }
+
     /// The controllers that its log names as missing, while none is active.
     pub fn awaited(&self) -> BTreeSet<NodeId> {
         self.quorum.awaited(self.clock.last_read())

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use hawser_model::{FeatureLevels, NodeId};
 
-/// The controllers that the quorum has heard from lately, this one included.
+/// The controllers that are neither silent nor stalled, and this one.
 pub type HeardControllers = Vec<HeardController>;
 
 /// What a controller's build supports, and what its file says.

@@ -19,6 +19,7 @@ mod progress;
 mod raft;
 mod recovery;
 mod second_round;
+mod stall;
 mod timer;
 mod voters;
 
@@ -42,6 +43,7 @@ use self::link::Link;
 use self::message::Body;
 use self::raft::Raft;
 use self::second_round::Ballot;
+use self::stall::StallWatch;
 use self::timer::ElectionTimer;
 use self::voters::ReportedMembers;
 use crate::heard::{HeardController, HeardControllers};
@@ -73,6 +75,8 @@ pub struct Quorum {
     boot: Nonce,
     /// With each controller that has spoken to us.
     links: BTreeMap<NodeId, Link>,
+    /// Of our own store.
+    stall: StallWatch,
     timer: ElectionTimer,
     tick: Duration,
     next_tick: Instant,
@@ -116,6 +120,7 @@ impl Quorum {
             reported_members: None,
             boot: Nonce::new(rng.random()),
             links: BTreeMap::new(),
+            stall: StallWatch::default(),
             timer: ElectionTimer::new(now, settings.election_timeout),
             tick: settings.election_timeout / TICKS_PER_ELECTION_TIMEOUT,
             next_tick: now,
@@ -154,18 +159,33 @@ impl Quorum {
             || (is_new && self.guard.awaits_first_broker(self.members()))
     }
 
+    /// The members that the quorum cannot count on, because they are silent or write nothing.
     pub fn missing(&self, now: Instant) -> Vec<NodeId> {
-        self.peers().filter(|&id| self.is_missing(now, id)).collect()
+        let own = self.is_stalled().then(|| self.raft.id());
+        let others = self.peers().filter(|&id| self.is_silent(now, id) || self.has_stalled(id));
+        others.chain(own).collect()
     }
 
-    /// The missing members, and those that a salvage waits for since later metadata lists them.
+    pub fn is_stalled(&self) -> bool {
+        self.stall.is_stalled()
+    }
+
+    /// A new leader has not watched its followers yet, and so needs their own word. That is not
+    /// sent below feature level 3, nor does it cover one that the leader's entries do not reach.
+    fn has_stalled(&self, peer: NodeId) -> bool {
+        let progress = self.leadership.as_ref().and_then(|it| it.followers.get(&peer));
+        progress.is_some_and(|it| it.stall.is_stalled())
+            || self.links.get(&peer).is_some_and(|it| it.is_stalled)
+    }
+
+    /// The silent members, and those that a salvage waits for since later metadata lists them.
     pub fn awaited(&self, now: Instant) -> BTreeSet<NodeId> {
         let listed = self.inquest.iter().flat_map(|it| it.listed.iter().copied());
         let others = listed.filter(|&id| id != self.raft.id()).chain(self.peers());
-        others.filter(|&id| self.is_missing(now, id)).collect()
+        others.filter(|&id| self.is_silent(now, id)).collect()
     }
 
-    fn is_missing(&self, now: Instant, id: NodeId) -> bool {
+    fn is_silent(&self, now: Instant, id: NodeId) -> bool {
         self.links.get(&id).and_then(|it| it.last_heard).is_none_or(|at| now - at > MISSING_AFTER)
     }
 
@@ -187,6 +207,7 @@ impl Quorum {
     }
 
     pub fn persisted(&mut self, out: &mut Vec<Effect>) {
+        self.stall.note_progress();
         self.raft.persisted(out);
     }
 
@@ -210,6 +231,7 @@ impl Quorum {
     /// Does whatever is due. Returns when to call again.
     pub fn advance(&mut self, now: Instant, out: &mut Vec<Effect>) -> Instant {
         self.flush(now, out);
+        self.watch_store(now);
         self.forget_old_reports(now);
         self.timer.turn = self.raft.members().voters.range(..self.raft.id()).count() as u32;
         if self.guard.is_surveying() {
@@ -246,6 +268,16 @@ impl Quorum {
         let applied = self.image.applied.index;
         self.raft.compact_if_due(self.snapshot_bytes, applied, || self.image.snapshot());
         self.raft.flush(now, out);
+    }
+
+    fn watch_store(&mut self, now: Instant) {
+        match (self.stall.observe(now, self.raft.is_writing()), self.is_stalled()) {
+            (true, true) => tracing::error!(
+                "the controller's disk is stalled; stop no other controller until it writes again"
+            ),
+            (true, false) => tracing::info!("the controller's disk writes again"),
+            (false, _) => {}
+        }
     }
 
     fn survey(&mut self, now: Instant) {
@@ -355,6 +387,7 @@ impl Quorum {
             cluster.metadata_log_id(),
             body,
             &self.topic_defaults,
+            self.is_stalled(),
             cluster.feature_level(),
         );
         Effect::Send { to, message: Message::Quorum(bytes) }

@@ -96,6 +96,7 @@ impl ControllerLoop {
             Controller::new(id, self.contacts.clone(), settings, stored, seed, clock::now());
         let (mut events, mut effects, mut alarm) = (Vec::new(), Vec::new(), Alarm::new());
         let (mut stop_by, mut is_ready) = (None, false);
+        let is_broker = self.lifecycle.state().broker.is_some();
         loop {
             let now = clock::now();
             if events.iter().any(|event| matches!(event, Event::Stop)) {
@@ -110,6 +111,9 @@ impl ControllerLoop {
             }
             if controller.has_caught_up() && !std::mem::replace(&mut is_ready, true) {
                 self.lifecycle.advance(Role::Controller, Phase::Running);
+            }
+            if !is_broker {
+                self.lifecycle.set_impaired(controller.is_stalled());
             }
             // Until the controller has caught up, its metadata may still let in a user who has
             // since been deleted.

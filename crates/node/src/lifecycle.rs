@@ -13,7 +13,8 @@ pub struct Lifecycle(watch::Sender<State>);
 pub struct State {
     pub broker: Option<Phase>,
     pub controller: Option<Phase>,
-    /// The broker has no disk that works, or has been fenced. Unlike a phase, this comes and goes.
+    /// The broker has no disk that works, or has been fenced. On a node without a broker, the
+    /// controller's disk is stalled. Unlike a phase, this comes and goes.
     pub is_impaired: bool,
     /// Why the node cannot go on.
     pub fatal: Option<String>,

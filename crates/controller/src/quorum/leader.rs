@@ -141,11 +141,14 @@ impl Quorum {
     pub(super) fn tick_as_leader(&mut self, now: Instant) {
         self.timer.heard_leader(now, self.raft.term(), &mut self.rng);
         (self.inquest, self.has_seen_a_start) = (None, false);
-        let (missing, timeout) = (self.missing(now), self.tick * CHECK_QUORUM_TICKS);
+        let (silent, timeout) = (self.awaited(now), self.tick * CHECK_QUORUM_TICKS);
         let Some(leadership) = &mut self.leadership else { return };
         let is_heard = |it: &Progress| it.answered_at.is_some_and(|at| now - at <= timeout);
         if !leadership.has_majority(&self.raft, is_heard) {
             return self.step_down();
+        }
+        for follower in leadership.followers.values_mut() {
+            follower.stall.observe(now, follower.matched < self.raft.durable().index);
         }
         leadership.is_heartbeat_due = true;
         leadership.recent_commits = [leadership.recent_commits[1], self.raft.committed()];
@@ -153,7 +156,7 @@ impl Quorum {
 
         let members = self.raft.members();
         let successor = leadership
-            .best_heir(self.raft.id(), |id| members.stays_voter(id) && !missing.contains(&id));
+            .best_heir(self.raft.id(), |id| members.stays_voter(id) && !silent.contains(&id));
         let is_leaving = !members.stays_voter(self.raft.id());
         let minds_slowness = now >= self.next_slow_handover;
         let is_slow = leadership.has_the_worse_disk(now, &self.raft, successor, minds_slowness);

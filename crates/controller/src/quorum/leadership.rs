@@ -9,6 +9,7 @@ use hawser_model::{Instant, NodeId};
 use super::progress::Progress;
 use super::raft::Raft;
 use super::second_round::Rechecks;
+use super::stall::StallWatch;
 
 /// A leader applies nothing that it has not synced itself, so it hands over if a write takes this
 /// long that a follower made promptly.
@@ -81,7 +82,9 @@ impl Leadership {
     /// A follower has restarted, perhaps with less than it acknowledged.
     pub fn forget_acks(&mut self, follower: NodeId) {
         self.rechecks.forget(follower);
-        self.followers.entry(follower).and_modify(|progress| progress.matched = 0);
+        if let Some(progress) = self.followers.get_mut(&follower) {
+            (progress.matched, progress.stall) = (0, StallWatch::default());
+        }
     }
 
     pub fn hand_over(&mut self, now: Instant, successor: NodeId) {

@@ -25,6 +25,8 @@ pub struct Envelope {
     levels: FeatureLevels,
     /// Those in the sender's own file.
     topic_defaults: Option<BTreeMap<String, String>>,
+    /// The sender's store has stalled.
+    is_stalled: bool,
 }
 
 /// Our end of the link with one other controller.
@@ -36,6 +38,8 @@ pub struct Link {
     pub their_levels: Option<FeatureLevels>,
     pub their_topic_defaults: Option<BTreeMap<String, String>>,
     pub last_heard: Option<Instant>,
+    /// The other said last that its store has stalled.
+    pub is_stalled: bool,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -57,6 +61,7 @@ impl Link {
             their_levels: None,
             their_topic_defaults: None,
             last_heard: None,
+            is_stalled: false,
         }
     }
 
@@ -65,12 +70,21 @@ impl Link {
         metadata_log_id: Option<MetadataLogId>,
         body: Body,
         topic_defaults: &BTreeMap<String, String>,
+        is_stalled: bool,
         level: FeatureLevel,
     ) -> Bytes {
         let (boot, token, echo) = (self.our_boot, self.our_token, self.their_token);
         let (levels, topic_defaults) = (FeatureLevels::SUPPORTED, Some(topic_defaults.clone()));
-        let envelope =
-            Envelope { boot, token, echo, metadata_log_id, body, levels, topic_defaults };
+        let envelope = Envelope {
+            boot,
+            token,
+            echo,
+            metadata_log_id,
+            body,
+            levels,
+            topic_defaults,
+            is_stalled,
+        };
         hawser_format::encode(&envelope, level)
     }
 
@@ -97,6 +111,7 @@ impl Link {
         }
         (self.last_heard, self.their_levels) = (Some(now), Some(envelope.levels));
         self.their_topic_defaults.clone_from(&envelope.topic_defaults);
+        self.is_stalled = envelope.is_stalled;
         Admission::Accepted
     }
 }
@@ -106,5 +121,6 @@ hawser_format::schema! {
         0 boot: Nonce, 1 token: Nonce, 2 echo: Option<Nonce>,
         3 metadata_log_id: Option<MetadataLogId>, 4 body: Body, 5 levels: FeatureLevels,
         6 topic_defaults: Option<BTreeMap<String, String>> [since 3, ignorable],
+        7 is_stalled: bool [since 3, ignorable],
     }
 }

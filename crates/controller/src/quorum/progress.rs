@@ -8,9 +8,11 @@
 //! Whatever is sent is a true stretch of the leader's log, so a wrong guess here costs only time.
 
 use hawser_model::Instant;
+use hawser_model::metadata::Position;
 
 use super::message::{Append, Appended};
 use super::raft::Raft;
+use super::stall::StallWatch;
 
 /// One message is ended once it has this many bytes of entries.
 const MAX_APPEND_BYTES: usize = 1 << 20;
@@ -25,6 +27,10 @@ pub struct Progress {
     /// The serial number of the latest message that it has answered, and when it did.
     pub answered: u64,
     pub answered_at: Option<Instant>,
+    /// What it last said is on its disk.
+    durable: Position,
+    /// Whether that stands still short of what the leader has on disk.
+    pub stall: StallWatch,
     /// The last index that it has been sent.
     sent: u64,
     /// The index that sending last resumed from, and the serial number that it resumed after.
@@ -40,6 +46,8 @@ impl Progress {
             matched: 0,
             answered: 0,
             answered_at: Some(now),
+            durable: Position::default(),
+            stall: StallWatch::default(),
             sent: index,
             resumed_index: index,
             resumed_serial: 0,
@@ -52,6 +60,10 @@ impl Progress {
         (self.answered, self.answered_at) = (self.answered.max(reply.serial), Some(now));
         if raft.contains(reply.durable) {
             self.matched = self.matched.max(reply.durable.index);
+        }
+        // A slow follower may trail the leader's snapshot, and then `matched` does not move.
+        if std::mem::replace(&mut self.durable, reply.durable) != reply.durable {
+            self.stall.note_progress();
         }
         if reply.is_rejected && reply.serial > self.resumed_serial {
             let common = if raft.contains(reply.last) { reply.last.index } else { reply.commit };

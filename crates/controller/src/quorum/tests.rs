@@ -94,7 +94,7 @@ fn no_sequence_of_messages_makes_a_controller_panic() {
             quorum.receive(
                 now,
                 from,
-                &links[&from].seal(None, body, &Default::default(), FeatureLevel::NEWEST),
+                &links[&from].seal(None, body, &Default::default(), false, FeatureLevel::NEWEST),
                 &mut out,
             );
             if quorum.leading_term().is_some() && rng.random() {
@@ -133,7 +133,8 @@ struct Candidate {
 impl Candidate {
     fn hear(&mut self, from: u32, body: Body) {
         let (from, mut out) = (NodeId::new(from), Vec::new());
-        let sealed = self.links[&from].seal(None, body, &Default::default(), FeatureLevel::NEWEST);
+        let sealed =
+            self.links[&from].seal(None, body, &Default::default(), false, FeatureLevel::NEWEST);
         self.quorum.receive(self.now, from, &sealed, &mut out);
         self.deliver(out);
     }

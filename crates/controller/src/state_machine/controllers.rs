@@ -79,7 +79,7 @@ pub fn remove_controller(
             true => format!("controller {id} is the only voter; add another first"),
             false => format!(
                 "without controller {id} the quorum would be lost, since {missing:?} do not \
-                 answer; start or remove those first"
+                 answer, or their disks are stalled; start, repair or remove those first"
             ),
         };
         return reject(ErrorCode::InvalidRequest, why);

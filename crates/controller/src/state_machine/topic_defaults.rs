@@ -51,8 +51,8 @@ pub fn apply(pending: &mut PendingImage, heard: &HeardControllers, dry_run: bool
     };
     if let Some(other) = listed.iter().find(|it| !agrees(it.id)) {
         let why = format!(
-            "controller {} does not answer, or has other topic defaults than the active one; give \
-             every controller the same [topic] section, and restart it",
+            "controller {} does not answer, is stalled, or has other topic defaults than the \
+             active one; give every controller the same [topic] section, and restart it",
             other.id
         );
         return reject(ErrorCode::InvalidConfig, why);

@@ -10,6 +10,7 @@ mod moves;
 mod quorum;
 mod racks;
 mod reach;
+mod stalls;
 mod topic_defaults;
 mod topics;
 mod voters;

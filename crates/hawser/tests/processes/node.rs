@@ -201,6 +201,20 @@ fn sigterm_ends_a_node_whose_disks_hang_and_whose_controller_is_gone() -> Result
 }
 
 #[test]
+fn a_controller_is_not_ready_while_its_disk_hangs() -> Result<()> {
+    let cluster = Cluster::builder().brokers(1).set("testing.fault_injection", true).start()?;
+    let node = cluster.node(1002);
+
+    cluster.hawser(&["fault", "--http", &node.http, "hang"])?;
+    wait_until("it not to be ready", || !node.is_ready())?;
+    wait_until("it to say why", || node.log_text().contains("the controller's disk is stalled"))?;
+
+    cluster.hawser(&["fault", "--http", &node.http, "heal"])?;
+    cluster.wait_until_ready(1002)?;
+    cluster.finish()
+}
+
+#[test]
 fn an_emptied_controller_is_not_ready_until_it_has_caught_up() -> Result<()> {
     let mut cluster = Cluster::builder().brokers(1).start()?;
     [1001, 1002, 1003].into_iter().try_for_each(|id| cluster.kill(id))?;

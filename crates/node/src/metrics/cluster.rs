@@ -85,8 +85,8 @@ fn encode_totals(status: &Status, out: &mut DescriptorEncoder) -> fmt::Result {
     let counts = [
         (
             "cluster_controllers_missing",
-            "Controllers that the active controller has not heard from recently. If a majority is \
-             lost, no leader can be elected.",
+            "Controllers that the active controller has not heard from recently, or whose disks \
+             are stalled. If a majority is lost, no leader can be elected.",
             missing,
         ),
         ("cluster_topics", "Topics in the cluster, including the internal ones.", totals.topics),
