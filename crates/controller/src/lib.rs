@@ -39,4 +39,4 @@ pub use consent::loss_number;
 pub use controller::Controller;
 pub use event::{Effect, Event};
 pub use settings::Settings;
-pub use store::{Store, Stored, Write};
+pub use store::{Extent, Store, Stored, Write};

@@ -3,7 +3,10 @@
 //! # Invariant
 //!
 //! The store is used wherever it is, whatever the order of the disks. A new one is made only if
-//! every disk has been read and none has one.
+//! every disk has been read and none has one. A disk that may not be written counts as unread,
+//! since that is how a mount point looks without its disk.
+
+pub mod rivals;
 
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
@@ -125,13 +128,24 @@ impl ControllerStore {
             }
             ([folder], _) => Ok(folder.clone()),
             ([], Some(error)) => Err(error),
-            ([], None) if self.broker.is_some() => Ok(self.disks[0].join(CONTROLLER_FOLDER)),
+            ([], None) if self.broker.is_some() => {
+                self.ensure_all_are_mounted()?;
+                Ok(self.disks[0].join(CONTROLLER_FOLDER))
+            }
             ([], None) => Ok(self.disks[0].clone()),
-            ([one, another, ..], _) => Err(OpenError::Failed(format!(
-                "both {} and {} hold a controller's store; move the one that is not wanted away",
-                one.display(),
-                another.display()
+            (several, _) => {
+                rivals::settle(several, &self.disks, &self.owner).map_err(OpenError::Failed)
+            }
+        }
+    }
+
+    fn ensure_all_are_mounted(&self) -> Result<(), OpenError> {
+        match self.disks.iter().find(|disk| self.folders.is_unwritable(disk)) {
+            Some(disk) => Err(OpenError::Failed(format!(
+                "its store may be on {}, which cannot be written and so may not be mounted",
+                disk.display()
             ))),
+            None => Ok(()),
         }
     }
 

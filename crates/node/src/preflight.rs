@@ -1,4 +1,5 @@
-//! `hawser node --check`: finds what would make a start exit.
+//! `hawser node --check`: finds what would make a start exit, or leave the controller
+//! undecided between stores.
 //!
 //! # Invariant
 //!
@@ -8,14 +9,15 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, anyhow};
 use hawser_controller::Store;
-use hawser_storage::fs::{FileSystem, OverlayFileSystem, RealFileSystem};
+use hawser_storage::fs::FileSystem;
 use hawser_storage::{Owner, peek_at_owner};
 
 use crate::authenticator::Authenticator;
 use crate::config::{Config, Role};
 use crate::controller_store::misplaced;
+use crate::controller_store::rivals::{self, read_only};
 use crate::disks::folders::{CONTROLLER_FOLDER, Verdict, judge_labels};
 use crate::socket::Port;
 use crate::tls::Tls;
@@ -31,7 +33,21 @@ pub fn check(config: &Config) -> Result<()> {
     for (setting, address) in config.listeners() {
         Port::check(address, setting)?;
     }
-    check_disks(config)
+    check_disks(config)?;
+    if config.has_role(Role::Controller) { check_rival_stores(config) } else { Ok(()) }
+}
+
+fn check_rival_stores(config: &Config) -> Result<()> {
+    let ((sender, verdict), disks) = (mpsc::channel(), config.disks.clone());
+    let owner = Owner { cluster: config.cluster.clone(), node: config.id };
+    threads::spawn_small("check".to_owned(), move || {
+        let folders = disks.iter().flat_map(|it| [it.clone(), it.join(CONTROLLER_FOLDER)]);
+        let found = Vec::from_iter(folders.filter(|it| has_store(it)));
+        if found.len() > 1 {
+            let _ = sender.send(rivals::oldest_first(&found, &disks, &owner).map(drop));
+        }
+    })?;
+    verdict.recv_timeout(DISK_TIMEOUT).unwrap_or(Ok(())).map_err(|why| anyhow!(why))
 }
 
 fn check_disks(config: &Config) -> Result<()> {
@@ -40,7 +56,7 @@ fn check_disks(config: &Config) -> Result<()> {
         let (sender, config) = (sender.clone(), config.clone());
         threads::spawn_small("check".to_owned(), move || {
             let owner = Owner { cluster: config.cluster.clone(), node: config.id };
-            let _ = sender.send((disk.clone(), peek_at_owner(&files(&disk), &owner)));
+            let _ = sender.send((disk.clone(), peek_at_owner(&read_only(&disk), &owner)));
             if config.has_role(Role::Controller) {
                 let (folder, verdict) = peek_at_store(disk, &owner, config.has_role(Role::Broker));
                 let _ = sender.send((folder, verdict.map(|()| None)));
@@ -52,17 +68,16 @@ fn check_disks(config: &Config) -> Result<()> {
 }
 
 fn peek_at_store(disk: PathBuf, owner: &Owner, is_broker: bool) -> Verdict<()> {
-    let has_store = |folder| files(folder).list().is_ok_and(|names| Store::is_among(&names));
     if is_broker && has_store(&disk) {
         let verdict = Err(misplaced(&disk));
         return (disk, verdict);
     }
     let inner = disk.join(CONTROLLER_FOLDER);
     let folder = if is_broker || has_store(&inner) { inner } else { disk };
-    let verdict = Store::peek(&files(&folder), owner);
+    let verdict = Store::peek(&read_only(&folder), owner).map(drop);
     (folder, verdict)
 }
 
-fn files(folder: &Path) -> OverlayFileSystem {
-    OverlayFileSystem::new(Arc::new(RealFileSystem::read_only(folder)))
+fn has_store(folder: &Path) -> bool {
+    read_only(folder).list().is_ok_and(|names| Store::is_among(&names))
 }

@@ -2,9 +2,10 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 
 use anyhow::Result;
-use hawser_harness::{Cluster, Node, Ports, wait_until};
+use hawser_harness::{Cluster, Node, Ports, Refused, Sandbox, run, skip, wait_until};
 
 use crate::{client, complaint_of, contents, hawser, one_broker};
 
@@ -153,16 +154,21 @@ fn a_copy_of_an_open_disk_and_a_mistyped_path_are_refused() -> Result<()> {
 
 /// Makes node 1 of a new cluster its only controller too.
 fn start_standalone(cluster: &mut Cluster, disks: &[&PathBuf]) -> Result<()> {
+    spawn_standalone(cluster, disks)?;
+    cluster.wait_until_ready(1)
+}
+
+fn spawn_standalone(cluster: &mut Cluster, disks: &[&PathBuf]) -> Result<()> {
+    let settings = standalone_settings(cluster, disks);
+    cluster.spawn_with(1, |command| {
+        command.args(&settings);
+    })
+}
+
+fn standalone_settings(cluster: &Cluster, disks: &[&PathBuf]) -> [String; 3] {
     let controllers = format!("--set=controllers=1@{}", cluster.node(1).peer);
     let disks = Vec::from_iter(disks.iter().map(|it| it.to_str().unwrap())).join(",");
-    cluster.spawn_with(1, |command| {
-        command.args([
-            "--set=roles=broker,controller",
-            &controllers,
-            &format!("--set=disks={disks}"),
-        ]);
-    })?;
-    cluster.wait_until_ready(1)
+    ["--set=roles=broker,controller".into(), controllers, format!("--set=disks={disks}")]
 }
 
 #[test]
@@ -185,6 +191,84 @@ fn the_disk_with_the_controllers_store_is_retired_only_once_that_has_been_moved(
     start_standalone(&mut cluster, &[new])?;
 
     client::expect(&bootstrap, &["before"])?;
+    cluster.finish()
+}
+
+/// A stopped standalone node that has one record, and its two disks. The store is on the second.
+fn with_the_store_on_its_second_disk() -> Result<(Cluster, [PathBuf; 2])> {
+    let mut cluster = one_broker().start()?;
+    cluster.down()?;
+    cluster.wipe(1)?;
+    let [first, second] = [0, 1].map(|index| cluster.node(1).disks[index].clone());
+    start_standalone(&mut cluster, &[&second, &first])?;
+    client::write(cluster.bootstrap(), "before")?;
+    cluster.terminate(1)?;
+    Ok((cluster, [first, second]))
+}
+
+#[test]
+fn no_second_store_is_made_while_a_disk_is_not_mounted() -> Result<()> {
+    Sandbox::install_tools()?;
+    let _sandbox = match Sandbox::enter() {
+        Err(error) if error.is::<Refused>() => return skip(&error.to_string()),
+        entered => entered?,
+    };
+    let (mut cluster, [first, late]) = with_the_store_on_its_second_disk()?;
+    run(Command::new("mount").args(["-t", "tmpfs", "-o", "ro", "none"]).arg(&late))?;
+
+    spawn_standalone(&mut cluster, &[&first, &late])?;
+    let node = cluster.node(1);
+    wait_until("the controller to wait or to go on", || {
+        node.log_text().contains("may not be mounted") || first.join("controller").exists()
+    })?;
+    assert!(!first.join("controller").exists());
+
+    wait_until("the disk to fail", || node.get("/health").is_ok_and(|it| it.contains("failed")))?;
+    wait_until("both to be tried", || disk_states(node) == ["open", "failed"])?;
+    run(Command::new("umount").arg("--lazy").arg(&late))?;
+    cluster.hawser(&["disk", "open", "--http", &node.http, late.to_str().unwrap()])?;
+    cluster.wait_until_ready(1)?;
+    client::expect(cluster.bootstrap(), &["before"])?;
+    cluster.finish()
+}
+
+#[test]
+fn of_two_stores_the_later_is_used_and_the_other_is_kept() -> Result<()> {
+    let (mut cluster, [first, second]) = with_the_store_on_its_second_disk()?;
+    let (mut expected, backup) = (vec!["before"], cluster.dir().join("backup"));
+    let mut homes = [second.join("controller"), first.join("controller")];
+    for value in ["the later on the second disk", "the later on the first"] {
+        run(Command::new("cp").arg("-a").arg(&homes[0]).arg(&backup))?;
+        start_standalone(&mut cluster, &[&first, &second])?;
+        client::write(cluster.bootstrap(), value)?;
+        expected.push(value);
+        cluster.terminate(1)?;
+        fs::rename(&backup, &homes[1])?;
+        let older = fs::read(homes[1].join("metadata.log"))?;
+
+        start_standalone(&mut cluster, &[&first, &second])?;
+
+        client::expect(cluster.bootstrap(), &expected)?;
+        assert!(fs::read(homes[1].with_extension("superseded-1").join("metadata.log"))? == older);
+        cluster.terminate(1)?;
+        fs::rename(&homes[0], &homes[1])?;
+        homes.reverse();
+    }
+    cluster.finish()
+}
+
+#[test]
+fn the_stores_of_two_clusters_are_left_to_the_operator_and_the_check_says_so() -> Result<()> {
+    let (mut cluster, [_, second]) = with_the_store_on_its_second_disk()?;
+    let new = cluster.dir().join("new");
+    start_standalone(&mut cluster, &[&new])?;
+    cluster.terminate(1)?;
+
+    let mut check = hawser();
+    check.args(&cluster.node(1).command[1..]).arg("--check");
+    check.args(standalone_settings(&cluster, &[&new, &second]));
+
+    assert!(complaint_of(&mut check).contains("began separately"));
     cluster.finish()
 }
 

@@ -12,6 +12,8 @@ use hawser_storage::fs::{Fault, FaultyFileSystem, FileSystem, MemoryFileSystem};
 use hawser_storage::fs::{RealFileSystem, RetryingFileSystem, is_shortage};
 use hawser_storage::{OpenError, Owner, check_owner};
 use parking_lot::Mutex;
+use rustix::fs::Access;
+use rustix::io::Errno;
 
 use crate::config::{Config, Role, Testing};
 use crate::{process, shortage, threads};
@@ -82,6 +84,14 @@ impl Folders {
         let Folder { files, vetting, .. } = self.folder(path);
         drop(vetting.blocking_lock());
         files
+    }
+
+    /// Whether this process may not write the folder, or may not make it.
+    pub fn is_unwritable(&self, path: &Path) -> bool {
+        let mut answers = path.ancestors().map(|it| rustix::fs::access(it, Access::WRITE_OK));
+        let nearest = answers.find(|it| *it != Err(Errno::NOENT));
+        self.testing.memory_disks.is_none()
+            && matches!(nearest, Some(Err(Errno::ACCESS | Errno::PERM | Errno::ROFS)))
     }
 
     /// Blocks until a disk that has failed lets go of its folder.
