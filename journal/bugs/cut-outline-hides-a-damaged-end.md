@@ -25,3 +25,7 @@ Storage's model test now allows a damaged end, but no lossy disk, once it has de
 
 **Review.** Before the fix: the argument held for a cut of exactly one frame, and a needless skip is a cost, not a reason to leave the rest. The simulator's excuse did not apply once recovery had written over the lost group commit. It does now: see
 `one_holder_whose_last_write_and_outline_are_lost_gives_its_offset_to_no_other_record`.
+
+**Second review.** A tester found two flaws in the fix as first built, on real processes. It counted only the group commits after the checkpoint. So with a checkpoint just before the last write, as sorting takes one, an outline that lacked 200 frames went unseen, and the offset was used again.
+And a disk that was upgraded while full to the last block had no space for the file `durable`, so a clean restart at level 3 passed for damage. About 1,000 other kills, stops and power cuts on ext4 and XFS did not, with full disks and 40 upgrades among them.
+The torn tail's test is as strict as before. The model test is looser only in runs that have cut or deleted an outline, but then for the rest of the run, and for any outline. It does not demand that a cut is reported.

@@ -17,3 +17,6 @@ While the leader has a gap that is not given up, they wait. No format changes.
 
 **Tests.** `a_retry_is_stored_once_although_every_replica_has_lost_its_page` and `a_fenced_epoch_stays_fenced_although_every_replica_has_lost_its_page` were expected failures.
 Their new neighbours cover a lost index, the batches behind the first, and the producers that must still get in.
+
+**Review.** Not broken, on three real brokers that lost every file of an archive of 30,000 producers. All 20 retries got their offsets, all 20 fenced epochs were refused, and 20 new epochs and a newcomer got in.
+The build before the fix stored the retries twice, and let the fenced epochs write. Transactional producers were checked only by reading.

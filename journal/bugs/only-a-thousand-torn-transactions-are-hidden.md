@@ -15,3 +15,6 @@ and a `read_committed` fetch goes through that list. No format changes. None of 
 
 **Tests.** `any_number_of_torn_transactions_are_hidden` was an expected failure. `so_are_those_of_more_gaps_than_one_election_gives_up` is new.
 `a_transaction_that_reaches_beyond_the_reported_gaps_may_lack_only_what_a_follower_has` has moved from the controller to the replica's search, which now makes that choice.
+
+**Review.** Not broken, on real processes. Transactions lost a batch in up to 6,000 gaps on three replicas, which took an election for each thousand, and 40,000 lost one in a single gap on one replica. That command's answer had 2.5 MB.
+A stock `read_committed` consumer got every whole transaction and nothing of a torn one, also after a blackout. The moved test still refuses a transaction whose only lost batch lies beyond the report, but no longer covers the controller.

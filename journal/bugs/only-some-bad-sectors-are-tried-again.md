@@ -15,3 +15,5 @@ Fixed. Lost data, if no other replica has the batches. Found by reading.
 **Review.** By reading, with nothing measured. Two steps had relied on the bound: releasing many places at once took quadratic time, and every commit record went through all places. Both are changed, with no test of their own, since only their time differs.
 Each repair still goes through all of its replica's places once. The checkpoint's files keep a quarter to spare while there is space, and may then use the emergency file, which is not sized for them.
 So thousands of new gaps on a disk that is already full can outgrow both, which is [an open bug](gaps-keep-a-disk-full.md). Their extents alone could before, but it now takes several times fewer.
+
+**Second review.** The two changed steps were read, and not broken. Real brokers with 6,000 gaps in a replica restarted, and were served again after the elections. Nothing was timed.

@@ -13,3 +13,5 @@ A loss that only an index shows is remembered in each file from that of the batc
 **Cost.** While such a gap lasts, each round reads those journal files whole, at least once an hour, and they are not freed. No format changes.
 
 **Tests.** `a_sector_that_can_be_read_again_costs_nothing_although_its_index_was_rebuilt` was an expected failure. `nor_does_one_whose_loss_only_the_rebuilt_index_has_shown` is new.
+
+**Review.** Not broken, on a real broker. Up to eight sectors of sealed files were unreadable while all indexes were gone, with and without sorting and a crash meanwhile. In six runs every record came back. The build before the fix kept gaps.

@@ -12,3 +12,5 @@ So the application's owner could not make up for it. Before hiding was built, th
 **Cost.** The heartbeats have a new field at feature level 3, with at most 1,000 transactions of a replica. As before, [a compacted topic](torn-transaction-shows-in-other-partitions.md) is not searched, and has only the general warning.
 
 **Tests.** `the_operator_is_told_of_an_open_transaction_that_loses_a_batch` and `the_operator_is_told_of_a_transaction_that_loses_a_batch_and_may_be_whole` fail without the fix.
+
+**Review.** On real processes the command named an open transaction that lost a batch, also behind 6,000 other gaps. One that may be whole was checked only by reading.
