@@ -203,7 +203,8 @@ impl Rig {
             let join: Vec<_> = joiners.map(joiner).collect();
             let releases =
                 partition.meets_min_isr() && outside.clone().any(|it| it.state.is_holder());
-            let ends_move = partition.is_ready_to_shrink();
+            let ends_move =
+                partition.is_ready_to_shrink() && partition.unproven_holders().next().is_none();
             if let Some(leader) =
                 partition.leading_replica().filter(|_| releases || ends_move || !join.is_empty())
             {

@@ -74,9 +74,11 @@ pub fn advance_move(partition: &mut Partition, environment: &impl Environment) {
 }
 
 /// Drops the replicas that a move leaves, if it is ready for that. The leader must have heard from
-/// its in-sync followers since it became so.
+/// its in-sync followers, and from the [unproven holders](Partition::unproven_holders), since it
+/// became so.
 pub fn end_move(partition: &mut Partition, environment: &impl Environment) {
-    if partition.is_ready_to_shrink() {
+    let is_running = |it: &Replica| environment.health(it) >= Health::Degraded;
+    if partition.is_ready_to_shrink() && partition.unproven_holders().all(is_running) {
         take_target(partition, environment);
     }
 }

@@ -2,8 +2,10 @@
 
 use std::cmp::Reverse;
 
+use hawser_model::metadata::{DiskState, Partition, Replica};
 use hawser_protocol::peer::admin::Place;
 
+use super::index::place;
 use super::mover::{Mover, staying_brokers, target_places};
 use super::placement::{FILLING_PERCENT, listed_disks};
 use crate::rules::Health;
@@ -43,7 +45,10 @@ fn relieve(mover: &mut Mover, disk: Place, most_moves: usize) {
             return;
         }
         let partition = mover.pending.partition(id);
-        if partition.moving.is_none() && partition.leader.is_some() {
+        if partition.moving.is_none()
+            && partition.leader.is_some()
+            && !would_stall(mover, partition, disk)
+        {
             let staying = staying_brokers(&target_places(partition), disk);
             let has_space = |place| mover.projected_percent(place, bytes) < COMFORTABLE_PERCENT;
             match mover.find_target(id, &staying, Some(disk), has_space) {
@@ -52,4 +57,13 @@ fn relieve(mover: &mut Mover, disk: Place, most_moves: usize) {
             }
         }
     }
+}
+
+/// Whether the move would take a holder, and keep a replica that is behind on a full disk. It could
+/// not end until that disk had space, and would keep that replica from being moved meanwhile.
+fn would_stall(mover: &Mover, partition: &Partition, disk: Place) -> bool {
+    let is_stuck = |it: &Replica| {
+        !it.state.is_holder() && mover.pending.disk_state(place(it)) == Some(DiskState::Full)
+    };
+    partition.holders().any(|it| place(it) == disk) && partition.replicas.iter().any(is_stuck)
 }

@@ -2,7 +2,7 @@
 //! balanced.
 
 use hawser_controller::Settings;
-use hawser_model::metadata::{DiskState, Topic};
+use hawser_model::metadata::{DiskState, ReplicaState, Topic};
 use hawser_model::{NodeId, PartitionId};
 use hawser_protocol::peer::admin::{Layout, Operation};
 
@@ -278,4 +278,23 @@ fn a_filling_disk_is_relieved() {
     world.run_for(seconds(200));
 
     assert_eq!(world.status().brokers[0].disks[0].replicas, 9);
+}
+
+#[test]
+fn of_three_full_disks_the_one_whose_replica_is_behind_is_relieved_first() {
+    let mut world = World::with_brokers(3);
+    let scans = world.create_partition(&[A, B, C]);
+    world.sizes.insert(scans, 10 * GIB);
+    for node in [C, B, A] {
+        for disk in &mut world.broker(node).disks {
+            (disk.state, disk.total_bytes) = (DiskState::Full, 10 * GIB);
+        }
+        world.run_for(seconds(2));
+    }
+    assert_eq!(world.replica_states(scans)[2], ReplicaState::Behind);
+
+    world.add_broker(None);
+    world.run_for(seconds(200));
+
+    assert_eq!(world.nodes(scans), [A, B, D]);
 }

@@ -249,11 +249,21 @@ impl Partition {
         let wanted = staying.clone().count();
         wanted < self.replicas.len()
             && staying.clone().all(has_arrived)
-            && self.are_enough(self.in_sync().filter(stays))
+            && self.are_enough(self.holders().filter(stays))
             && count_brokers(self.in_sync().filter(stays))
                 >= count_brokers(self.in_sync()).min(wanted)
             && count_brokers(self.holders().filter(stays))
                 >= count_brokers(self.holders()).min(wanted)
+    }
+
+    /// The holders outside the ISR that a move keeps, if its in-sync replicas are too few without
+    /// them. Nothing says that these still run, so each must prove it before the move ends.
+    pub fn unproven_holders(&self) -> impl Iterator<Item = &Replica> {
+        let stays = |it: &&Replica| {
+            self.moving.as_ref().is_some_and(|moving| moving.target.contains(&it.id))
+        };
+        let are_needed = !self.are_enough(self.in_sync().filter(stays));
+        self.replicas.iter().filter(stays).filter(move |it| are_needed && it.state.is_suspect())
     }
 
     fn are_enough<'a>(&self, replicas: impl Iterator<Item = &'a Replica> + Clone) -> bool {

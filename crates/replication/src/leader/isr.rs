@@ -8,11 +8,12 @@
 //!
 //! A holder is given up, by a release or by the end of a move, only after every in-sync follower has
 //! answered. The controller's view of them may be out of date, and the holder may have the last
-//! intact copy.
+//! intact copy. A move ends under min ISR only if the other holders that it keeps have answered too,
+//! and are outside the ISR because their disks are full. Only the end of a move may free those.
 
 use std::time::Duration;
 
-use hawser_model::metadata::{Cluster, DiskState, Topic};
+use hawser_model::metadata::{BrokerState, Cluster, DiskState, Replica, Topic};
 use hawser_model::{Instant, PartitionId};
 use hawser_protocol::peer::control::{Joiner, Proposal};
 
@@ -57,7 +58,8 @@ impl Leader {
         let ends_move = self.confirmed.is_ready_to_shrink()
             && !has_late
             && self.have_all_answered()
-            && self.keeps_a_complete_replica(log);
+            && self.keeps_a_complete_replica(log)
+            && self.confirmed.unproven_holders().all(|it| self.lacks_only_space(it, log, cluster));
         let join: Vec<_> = self.peers.iter().filter_map(|peer| peer.as_joiner(log)).collect();
         let (keep, join) = if self.leader_is_likely_at_fault(timeout, now)
             || log.has_missing_page() && self.can_hand_over()
@@ -144,11 +146,19 @@ impl Leader {
     /// Whether every in-sync follower has answered since the controller last demoted a replica, or
     /// made a move ready to end. Until then they may have failed unnoticed.
     fn have_all_answered(&self) -> bool {
-        let has_answered = |peer: &Peer| {
-            peer.durable().is_some()
-                && peer.subscription.as_ref().is_some_and(|it| it.has_answered())
-        };
-        self.peers.iter().filter(|peer| peer.is_in_sync()).all(has_answered)
+        self.peers.iter().filter(|peer| peer.is_in_sync()).all(Peer::has_answered)
+    }
+
+    /// Whether a follower's disk is full, and it has just shown that it has every committed record.
+    fn lacks_only_space(&self, replica: &Replica, log: &Log, cluster: &Cluster) -> bool {
+        let peer = self.peers.iter().find(|peer| peer.replica.id == replica.id);
+        cluster.disk_state(replica) == Some(DiskState::Full)
+            && peer.is_some_and(|peer| {
+                peer.has_answered()
+                    && peer.is_current(cluster)
+                    && peer.is_caught_up(log)
+                    && peer.progress().is_some_and(|it| it.complete)
+            })
     }
 
     /// Whether an in-sync replica that the move keeps lacks nothing. Otherwise one that it drops may
@@ -178,16 +188,27 @@ impl Peer {
     /// Whether the controller would admit the follower to the ISR once it has caught up.
     fn may_join(&self, cluster: &Cluster) -> bool {
         let Some(subscription) = &self.subscription else { return false };
-        let Joiner { broker_epoch, disk_session, .. } = subscription.identity;
         !self.is_in_sync()
             && self.barred_until.is_none()
             && subscription.has_free_space
             && subscription.progress.is_some_and(|progress| progress.adopted && progress.complete)
             && cluster.is_healthy(&self.replica)
-            && cluster.broker(self.replica.node).is_some_and(|broker| {
-                broker.broker_epoch == broker_epoch
-                    && broker.disks[&self.replica.disk].disk_session == disk_session
-            })
+            && self.is_current(cluster)
+    }
+
+    /// Whether the follower's broker is not fenced, and has not reopened the disk since it subscribed.
+    fn is_current(&self, cluster: &Cluster) -> bool {
+        let Some(subscription) = &self.subscription else { return false };
+        let Joiner { broker_epoch, disk_session, .. } = subscription.identity;
+        cluster.broker(self.replica.node).is_some_and(|broker| {
+            broker.state != BrokerState::Fenced
+                && broker.broker_epoch == broker_epoch
+                && broker.disks[&self.replica.disk].disk_session == disk_session
+        })
+    }
+
+    fn has_answered(&self) -> bool {
+        self.durable().is_some() && self.subscription.as_ref().is_some_and(|it| it.has_answered())
     }
 
     fn is_caught_up(&self, log: &Log) -> bool {

@@ -137,8 +137,11 @@ impl State {
     }
 
     fn have_followers_answered(&self, reign: Reign) -> bool {
+        let partition = self.metadata.partition();
         brokers().zip(&self.replicas).zip(self.metadata.replica_states).all(|((id, it), state)| {
-            state != Some(ReplicaState::InSync) || (it.is_open() && reign.is_level(id))
+            let is_asked = state == Some(ReplicaState::InSync)
+                || partition.unproven_holders().any(|holder| holder.id == replica_id(id));
+            !is_asked || (it.is_open() && reign.is_level(id))
         })
     }
 

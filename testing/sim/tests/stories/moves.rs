@@ -9,6 +9,7 @@ use hawser_sim::LongMove;
 use hawser_sim::clients::TopicPlan;
 use hawser_storage::WorkQueue;
 
+use crate::retention::fill_every_disk;
 use crate::stage::*;
 
 /// A partition on [`A`], [`B`] and [`C`] with a history to move, and [`D`] standing by.
@@ -440,4 +441,38 @@ fn a_slow_new_replica_that_fails_holds_up_writes_no_longer_than_any_follower() {
         }
         assert!(waited < millis(1400), "writes waited {waited:?} for a replica that is {fault}");
     }
+}
+
+/// The disks of [`A`], [`B`] and [`C`] are full, and [`D`] has space.
+fn with_three_full_disks() -> (Sim, PartitionId) {
+    let mut sim = Sim::with(Setup { brokers: 4, disks_per_broker: 1, ..Setup::default() });
+    let scans = sim.create_partition([A, B, C]);
+    sim.write(&Parcel::plain(scans, "first"));
+    fill_every_disk(&mut sim, scans);
+    (sim, scans)
+}
+
+#[test]
+fn a_move_off_a_full_disk_ends_although_the_disks_that_it_keeps_are_full_too() {
+    let (mut sim, scans) = with_three_full_disks();
+
+    reassign(&mut sim, scans, [D, B, C]);
+
+    sim.run_until(|sim| sim.partition(scans).moving.is_none());
+    assert_eq!(sim.partition(scans).holders().count(), 3);
+    assert_eq!(sim.consume(scans), ["first"]);
+}
+
+#[test]
+fn a_move_does_not_count_on_a_holder_on_a_full_disk_that_has_not_answered() {
+    let (mut sim, scans) = with_three_full_disks();
+    let silence = sim.hold(|packet| packet.from == C && is_pull(packet));
+
+    reassign(&mut sim, scans, [D, B, C]);
+    sim.run_until(|sim| sim.state(scans, D) == Some(InSync));
+    sim.run_for(seconds(20));
+    assert!(sim.partition(scans).holders().any(|it| it.node == A));
+
+    sim.clear(silence);
+    sim.run_until(|sim| sim.partition(scans).moving.is_none());
 }

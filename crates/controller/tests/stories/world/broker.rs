@@ -274,7 +274,8 @@ fn propose(
     let join: Vec<_> = outside.clone().filter_map(joiner).collect();
     let may_release = partition.meets_min_isr() && outside.clone().any(|it| it.state.is_holder());
     let keep = partition.in_sync().map(|replica| replica.id).collect();
-    let ends_move = partition.is_ready_to_shrink();
+    let ends_move = partition.is_ready_to_shrink()
+        && partition.unproven_holders().all(|it| cluster.disk_state(it) == Some(DiskState::Full));
     (may_release || ends_move || !join.is_empty()).then_some(Proposal {
         partition: id,
         version: partition.version,
