@@ -24,7 +24,7 @@ disk.
 ## What came up on the way
 
 - A commit marker may go only when its records are gone from *every* copy, or a coordinator that loads a mixture sees
-  a transaction that never ends. So a purge waits until all have reached the same goal.
+  a transaction that never ends. So a purge waits until all have reached the same goal, and [faster copies pause for that](bugs/slow-replica-starves-purges.md).
 - A tombstone's age cannot count from its append. One that is compacted late would vanish a moment after the value
   that a reader had just seen. It counts from when all copies were clean.
 - A reader must not be told of an aborted transaction whose marker is purged, or it hides that producer's later records.

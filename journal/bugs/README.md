@@ -314,6 +314,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Small answers that were never read escaped the memory budget](small-unread-answers.md)
 - [Requests that stalled halfway stopped all large writes](stalled-requests-stop-large-writes.md)
 - [A topic that was slow to compact held up the compaction of all others](slow-topic-delays-compaction.md)
+- [One replica that compacted more slowly than the leader kept all from purging tombstones](slow-replica-starves-purges.md)
 - [The status offered a loss where removing a broker would have lost nothing](status-offers-a-needless-loss.md)
 - [The status said "Healthy" beside a new disk whose first opening hung](status-omits-a-disk-whose-opening-hangs.md)
 - [A command that was stopped and continued failed](stopped-command-fails.md)

@@ -2,7 +2,8 @@
 //!
 //! The leader sets a goal offset, and each replica compacts itself up to there. Tombstones, and
 //! transaction markers with no record left, are purged by a later pass, once every replica has been
-//! compacted past them for the topic's `delete.retention.ms`.
+//! compacted past them for the topic's `delete.retention.ms`. That wait begins, and the purge runs,
+//! only while no replica is less clean than this one, so a replica pauses for slower ones.
 //!
 //! # Invariant
 //!
@@ -11,11 +12,15 @@
 //! depends only on the [`CompactionMarks`], not on what a leader says: they reach the disk before
 //! the batches that they describe, and are sent with every backfilled chunk.
 
+mod pause;
+
 use std::time::Duration;
 
 use hawser_model::{ClusterNow, CompactionMarks, Instant, MOST_STAMP_LEAD, Offset, Timestamp};
 use hawser_protocol::peer::pull::CompactionTargets;
 use hawser_storage::{Compacted, CompactionOrder};
+
+use pause::Pause;
 
 /// How long to wait before retrying a pass that was abandoned.
 const RETRY_AFTER: Duration = Duration::from_secs(5);
@@ -29,6 +34,7 @@ pub struct Compaction {
     pub marks: CompactionMarks,
     pub targets: CompactionTargets,
     pass: Pass,
+    pause: Pause,
     /// What becomes `marks.agreed` once a controller has confirmed the time. Until then it may be too
     /// early, and a restart would leave nobody who knows.
     unconfirmed: Option<(Offset, Timestamp)>,
@@ -101,36 +107,46 @@ impl Compaction {
             }
             Pass::None | Pass::GivenUp { .. } => {}
         }
-        match self.purge(retention, now) {
-            order @ CompactionStep::Order(_) => order,
-            otherwise => self.clean(stable).unwrap_or(otherwise),
+        let (purge, goal) = (self.purge(retention, now), self.marks.goal.max(self.targets.goal));
+        if self.is_underway() || self.marks.clean >= goal || stable < goal {
+            return purge.unwrap_or(CompactionStep::Nothing);
         }
+        let (horizon, now) = (self.targets.horizon, now.instant);
+        match purge {
+            None if self.marks.clean == self.marks.goal => {
+                self.pause.for_slower_replicas(horizon, now).map(CompactionStep::WaitFor)
+            }
+            Some(CompactionStep::ConfirmSettings) => {
+                purge.filter(|_| self.pause.for_controller(horizon, now))
+            }
+            _ => None,
+        }
+        .unwrap_or_else(|| self.clean(goal))
     }
 
-    fn clean(&mut self, stable: Offset) -> Option<CompactionStep> {
-        let goal = self.marks.goal.max(self.targets.goal);
-        if self.marks.clean >= goal || stable < goal {
-            return None;
-        }
+    fn clean(&mut self, goal: Offset) -> CompactionStep {
         (self.marks.goal, self.pass) = (goal, Pass::Underway { purges: false });
         let dirty = self.marks.clean..goal;
-        Some(CompactionStep::Order(CompactionOrder { dirty, ..CompactionOrder::default() }))
+        CompactionStep::Order(CompactionOrder { dirty, ..CompactionOrder::default() })
     }
 
-    fn purge(&mut self, retention: TombstoneRetention, now: ClusterNow) -> CompactionStep {
+    /// `None` if it can do nothing until every replica has reached this one's goal.
+    fn purge(&mut self, retention: TombstoneRetention, now: ClusterNow) -> Option<CompactionStep> {
         let marks = &mut self.marks;
+        if !marks.has_tombstones {
+            return Some(CompactionStep::Nothing);
+        }
         // A marker may be purged only once its records are gone from every replica, not just this
         // one.
-        if !marks.has_tombstones || self.targets.horizon.min(marks.clean) < marks.goal {
-            return CompactionStep::Nothing;
-        }
+        let are_all_as_clean = self.targets.horizon.min(marks.clean) >= marks.goal;
         // The cluster time has gone back, so the wait begins again.
         let is_ahead =
             |&mut (_, since): &mut (Offset, Timestamp)| since > now.latest + MOST_STAMP_LEAD;
         marks.agreed.take_if(is_ahead);
         self.unconfirmed.take_if(is_ahead);
+        let begun = marks.agreed.or(self.unconfirmed.take());
         let (purge_before, since) =
-            marks.agreed.or(self.unconfirmed.take()).unwrap_or((marks.clean, now.latest));
+            begun.or(are_all_as_clean.then_some((marks.clean, now.latest)))?;
         if marks.agreed.is_none() {
             match now.confirm(since) {
                 Some(since) => marks.agreed = Some((purge_before, since)),
@@ -140,14 +156,19 @@ impl Compaction {
         let left = retention.age.saturating_sub(now.age_of(since));
         if !left.is_zero() {
             let wait = if marks.agreed.is_some() { left } else { left.min(CONFIRMED_AFTER) };
-            return CompactionStep::WaitFor(wait.max(SHORTEST_WAIT));
+            return Some(CompactionStep::WaitFor(wait.max(SHORTEST_WAIT)));
+        }
+        if !are_all_as_clean {
+            return None;
         }
         if !retention.is_confirmed {
-            return CompactionStep::ConfirmSettings;
+            return Some(CompactionStep::ConfirmSettings);
         }
+        self.pause = Pause::default();
         (marks.purged, self.pass) = (marks.clean, Pass::Underway { purges: true });
         let dirty = marks.clean..marks.clean;
-        CompactionStep::Order(CompactionOrder { dirty, purge_before, ..CompactionOrder::default() })
+        let order = CompactionOrder { dirty, purge_before, ..CompactionOrder::default() };
+        Some(CompactionStep::Order(order))
     }
 
     pub fn finish(&mut self, done: Option<Compacted>, now: Instant) {
@@ -285,6 +306,49 @@ mod tests {
         step(&mut own, at(90_001));
 
         assert_eq!(purges_after_restart(&own, 100), Some(120));
+    }
+
+    /// Runs a replica whose passes take no time for an hour, under a new goal every second. Another
+    /// takes `slow_pass` seconds to reach a goal. Returns the seconds of its passes, and of its purges.
+    fn beside_a_slow_replica(slow_pass: i64, has_controller: bool) -> (Vec<i64>, Vec<i64>) {
+        let (mut own, mut passes, mut purges) = (with_tombstones(), Vec::new(), Vec::new());
+        let (mut slow_goal, mut is_confirmed) = (own.marks.clean, false);
+        for second in 0..3600 {
+            own.targets.goal = own.marks.clean + 1;
+            if second % slow_pass == 0 {
+                own.targets.horizon = std::mem::replace(&mut slow_goal, own.targets.goal);
+            }
+            let instant = Instant::default() + Duration::from_secs(second as u64);
+            let now = ClusterNow::exactly(instant, Timestamp::new(1000 * second));
+            let retention = TombstoneRetention { age: Duration::from_secs(20), is_confirmed };
+            let step = own.step(Offset::MAX, retention, now);
+            is_confirmed = has_controller && matches!(step, CompactionStep::ConfirmSettings);
+            let CompactionStep::Order(order) = step else { continue };
+            if order.dirty.is_empty() { &mut purges } else { &mut passes }.push(second);
+            assert!(own.marks.purged <= own.targets.horizon, "the slow replica has become stale");
+            own.finish(Some(Compacted { before: order.dirty.end, has_tombstones: true }), instant);
+        }
+        (passes, purges)
+    }
+
+    #[test]
+    fn tombstones_are_purged_although_another_replica_is_always_a_goal_behind() {
+        for slow_pass in [3, 30, 200] {
+            let (_, purges) = beside_a_slow_replica(slow_pass, true);
+            assert!(purges.first().is_some_and(|&it| it <= 20 + 10 * slow_pass), "{purges:?}");
+        }
+    }
+
+    #[test]
+    fn compaction_goes_on_beside_a_replica_that_never_ends_its_pass() {
+        let (passes, purges) = beside_a_slow_replica(i64::MAX, true);
+        assert!(passes.len() >= 3580 && purges.is_empty());
+    }
+
+    #[test]
+    fn compaction_goes_on_while_no_controller_confirms_a_purge() {
+        let (passes, purges) = beside_a_slow_replica(3, false);
+        assert!(passes.len() >= 300 && purges.is_empty());
     }
 
     #[test]
