@@ -45,7 +45,7 @@ the kept verdict, and a full follower's trimming by itself. Neither other option
 - A full replica of a partition that had no leader freed nothing by retention. [Now it proposes the start itself](bugs/offline-partition-keeps-expired-records.md).
 
 The start carries the epoch of the leader that proposed it. After an unclean election the log may end before the start, and new records then
-take offsets below it. Their later epoch protects them.
+take offsets below it. Their later epoch protects them. From feature level 3 on those offsets are skipped, and [the start stays where it was](bugs/unclean-election-takes-earliest-offset-back.md).
 
 ## Compaction
 

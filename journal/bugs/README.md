@@ -156,6 +156,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [An unclean election counted skipped offsets as records](skipped-offsets-counted-as-records.md)
 - [A partition forgot transactional producers, once 147,456 had expired there](unarchived-producers-are-forgotten.md)
 - [`hawser group list` showed a lag of 0 that it did not know](unknown-lag-shown-as-zero.md)
+- [An unclean election took the earliest offset below an acknowledged DeleteRecords](unclean-election-takes-earliest-offset-back.md)
 - [`hawser verify` could miss a replica's deleted value, if the others purged its tombstone during the run](verify-asks-only-the-newest-holder.md)
 - [`hawser verify` said that replicas differed which had only compacted while it read them](verify-blames-compaction.md)
 - [`hawser verify` said that all agree although a replica of a compacted topic lacked a key's latest record](verify-misses-a-lost-latest-record.md)

@@ -12,7 +12,7 @@ mod newcomer;
 mod subscription;
 
 use bytes::Bytes;
-use hawser_model::metadata::{Partition, Replica, ReplicaState};
+use hawser_model::metadata::{OffsetSkip, Partition, Replica, ReplicaState};
 use hawser_model::{BrokerEpoch, ClusterNow, Instant, LeaderEpoch, Offset, ReplicaId, Timestamp};
 use hawser_protocol::batch::{Outcome, Submitted};
 use hawser_protocol::peer::control::{Joiner, Proposal};
@@ -227,6 +227,17 @@ impl Leader {
             let held = self.peers.iter().filter_map(|peer| peer.holds_commits_at(log));
             log.commit_as_leader(held.map(|at| at.max(self.epoch_start)).fold(limit, Offset::min));
         }
+        log.trim(self.log_start(log));
+    }
+
+    /// The earliest offset. It is beyond the log's own start if an election has skipped from before the
+    /// log start offset, until that skip is committed. Only skipped offsets lie between the two.
+    pub fn log_start(&self, log: &Log) -> Offset {
+        let Partition { start, skips, .. } = &self.confirmed;
+        let is_skipped = |skip: &OffsetSkip| {
+            skip.epoch > start.epoch && skip.from.end <= log.start() && start.offset <= skip.to
+        };
+        if skips.iter().any(is_skipped) { start.offset.max(log.start()) } else { log.start() }
     }
 
     /// Whether every electable replica has adopted this leader's epoch and the high watermark is

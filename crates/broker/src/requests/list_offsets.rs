@@ -97,7 +97,8 @@ fn search(
     let at = |offset, epoch| Ok(Some(Found { offset, timestamp: None, epoch }));
     let query = match what {
         EARLIEST | EARLIEST_LOCAL => {
-            return at(bounds.start, log.epochs().at(bounds.start).unwrap_or(epoch));
+            let start = leading.leader.log_start(log);
+            return at(start, log.epochs().at(start).unwrap_or(epoch));
         }
         _ if !leading.leader.knows_high_watermark(log) => {
             return Err(ErrorCode::OffsetNotAvailable);

@@ -26,7 +26,7 @@ impl Checks {
         let history = &self.histories[&id];
         let mut next = history.start.max(history.deleted_end);
         let mut reasons = Vec::new();
-        while next < start {
+        while next < start && !self.was_deleted_before_skip(id, next..start) {
             let entry = history.from(next).next().filter(|entry| entry.base <= next);
             let entry = entry.unwrap_or_else(|| panic!("{id} starts at {start}, beyond its end"));
             reasons.push(self.reason_to_drop(id, history, entry).unwrap_or_else(|| {
@@ -43,6 +43,15 @@ impl Checks {
         reasons.into_iter().for_each(|reason| self.coverage.count(reason));
         let history = self.histories.entry(id).or_default();
         history.start = history.start.max(start);
+    }
+
+    /// Whether an election has skipped these offsets, and they were before the published start already.
+    fn was_deleted_before_skip(&self, id: PartitionId, offsets: std::ops::Range<Offset>) -> bool {
+        self.cluster().partition(id).is_some_and(|partition| {
+            let mut later = partition.skips.iter().filter(|it| it.epoch > partition.start.epoch);
+            offsets.end <= partition.start.offset
+                && later.any(|it| it.from.end <= offsets.start && offsets.end <= it.to)
+        })
     }
 
     /// Why retention may drop a batch, by its name in the coverage.

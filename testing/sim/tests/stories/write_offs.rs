@@ -512,6 +512,30 @@ fn a_log_start_offset_beyond_the_survivors_end_deletes_none_of_the_records_that_
 }
 
 #[test]
+fn an_unclean_election_does_not_take_the_earliest_offset_back() {
+    for survivor_has in [0, 1] {
+        let (mut sim, scans, mut truck) = three_replicas();
+        write_history(&mut sim, &mut truck, survivor_has);
+        sim.run_for(seconds(2));
+        lose_follower(&mut sim, scans, C);
+        write_history(&mut sim, &mut truck, 6);
+        sim.request(A, &requests::delete_records(&sim.target(scans), Offset::new(5)), 2).unwrap();
+
+        elect_the_stale_replica(&mut sim, scans);
+
+        assert_eq!(sim.start_offset(scans), 5);
+        sim.write(&Parcel::plain(scans, "new"));
+        for node in [C, A, B] {
+            sim.kill(node, PowerLoss);
+            sim.start(node);
+            sim.run_until_settled();
+            assert_eq!((sim.start_offset(scans), sim.consume(scans)), (5, vec!["new".to_owned()]));
+        }
+        sim.audit();
+    }
+}
+
+#[test]
 fn a_move_that_waits_for_a_corrupt_batch_ends_once_that_is_given_up() {
     for (target, is_follower_down) in [[D, B, C], [A, B, D]].into_iter().zip([false, true]) {
         let (mut sim, scans, mut truck) = three_replicas_in(short_memory(4));
