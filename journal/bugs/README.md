@@ -190,6 +190,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A partition stayed without a leader if its move was called off during a comparison](called-off-move-leaves-no-leader.md)
 - [`hawser node --check` passed a port below 1024 that the node could not bind](check-passed-a-low-port.md)
 - [`hawser node --check` passed a node that could not start](check-passed-a-node-that-could-not-start.md)
+- [`hawser node --check` passed values so large that the node panicked](check-passed-values-that-overflow.md)
 - [On a saturated disk, checkpoints starved repairs and moves](checkpoints-starve-a-repair.md)
 - [Client ids escaped a coordinator's memory budget](client-ids-escape-the-budget.md)
 - [Two batches with one fingerprint crashed every broker](colliding-retry-kills-brokers.md)

@@ -12,6 +12,8 @@ const MAX_CLUSTER_NAME_BYTES: usize = 100;
 const MIN_REQUEST_BYTES: u32 = 1 << 10;
 const MIN_REQUEST_MEMORY_BYTES: u32 = 1 << 20;
 const MAX_BACKFILL_CHUNK_BYTES: u32 = 64 << 20;
+/// A controller writes this many zeros at once, to reserve the space.
+const MAX_SNAPSHOT_BYTES: u64 = 256 << 20;
 const MAX_NETWORK_THREADS: u32 = 64;
 const MAX_BATCHING_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -105,6 +107,8 @@ fn limits(config: &Config) -> Checked {
     require(fits, "clients.response_memory_bytes", "give at least \"1 MiB\"")?;
     let fits = config.broker.backfill_chunk_bytes <= MAX_BACKFILL_CHUNK_BYTES;
     require(fits, "broker.backfill_chunk_bytes", "give at most \"64 MiB\"")?;
+    let fits = config.controller.snapshot_bytes <= MAX_SNAPSHOT_BYTES;
+    require(fits, "controller.snapshot_bytes", "give at most \"256 MiB\"")?;
     let fits = config.process.network_threads <= MAX_NETWORK_THREADS;
     require(fits, "process.network_threads", "give at most 64")?;
     let fits = config.process.fsync_interval <= MAX_BATCHING_INTERVAL;

@@ -66,6 +66,17 @@ fn a_bad_setting_names_its_key_and_says_how_to_correct_it() {
 }
 
 #[test]
+fn a_value_that_is_too_large_to_compute_with_is_refused() {
+    for key in keys::KEYS.iter().map(|key| key.name) {
+        if with(&[&format!("{key}=1s")]).is_ok() && with(&[&format!("{key}=soon")]).is_err() {
+            check_refusal(&[&format!("{key}=101years")], key, "at most 100 years");
+        }
+    }
+    with(&["storage.sort_delay=100years"]).unwrap();
+    check_refusal(&["controller.snapshot_bytes=1TiB"], "controller.snapshot_bytes", "256 MiB");
+}
+
+#[test]
 fn coordinators_refuse_settings_that_no_group_could_live_with() {
     for (key, value) in [
         ("partitions", "0"),

@@ -23,6 +23,9 @@ const SIZE_UNITS: [(&str, u64); 9] = [
     ("TiB", 1 << 40),
 ];
 
+/// A hundred years. A clock can count several times as far, so sums of settings do not overflow.
+const LONGEST_TIME: Duration = Duration::from_hours(100 * 8766);
+
 /// A field of the configuration.
 pub trait Value: Debug {
     /// The error completes "give ...".
@@ -105,8 +108,8 @@ words! {
     usize: "a whole number, or a size such as \"4 MiB\"", quantity;
     String: "some text", |word| (!word.is_empty()).then(|| word.to_owned());
     PathBuf: "a path", |word| (!word.is_empty()).then(|| word.into());
-    Duration: "a time with its unit, such as \"200ms\" or \"5s\"", |word| {
-        humantime::parse_duration(word).ok()
+    Duration: "a time with its unit, such as \"200ms\" or \"5s\", of at most 100 years", |word| {
+        humantime::parse_duration(word).ok().filter(|&time| time <= LONGEST_TIME)
     };
     tracing::Level: "error, warn, info, debug or trace", |word| word.parse().ok();
     NodeId: "a whole number from 0 to 2147483647", |word| NodeId::from_wire(word.parse().ok()?);
