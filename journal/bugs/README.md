@@ -156,6 +156,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [An unclean election counted skipped offsets as records](skipped-offsets-counted-as-records.md)
 - [A partition forgot transactional producers, once 147,456 had expired there](unarchived-producers-are-forgotten.md)
 - [`hawser group list` showed a lag of 0 that it did not know](unknown-lag-shown-as-zero.md)
+- [`hawser group list` left out the groups of an offline partition, and said nothing](group-list-hides-offline-coordinators.md)
 - [An unclean election took the earliest offset below an acknowledged DeleteRecords](unclean-election-takes-earliest-offset-back.md)
 - [`hawser verify` could miss a replica's deleted value, if the others purged its tombstone during the run](verify-asks-only-the-newest-holder.md)
 - [`hawser verify` said that replicas differed which had only compacted while it read them](verify-blames-compaction.md)
@@ -191,6 +192,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [`hawser node --check` passed a port below 1024 that the node could not bind](check-passed-a-low-port.md)
 - [`hawser node --check` passed a node that could not start](check-passed-a-node-that-could-not-start.md)
 - [`hawser node --check` passed values so large that the node panicked](check-passed-values-that-overflow.md)
+- [`hawser produce` failed on small lines if the topic took only small batches](produce-command-ignores-batch-limit.md)
 - [On a saturated disk, checkpoints starved repairs and moves](checkpoints-starve-a-repair.md)
 - [Client ids escaped a coordinator's memory budget](client-ids-escape-the-budget.md)
 - [Two batches with one fingerprint crashed every broker](colliding-retry-kills-brokers.md)

@@ -18,7 +18,7 @@ pub use brokers::{Brokers, Isolation, Offsets, Position};
 pub use connection::{Connection, Resource};
 pub use group::{Group, Member, Membership};
 pub use login::Login;
-pub use producer::{Producer, record_time};
+pub use producer::{Producer, Receipt, record_time};
 pub use target::Target;
 
 pub fn name_of(topic: &MetadataResponseTopic) -> &str {

@@ -5,6 +5,7 @@ mod lag;
 use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, ensure};
+use hawser_model::metadata::Topic;
 use hawser_protocol::kafka::messages::ListGroupsRequest;
 use serde::Serialize;
 use serde_json::json;
@@ -71,12 +72,21 @@ struct Moved {
 pub fn run(Arguments { target, command }: &Arguments) -> Result<()> {
     let brokers = &mut Brokers::of(target)?;
     match command {
-        Command::List => target.print(&list(brokers)?, |groups| {
-            let rows = groups.iter().map(|it| {
-                [it.group.clone(), it.state.clone(), it.members.to_string(), show_total(it.lag)]
+        Command::List => {
+            let (names, offline) = brokers.retry(list_names)?;
+            target.print(&summarise(brokers, &names)?, |groups| {
+                let rows = groups.iter().map(|it| {
+                    [it.group.clone(), it.state.clone(), it.members.to_string(), show_total(it.lag)]
+                });
+                show::table(["GROUP", "STATE", "MEMBERS", "LAG"], rows)
             });
-            show::table(["GROUP", "STATE", "MEMBERS", "LAG"], rows)
-        }),
+            ensure!(
+                offline == 0,
+                "groups may be missing from this list: {} has {} offline; see `hawser status`",
+                Topic::GROUPS,
+                show::count(offline, "partition")
+            );
+        }
         Command::Describe { group } => {
             let report = Report::of(brokers, &Group(group))?.with_context(|| unknown(group))?;
             target.print(&report, Report::describe);
@@ -99,16 +109,20 @@ fn unknown(group: &str) -> String {
     format!("there is no group '{group}'; `hawser group list` shows them")
 }
 
-fn list(brokers: &mut Brokers) -> Result<Vec<Listed>> {
-    let names = brokers.retry(|brokers| {
-        let mut names = BTreeSet::new();
-        for id in brokers.ids() {
-            let answer = brokers.call(id, &ListGroupsRequest::default(), LIST_GROUPS_VERSION)?;
-            remote::check(answer.error_code)?;
-            names.extend(answer.groups.iter().map(|group| group.group_id.to_string()));
-        }
-        Ok(names)
-    })?;
+/// The groups that the running brokers coordinate, and how many partitions have no coordinator.
+fn list_names(brokers: &mut Brokers) -> Result<(BTreeSet<String>, usize)> {
+    let (coordinators, mut names) = (brokers.group_coordinators()?, BTreeSet::new());
+    let running = coordinators.iter().copied().filter(|id| id.0 >= 0);
+    for id in BTreeSet::from_iter(running.clone().chain(brokers.ids())) {
+        let answer = brokers.call(id, &ListGroupsRequest::default(), LIST_GROUPS_VERSION)?;
+        remote::check(answer.error_code)?;
+        names.extend(answer.groups.iter().map(|group| group.group_id.to_string()));
+    }
+    ensure!(brokers.group_coordinators()? == coordinators, "a coordinator has moved");
+    Ok((names, coordinators.len() - running.count()))
+}
+
+fn summarise(brokers: &mut Brokers, names: &BTreeSet<String>) -> Result<Vec<Listed>> {
     let reports = names.iter().filter_map(|name| Report::of(brokers, &Group(name)).transpose());
     let listed = |Report { group, state, members, lag, .. }| Listed {
         group,

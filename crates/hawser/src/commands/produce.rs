@@ -13,7 +13,7 @@ use anyhow::{Context, Result};
 use hawser_protocol::batch::{Builder, Compression};
 
 use super::pair::parse_pair;
-use crate::remote::{self, Brokers, Producer, Target};
+use crate::remote::{self, Brokers, Producer, Receipt, Target};
 use crate::show;
 
 /// The lines that are waiting are written together, as one chunk of at most this many bytes.
@@ -56,12 +56,14 @@ enum Codec {
     Zstd,
 }
 
-/// Chooses each line's partition, and builds one batch for each partition.
+/// Chooses each line's partition, and builds the batches.
 struct Partitioner<'a> {
     arguments: &'a Arguments,
     /// The partitions that may be written to.
     partitions: Vec<i32>,
     chunks: usize,
+    /// The most records in one batch.
+    most_records: usize,
 }
 
 pub fn run(arguments: &Arguments) -> Result<()> {
@@ -70,14 +72,15 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     let (mut producer, is_interactive) =
         (Producer::new(brokers, &arguments.topic)?, io::stdin().is_terminal());
     // Producers that each write one line should not all choose the same partition.
-    let mut partitioner =
-        Partitioner { arguments, partitions, chunks: producer.identity.id.get() as usize };
+    let chunks = producer.identity.id.get() as usize;
+    let most_records = CHUNK_BYTES / RECORD_OVERHEAD_BYTES;
+    let mut partitioner = Partitioner { arguments, partitions, chunks, most_records };
     if is_interactive {
         eprintln!("Each line becomes a record in {}. Ctrl-D ends.", arguments.topic);
     }
     let (mut lines, mut written) = (Lines::of_standard_input(), 0);
     while let Some(chunk) = lines.next_chunk(arguments.overhead_bytes())? {
-        let receipts = producer.write(partitioner.batches(&chunk)?).with_context(|| {
+        let receipts = partitioner.write(&mut producer, &chunk).with_context(|| {
             format!("the first {written} lines were written, and some of the next may have been")
         })?;
         written += chunk.len();
@@ -112,21 +115,47 @@ impl Arguments {
 }
 
 impl Partitioner<'_> {
-    fn batches(&mut self, lines: &[Vec<u8>]) -> Result<BTreeMap<i32, Builder>> {
+    /// Writes the lines, in smaller batches from now on if the topic refuses one for its size.
+    fn write(&mut self, producer: &mut Producer, lines: &[Vec<u8>]) -> Result<Vec<Receipt>> {
+        let (mut unsent, mut receipts) = (self.sort(lines), Vec::new());
+        while !unsent.is_empty() {
+            let batches = unsent.iter().map(|(&index, lines)| Ok((index, self.batch(lines)?)));
+            let written = producer.write(batches.collect::<Result<Vec<_>>>()?)?;
+            if written.len() < unsent.len() {
+                self.most_records = self.most_records.div_ceil(2);
+            }
+            for Receipt { partition, records, .. } in &written {
+                unsent.entry(*partition).and_modify(|it| _ = it.drain(..*records as usize));
+            }
+            unsent.retain(|_, lines| !lines.is_empty());
+            receipts.extend(written);
+        }
+        Ok(receipts)
+    }
+
+    fn sort<'a>(&mut self, lines: &'a [Vec<u8>]) -> BTreeMap<i32, Vec<&'a [u8]>> {
+        let mut sorted = BTreeMap::<_, Vec<&[u8]>>::new();
+        self.chunks += 1;
+        for line in lines {
+            let (key, _) = self.arguments.key_and_value(line);
+            let choice = key.map_or(self.chunks, hash_as_java_does) % self.partitions.len();
+            sorted.entry(self.partitions[choice]).or_default().push(line);
+        }
+        sorted
+    }
+
+    /// A batch of the first of these lines.
+    fn batch(&self, lines: &[&[u8]]) -> Result<Builder> {
         let now = remote::record_time()?;
         let headers = self.arguments.headers.iter();
         let headers: Vec<_> = headers.map(|it| (it.0.as_bytes(), Some(it.1.as_bytes()))).collect();
-        let mut builders = BTreeMap::<i32, Builder>::new();
-        let fresh =
-            || Builder::new().compression(Compression::ALL[self.arguments.compression as usize]);
-        self.chunks += 1;
-        for line in lines {
+        let mut batch =
+            Builder::new().compression(Compression::ALL[self.arguments.compression as usize]);
+        for line in lines.iter().take(self.most_records) {
             let (key, value) = self.arguments.key_and_value(line);
-            let choice = key.map_or(self.chunks, hash_as_java_does) % self.partitions.len();
-            let builder = builders.entry(self.partitions[choice]).or_insert_with(fresh);
-            builder.push_with_headers(now, key, value, &headers);
+            batch.push_with_headers(now, key, value, &headers);
         }
-        Ok(builders)
+        Ok(batch)
     }
 }
 

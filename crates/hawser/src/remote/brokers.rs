@@ -12,6 +12,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use hawser_model::metadata::Topic;
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::client::Call;
 use hawser_protocol::kafka::messages::BrokerId;
@@ -53,6 +54,13 @@ impl<'a> Brokers<'a> {
             self.leaders.insert(topic.to_owned(), leaders);
         }
         Ok(&self.leaders[topic])
+    }
+
+    /// The present leader of each partition of `__consumer_offsets`, or -1 if it is offline. There are
+    /// none if that topic does not exist yet, or this user may not describe it.
+    pub fn group_coordinators(&self) -> Result<Vec<BrokerId>> {
+        let topics = self.target.metadata_with_errors(&[Topic::GROUPS.to_owned()])?.topics;
+        Ok(topics.iter().flat_map(|it| &it.partitions).map(|it| it.leader_id).collect())
     }
 
     /// Sorts some of a topic's partitions by who leads them.

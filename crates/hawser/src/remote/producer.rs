@@ -11,8 +11,8 @@ use std::time::UNIX_EPOCH;
 use anyhow::{Context, Result, ensure};
 use hawser_model::{ProducerIdentity, Sequence, Timestamp};
 use hawser_protocol::batch::{Builder, Stamp, Submitted};
-use hawser_protocol::kafka::client;
 use hawser_protocol::kafka::messages::InitProducerIdRequest;
+use hawser_protocol::kafka::{ErrorCode, client};
 use serde::Serialize;
 
 use super::{Brokers, check, explain};
@@ -48,7 +48,8 @@ impl<'a> Producer<'a> {
         Ok(Self { brokers, topic, identity, sequences: BTreeMap::new() })
     }
 
-    /// Writes one batch to each of some partitions.
+    /// Writes one batch to each of some partitions. A batch of several records that is too large for
+    /// the topic is not written, and gets no receipt.
     pub fn write(
         &mut self,
         chunk: impl IntoIterator<Item = (i32, Builder)>,
@@ -62,9 +63,15 @@ impl<'a> Producer<'a> {
                 let request = client::produce_request(topic, batches);
                 let answer = brokers.call(leader, &request, PRODUCE_VERSION)?;
                 for row in answer.responses.iter().flat_map(|it| &it.partition_responses) {
+                    let records = unsent.get(&row.index).context("a stray answer")?.contents.span;
+                    if row.error_code == ErrorCode::MessageTooLarge.code() && records > 1 {
+                        unsent.remove(&row.index);
+                        continue;
+                    }
                     explain(row.error_code, &row.error_message)?;
-                    let records =
-                        unsent.remove(&row.index).context("a stray answer")?.contents.span;
+                    unsent.remove(&row.index);
+                    let next = self.sequences.entry(row.index).or_default();
+                    *next = next.plus(records);
                     receipts.push(Receipt {
                         partition: row.index,
                         offset: row.base_offset,
@@ -78,10 +85,9 @@ impl<'a> Producer<'a> {
         Ok(receipts)
     }
 
-    fn stamp(&mut self, index: i32, batch: Builder) -> Submitted {
+    fn stamp(&self, index: i32, batch: Builder) -> Submitted {
         let ProducerIdentity { id, epoch } = self.identity;
-        let next = self.sequences.entry(index).or_default();
-        let sequence = Some(std::mem::replace(next, next.plus(batch.count())));
+        let sequence = Some(self.sequences.get(&index).copied().unwrap_or_default());
         batch.producer(Stamp { id, epoch, sequence }).finish()
     }
 }

@@ -72,11 +72,7 @@ impl Target {
 
     /// Fetches the metadata of the named topics, or of all topics if none is named.
     pub fn metadata(&self, topics: &[String]) -> Result<MetadataResponse> {
-        let named = topics.iter().map(|name| {
-            MetadataRequestTopic::default().with_name(Some(StrBytes::from(name.clone()).into()))
-        });
-        let request = metadata_request((!topics.is_empty()).then(|| named.collect()));
-        let metadata = self.with_any_broker(|broker| broker.call(&request, METADATA_VERSION))?;
+        let metadata = self.metadata_with_errors(topics)?;
         if let Some(missing) = metadata.topics.iter().find(|topic| topic.error_code != 0) {
             let name = name_of(missing);
             if missing.error_code == ErrorCode::TopicAuthorizationFailed.code() {
@@ -85,6 +81,14 @@ impl Target {
             bail!("there is no topic '{name}'; `hawser topic list` shows them");
         }
         Ok(metadata)
+    }
+
+    pub(super) fn metadata_with_errors(&self, topics: &[String]) -> Result<MetadataResponse> {
+        let named = topics.iter().map(|name| {
+            MetadataRequestTopic::default().with_name(Some(StrBytes::from(name.clone()).into()))
+        });
+        let request = metadata_request((!topics.is_empty()).then(|| named.collect()));
+        self.with_any_broker(|broker| broker.call(&request, METADATA_VERSION))
     }
 
     pub(super) fn addresses(&self) -> Result<BTreeMap<BrokerId, String>> {

@@ -214,3 +214,29 @@ fn verify_accepts_a_replica_that_had_yet_to_compact_when_compaction_was_turned_o
     say(&cluster, "verify")?;
     cluster.finish()
 }
+
+#[test]
+fn small_lines_are_produced_to_a_topic_that_takes_only_small_batches() -> Result<()> {
+    let cluster = one_broker().start()?;
+    say(&cluster, "topic create scans --set max.message.bytes=1000")?;
+
+    feed(&mut command(&cluster, "produce scans"), numbers(0..5000))?;
+
+    assert!(say(&cluster, "consume scans --until end")? == numbers(0..5000));
+    cluster.finish()
+}
+
+#[test]
+fn a_list_of_groups_that_may_be_incomplete_says_so() -> Result<()> {
+    let builder = Cluster::builder().controllers(1).brokers(2);
+    let cluster = builder.set("controller.default_replication_factor", 1).start()?;
+    say(&cluster, "topic create scans")?;
+    say(&cluster, "group reset billing --to end --topic scans")?;
+    say(&cluster, "group list")?;
+
+    cluster.kill(2)?;
+
+    let complaint = complaint_of(&mut command(&cluster, "group list"));
+    assert!(complaint.contains("groups may be missing from this list"), "{complaint}");
+    cluster.finish()
+}

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use hawser_protocol::batch::Builder;
 
 use super::scan::{PARTITIONS, Scan, TOPIC, TRUCKS};
@@ -70,7 +70,8 @@ fn drive(truck: usize, target: &Target, shared: &Shared) -> Result<u64> {
         let scanned = began.elapsed().as_millis() as u64 * SCANS_PER_SECOND / TRUCKS as u64 / 1000;
         let count = scanned.saturating_sub(sent).clamp(1, MOST_SCANS_PER_BATCH);
         let (batch, asked_at) = (batch_of(truck, sent..sent + count)?, Instant::now());
-        producer.write([(partition_of(truck) as i32, batch)])?;
+        let receipts = producer.write([(partition_of(truck) as i32, batch)])?;
+        ensure!(!receipts.is_empty(), "a batch is over the topic's max.message.bytes");
         shared.longest_wait_micros.fetch_max(asked_at.elapsed().as_micros() as u64, Relaxed);
         shared.acknowledged.fetch_add(count, Relaxed);
         shared.under_way.fetch_add((sent == 0).into(), Relaxed);
