@@ -36,3 +36,9 @@ Six stories had demanded that one dead broker or disk cost a restart nothing. Th
 `a_disk_that_does_not_open_costs_a_restart_of_everything_one_skip_and_no_operator`, `a_clean_restart_with_one_dead_broker_goes_on_unaided_beside_a_replica_that_was_released`,
 `brokers_that_start_far_apart_skip_offsets_only_if_the_last_is_a_holder`, `the_removal_of_one_dead_broker_costs_one_short_skip_though_another_has_yet_to_start` and
 `so_does_one_broker_with_empty_disks_though_another_is_a_little_late`. In `a_partition_with_an_emptied_holder_goes_on_as_soon_as_no_broker_is_absent` the limit is as it was, and the holder is emptied instead of dead.
+
+**Review.** On real processes the offset was used again without the fix, and not with it. Everything was restarted 115 times under idempotent, transactional and group load, with one broker late or emptied, and often with a kill around the skip.
+None of 761,550 acknowledged records was lost or doubled, and no transaction was torn. Rolling restarts, and starts 8 s apart, skipped nothing. On three nodes with both roles a dead one costs 15 s, since the controllers first wait 5 s for it.
+The review found one bug, which is older than the fix but reaches more cases with it. If the absent holder returns after the skip with records of its own, the salvage forgets the skip and leaves no holder.
+`hawser elect-unclean` then deletes those records without naming them, even if nothing was written after the skip. Before the fix, that last case lost nothing where min ISR had been lowered.
+The six stories are as exact as they were, about a dearer outcome. None of them still has a dead holder beside a late broker that has no replica.

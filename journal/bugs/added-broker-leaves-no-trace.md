@@ -11,3 +11,5 @@ and acknowledged another record at the same offset. It took one more fault. Eith
 The wait for an arrival is kept, since it still lets restored controllers know when not to commit [batches that may have been replaced](removed-rival-replaced-uncommitted-batches.md).
 
 **Tests.** `restored_controllers_suspect_an_added_broker_that_a_full_disk_could_not_record` and `restored_controllers_suspect_an_added_broker_although_its_witness_has_lost_its_disk` were the expected failures.
+
+**Review.** The rule was read, and [run on real processes](absent-holder-went-on-with-less-than-the-backup-requires.md) with a lowered min ISR. No broker was added there.

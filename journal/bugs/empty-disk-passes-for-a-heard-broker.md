@@ -10,3 +10,5 @@ The holder that had the record was absent or emptied. It had gone on with a brok
 **Fix.** [Any holder that is unheard or lost costs a skip](absent-holder-went-on-with-less-than-the-backup-requires.md), whoever else is absent. That entry has the cost, and what is left.
 
 **Tests.** `nor_those_of_a_holder_whose_new_follower_is_back_with_empty_disks` was the expected failure.
+
+**Review.** The rule was read. On real processes a holder came back empty after a restart of everything, and the partitions skipped at once and lost nothing. An emptied follower under restored controllers was not run there.

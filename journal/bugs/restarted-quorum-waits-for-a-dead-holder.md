@@ -17,3 +17,6 @@ For the third, nothing was built. That the replica had kept running shows that t
 **Tests.** `a_last_replica_that_has_led_since_a_restart_of_the_quorum_leads_again_after_its_own` is expected to fail, and `the_status_names_the_dead_disk_that_such_a_replica_waits_for` ends that wait.
 `a_stopped_and_a_crashed_replica_go_on_without_a_dead_one_after_a_restart_of_the_quorum` is expected to fail. `restored_controllers_wait_for_an_absent_holder_whose_follower_was_restored_with_them` fails with that cure.
 The sieges excuse an offline partition only if the active controller has not heard the besieged holder since the quorum's restart, and another replica has crashed, or has been released beside holders that have all restarted.
+
+**Review.** The third case was only read, as were two changes of the simulator that came with it. Its check of the metadata now passes over fewer changes, so it is stricter.
+An acknowledged creation or deletion is looked for later than before, but only while a disaster has left two histories, and the run fails if it is never found. The admin client asks for nothing more in that time, so those runs try fewer changes.

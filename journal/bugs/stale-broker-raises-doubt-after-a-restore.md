@@ -17,4 +17,7 @@ And if a broker that hears no controller told no version, nobody would warn one 
 **Cost.** Three messages of feature level 3 carry a position beside the version. A stale broker still puts a healthy one in doubt once, until its next heartbeat is answered.
 
 **Tests.** `a_version_that_restored_controllers_have_lost_raises_a_doubt_only_once` was the expected failure, and now has two stale brokers.
-`the_same_version_raises_a_doubt_again_once_the_restored_controllers_have_reached_it` is its control. Neither the bug nor the fix was run on a whole cluster.
+`the_same_version_raises_a_doubt_again_once_the_restored_controllers_have_reached_it` is its control.
+
+**Review.** It was run on real processes, with a session timeout of 15 s so that the stale broker was fenced late. In 12 s a healthy broker fell into doubt 24 times without the fix, and refused 144 of 479 attempts of a user.
+With the fix it did so once, at its start, and refused none of 478. Cut off from the controllers afterwards, it still refused a user whose rights were then revoked. No new bug was found.

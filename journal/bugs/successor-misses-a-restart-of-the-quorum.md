@@ -15,3 +15,6 @@ And the wait for half of the brokers was only in the active controller's memory,
 
 **Tests.** `no_offset_is_used_again_if_the_first_restored_leader_dies_before_its_first_decision` and `changes_still_wait_for_half_of_the_brokers_after_a_failover` fail without the fix.
 Also `a_restart_is_remembered_through_failovers_and_snapshots_until_something_is_decided`.
+
+**Review.** On real processes, a proxy held back the first decisions of the restored controllers, and their leader was killed. An offset was used again in both runs without the fix, and in neither with it.
+With two of five brokers back, a new topic waited through two failovers, and was created once a third was back. Without the fix the first failover let it through. No new bug was found.
