@@ -246,6 +246,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [After a salvage a leader ignored one broker for good](follower-with-a-lower-epoch-is-ignored.md)
 - [After a salvage a leader ignored a broker that had been given its old epoch again](follower-with-the-same-epoch-is-ignored.md)
 - [A full file system stopped a controller whose metadata grew, or that could not overwrite in place](full-copy-on-write-controller.md)
+- [After a move or a repair, records outlived their retention by up to as long again](backfill-postpones-retention.md)
 - [A full disk put retention off by an hour](full-disk-delays-retention.md)
 - [Deleting a topic did not free a disk that had no space left at all](full-disk-has-no-room-to-sort.md)
 - [A full disk kept deleted records that were under an eighth of its journal](full-disk-keeps-small-deletions.md)

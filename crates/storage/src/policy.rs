@@ -59,6 +59,15 @@ impl Policy {
         SegmentLimits { bytes, age: self.segment_age(), least_age: BURST * factor, least_bytes }
     }
 
+    /// The [limits](Self::limits), and then those of an ever more crowded disk.
+    pub fn ever_wider_limits(
+        &self,
+        options: &Options,
+        crowd: u64,
+    ) -> impl Iterator<Item = SegmentLimits> {
+        (0..=MOST_DOUBLINGS).map(move |n| self.limits(options, crowd + n * SEGMENTS_PER_DOUBLING))
+    }
+
     /// Compaction merges old and new segments, unless that would keep the old records from
     /// expiring.
     pub fn limits_when_compacting(&self, options: &Options, crowd: u64) -> SegmentLimits {

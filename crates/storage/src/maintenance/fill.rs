@@ -19,10 +19,16 @@ use crate::catalog::Lost;
 use crate::command::Completion;
 use crate::commits::{Answer, Request, Serial};
 use crate::files::Files;
+use crate::name::FileId;
 use crate::pacer::Cost;
+use crate::policy::SegmentLimits;
 use crate::record::Record;
 use crate::segment::{Origin, Segment};
 use crate::segment_file;
+
+/// Twice as many as a read goes through, so a chunk needs more only if the topic's limits have been
+/// lowered since it was written. They are then widened, since each segment costs a file and an fsync.
+const MOST_SEGMENTS_PER_GAP: usize = 128;
 
 #[derive(Default)]
 pub struct Fills {
@@ -43,7 +49,7 @@ struct Fill {
     parts: Option<Vec<Part>>,
 }
 
-/// A gap within the chunk, and the segment that takes it.
+/// A gap within the chunk or a stretch of one, and the segment that takes it.
 struct Part {
     range: Range<Offset>,
     segment: Segment,
@@ -162,31 +168,65 @@ impl Fills {
     }
 }
 
-/// Finds the gaps that the chunk covers, and chooses a segment for each.
+/// Finds the gaps that the chunk covers, and chooses the segments for each.
 fn plan(replica_id: ReplicaId, chunk: &Chunk, cx: &mut Context) -> Vec<Part> {
-    let limits = cx
-        .catalog
-        .policy(replica_id)
-        .limits(&cx.catalog.options, cx.catalog.crowd_around(replica_id));
+    let (policy, crowd) = (cx.catalog.policy(replica_id), cx.catalog.crowd_around(replica_id));
     let gaps = cx.catalog.logs().get(&replica_id).map(|log| log.missing(chunk.range.clone()));
-    let part = |range: Range<Offset>| {
-        let new = Segment::empty(cx.catalog.new_stored_file_id(), Origin::Fill, range.start);
-        let log = &cx.catalog.logs()[&replica_id];
+    let mut parts = Vec::new();
+    for gap in gaps.into_iter().flatten() {
+        let (log, options) = (&cx.catalog.logs()[&replica_id], &cx.catalog.options);
         // A range whose loss an operator has accepted comes with no batches. Its transaction
         // markers are made again from their headers, since readers and coordinators rely on them.
-        let markers = log.corrupt_headers(range.clone()).filter(|_| chunk.batches.is_empty());
-        let is_within = |it: &&Batch| it.header.end() > range.start && it.header.base < range.end;
+        let markers = log.corrupt_headers(gap.clone()).filter(|_| chunk.batches.is_empty());
+        let is_within = |it: &&Batch| it.header.end() > gap.start && it.header.base < gap.end;
         let batches = chunk.batches.iter().filter(is_within).cloned();
-        let unwritten = VecDeque::from_iter(batches.chain(markers.filter_map(Batch::marker_with)));
-        let continued = log.history.ending_at(range.start).copied().filter(|segment| {
+        let mut batches =
+            VecDeque::from_iter(batches.chain(markers.filter_map(Batch::marker_with)));
+        let mut continued = log.history.ending_at(gap.start).copied().filter(|segment| {
+            let limits = policy.limits(options, crowd);
             let is_admitted =
                 |first: &Batch| limits.admit(segment, &first.header, first.size() as u64);
-            segment.origin == Origin::Fill && unwritten.front().is_none_or(is_admitted)
+            segment.origin == Origin::Fill && batches.front().is_none_or(is_admitted)
         });
+        let mut counts = Vec::new();
+        for limits in policy.ever_wider_limits(options, crowd) {
+            counts = split(continued, &batches, limits);
+            if counts.len() <= MOST_SEGMENTS_PER_GAP {
+                break;
+            }
+        }
         cx.catalog.growing.extend(continued.map(|segment| segment.name(replica_id)));
-        Part { range, segment: continued.unwrap_or(new), unwritten }
-    };
-    gaps.into_iter().flatten().map(part).collect()
+        let mut start = gap.start;
+        for count in counts {
+            let unwritten = batches.drain(..count).collect();
+            let end = batches.front().map_or(gap.end, |next| next.header.base);
+            let new = Segment::empty(cx.catalog.new_stored_file_id(), Origin::Fill, start);
+            let segment = continued.take().unwrap_or(new);
+            parts.push(Part { range: start..end, segment, unwritten });
+            start = end;
+        }
+    }
+    parts
+}
+
+/// How many of the batches each segment takes. There is at least one segment.
+fn split(
+    continued: Option<Segment>,
+    batches: &VecDeque<Batch>,
+    limits: SegmentLimits,
+) -> Vec<usize> {
+    let empty = Segment::empty(FileId::default(), Origin::Fill, Offset::ZERO);
+    let (mut segment, mut count, mut counts) = (continued.unwrap_or(empty), 0, Vec::new());
+    for batch in batches {
+        if count > 0 && !limits.admit(&segment, &batch.header, batch.size() as u64) {
+            counts.push(count);
+            (segment, count) = (empty, 0);
+        }
+        segment.note(&batch.header, batch.size() as u64);
+        count += 1;
+    }
+    counts.push(count);
+    counts
 }
 
 impl Job {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use hawser_model::{Compaction, Interruption, Offset, Retention, Timestamp};
+use hawser_protocol::batch::Batch;
 use hawser_protocol::peer::backfill::Chunk;
 use hawser_storage::{
     Change, Command, CompactionOrder, Completion, Options, Priority, ReadError, ReadId, SavedState,
@@ -358,6 +359,46 @@ fn a_burst_of_small_batches_does_not_get_a_file_for_each_however_small_the_topic
         (1..=3).for_each(|number| append_at(&mut rig, 499 + number, 0, 2000 * number as i64));
         rig.checkpoint();
         assert_eq!(rig.files(".segment").len() as u64, files + 3);
+    }
+}
+
+/// Backfills the whole log in one chunk: batches that were appended a second apart.
+fn backfill_a_slow_writer(rig: &mut Rig, count: u64) -> Vec<Batch> {
+    let one = |offset| batch(Offset::new(offset), &[1000 * offset as i64], b"scan");
+    let batches = Vec::from_iter((0..count).map(one));
+    jump_to(rig, count);
+    let chunk = Chunk { range: offsets(0..count), batches: batches.clone() };
+    rig.submit(Command::Fill { replica_id: REPLICA, chunk });
+    rig.run();
+    batches
+}
+
+#[test]
+fn backfilled_records_do_not_wait_for_the_youngest_of_their_chunk_to_expire() {
+    let (age, segment_age) = (Some(30 * SECOND), 5 * SECOND);
+    let mut rig = retaining(Retention { age, segment_age, ..FOR_EVER });
+    rig.pass(20 * SECOND);
+    let written = backfill_a_slow_writer(&mut rig, 20);
+
+    assert_eq!(expired_within(&mut rig, 15 * SECOND), Some(5));
+    assert_eq!(expired_within(&mut rig, 5 * SECOND), Some(10));
+    assert_eq!(rig.restart().replicas[0].missing, []);
+    assert_eq!(rig.read(0..20), Ok(written));
+}
+
+#[test]
+fn a_backfilled_chunk_does_not_get_a_file_for_each_batch_however_small_the_topics_segments() {
+    let by_size = Retention { segment_bytes: 1, ..FOR_EVER };
+    let by_age = Retention { segment_age: Duration::from_millis(1), ..FOR_EVER };
+    for retention in [by_size, by_age] {
+        let mut rig = Rig::with(Options { scrub_bytes_per_second: 0, ..Options::default() });
+        rig.submit(Command::Retain { replica_id: REPLICA, retention, compaction: None });
+
+        let written = backfill_a_slow_writer(&mut rig, 5000);
+
+        let files = rig.files(".segment").len();
+        assert!((2..=128).contains(&files), "{files}");
+        assert_eq!(rig.read(0..5000), Ok(written));
     }
 }
 
