@@ -247,6 +247,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [After a salvage a leader ignored a broker that had been given its old epoch again](follower-with-the-same-epoch-is-ignored.md)
 - [A full file system stopped a controller whose metadata grew, or that could not overwrite in place](full-copy-on-write-controller.md)
 - [After a move or a repair, records outlived their retention by up to as long again](backfill-postpones-retention.md)
+- [A disk that was full of replaced records was never compacted](full-disk-never-compacts.md)
 - [A full disk put retention off by an hour](full-disk-delays-retention.md)
 - [Deleting a topic did not free a disk that had no space left at all](full-disk-has-no-room-to-sort.md)
 - [A full disk kept deleted records that were under an eighth of its journal](full-disk-keeps-small-deletions.md)
@@ -374,6 +375,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A broker's death can still hang a librdkafka client that asks for all topics](dead-broker-leaves-a-listing-of-all-topics.md)
 - [Deleting a topic does not free a full disk if uncommitted batches that exceed a journal file are spread over many](emergency-file-runs-out.md)
 - [Deleting a topic does not free a full disk that has thousands of gaps, or one in each of its oldest journal files](gaps-keep-a-disk-full.md)
+- [A full disk does not compact a segment whose live records exceed its free space](full-disk-cannot-copy-a-large-segment.md)
 - [Creating one huge topic, and some large Metadata requests, each hold up writes for one long step](large-changes-and-listings-take-one-step.md)
 - [Two histories of the metadata that both changed topics cannot be joined](diverged-metadata.md)
 - [Emptied controllers found a second cluster if an emptied broker reaches them first](empty-broker-founds-a-second-cluster.md)

@@ -8,7 +8,7 @@ A segment that was unreadable as a whole had its file removed.
 **Cause.** An unreadable sector is passed on as zeros, so nothing above the file system can tell it from corruption. A gap was never read again.
 
 **Fix.** From feature level 3 on, the catalog remembers where a gap's batches lay, and keeps that file until the gap is filled or deleted. The disk tries them again after `storage.scrub_pause`, and then ever more
-rarely, down to once an hour. What it can read is stored anew, like a backfilled chunk. A place is dropped when the replica's compaction marks move, since its keys may be stale by then.
+rarely, down to once an hour. What it can read is stored anew, like a backfilled chunk. A place is dropped when the replica purges, or its clean mark moves and has reached the place, since its keys may be stale by then.
 
 At first it remembered [only 100 places](only-some-bad-sectors-are-tried-again.md) for each replica. Nor did it find batches that a journal file's index does not list, as when that index was [rebuilt while the sector was bad](rebuilt-index-forgets-a-bad-sector.md).
 

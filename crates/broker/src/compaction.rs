@@ -30,6 +30,7 @@ impl Compacting {
     pub fn settle(
         &mut self,
         replica: &mut LocalReplica,
+        is_disk_full: bool,
         out: &mut Outbox,
         now: ClusterNow,
     ) -> Option<Command> {
@@ -39,7 +40,7 @@ impl Compacting {
             leader.update_compaction_targets(log);
         }
         let retention = TombstoneRetention { age: settings.tombstone_age, is_confirmed };
-        match replica.log.compact(retention, now) {
+        match replica.log.compact(is_disk_full, retention, now) {
             CompactionStep::Order(order) => return Some(Command::Compact { replica_id, order }),
             CompactionStep::WaitFor(pause) => {
                 let due = now.instant + pause;

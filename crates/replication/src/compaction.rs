@@ -94,18 +94,22 @@ impl Compaction {
 
     /// Decides the next step for a replica that has no gaps. `stable` is its last stable offset.
     /// The caller must add the aborted transactions and the given-up offsets to an order.
+    ///
+    /// A replica waits until it has the records up to the goal, unless its disk is full. It then gets
+    /// no more of them until compaction has made space.
     pub fn step(
         &mut self,
         stable: Offset,
+        is_disk_full: bool,
         retention: TombstoneRetention,
         now: ClusterNow,
     ) -> CompactionStep {
-        match self.pass {
-            Pass::Underway { .. } | Pass::Invalidated => return CompactionStep::Nothing,
-            Pass::GivenUp { at } if now.instant - at < RETRY_AFTER => {
-                return CompactionStep::WaitFor(RETRY_AFTER - (now.instant - at));
-            }
-            Pass::None | Pass::GivenUp { .. } => {}
+        if let Some(wait) = self.wait_for_last_pass(now.instant) {
+            return wait;
+        }
+        // Freeing space waits for no purge.
+        if is_disk_full && let Some(order) = self.clean_up_to(stable) {
+            return order;
         }
         let (purge, goal) = (self.purge(retention, now), self.marks.goal.max(self.targets.goal));
         if self.is_underway() || self.marks.clean >= goal || stable < goal {
@@ -124,8 +128,32 @@ impl Compaction {
         .unwrap_or_else(|| self.clean(goal))
     }
 
+    /// Like [`Self::step`], for a replica whose disk is too full to fill its gaps. It compacts what
+    /// lies before `end`, which no gap may precede, and purges nothing.
+    pub fn step_before_gap(&mut self, end: Offset, now: Instant) -> CompactionStep {
+        let step = self.wait_for_last_pass(now).or_else(|| self.clean_up_to(end));
+        step.unwrap_or(CompactionStep::Nothing)
+    }
+
+    fn wait_for_last_pass(&self, now: Instant) -> Option<CompactionStep> {
+        match self.pass {
+            Pass::Underway { .. } | Pass::Invalidated => Some(CompactionStep::Nothing),
+            Pass::GivenUp { at } if now - at < RETRY_AFTER => {
+                Some(CompactionStep::WaitFor(RETRY_AFTER - (now - at)))
+            }
+            Pass::None | Pass::GivenUp { .. } => None,
+        }
+    }
+
+    /// Orders a pass that stops short of the goal, if that lies beyond `end`.
+    fn clean_up_to(&mut self, end: Offset) -> Option<CompactionStep> {
+        let goal = self.marks.goal.max(self.targets.goal).min(end);
+        (self.marks.clean < goal).then(|| self.clean(goal))
+    }
+
     fn clean(&mut self, goal: Offset) -> CompactionStep {
-        (self.marks.goal, self.pass) = (goal, Pass::Underway { purges: false });
+        self.marks.goal = self.marks.goal.max(goal);
+        self.pass = Pass::Underway { purges: false };
         let dirty = self.marks.clean..goal;
         CompactionStep::Order(CompactionOrder { dirty, ..CompactionOrder::default() })
     }
@@ -248,10 +276,21 @@ mod tests {
         let (mut own, now) = (Compaction::new(marks(0, 80)), ClusterNow::default());
         own.merge(Offset::new(10), &marks(0, 30));
 
-        let step = own.step(Offset::new(100), TombstoneRetention::default(), now);
+        let step = own.step(Offset::new(100), false, TombstoneRetention::default(), now);
 
         let dirty = Offset::new(30)..Offset::new(80);
         assert!(matches!(step, CompactionStep::Order(order) if order.dirty == dirty));
+    }
+
+    #[test]
+    fn only_a_replica_on_a_full_disk_compacts_before_it_has_all_records_up_to_the_goal() {
+        let (mut own, now, stable) =
+            (Compaction::default(), ClusterNow::default(), Offset::new(50));
+        own.targets.goal = Offset::new(80);
+        let mut step = |is_full| own.step(stable, is_full, TombstoneRetention::default(), now);
+
+        assert!(matches!(step(false), CompactionStep::Nothing));
+        assert!(matches!(step(true), CompactionStep::Order(order) if order.dirty.end == stable));
     }
 
     fn at(seconds: i64) -> ClusterNow {
@@ -272,7 +311,7 @@ mod tests {
 
     fn step(own: &mut Compaction, now: ClusterNow) -> CompactionStep {
         let retention = TombstoneRetention { age: Duration::from_secs(20), is_confirmed: true };
-        own.step(Offset::new(80), retention, now)
+        own.step(Offset::new(80), false, retention, now)
     }
 
     #[test]
@@ -321,7 +360,7 @@ mod tests {
             let instant = Instant::default() + Duration::from_secs(second as u64);
             let now = ClusterNow::exactly(instant, Timestamp::new(1000 * second));
             let retention = TombstoneRetention { age: Duration::from_secs(20), is_confirmed };
-            let step = own.step(Offset::MAX, retention, now);
+            let step = own.step(Offset::MAX, false, retention, now);
             is_confirmed = has_controller && matches!(step, CompactionStep::ConfirmSettings);
             let CompactionStep::Order(order) = step else { continue };
             if order.dirty.is_empty() { &mut purges } else { &mut passes }.push(second);
@@ -355,7 +394,7 @@ mod tests {
     fn a_pass_proves_nothing_if_a_chunk_arrived_during_it() {
         let (mut own, now, goal) = (Compaction::default(), ClusterNow::default(), Offset::new(80));
         own.targets.goal = goal;
-        own.step(goal, TombstoneRetention::default(), now);
+        own.step(goal, false, TombstoneRetention::default(), now);
         own.merge(Offset::new(10), &marks(0, 0));
 
         own.finish(Some(Compacted { before: goal, has_tombstones: false }), now.instant);

@@ -173,6 +173,12 @@ impl Commits {
         self.space == Space::None
     }
 
+    /// Whether what is left of the reservation should be kept for trims and deletes. The journal
+    /// reserves more well before that, if it can.
+    pub fn is_nearly_out_of_space(&self, catalog: &Catalog) -> bool {
+        self.open.reserved_bytes < catalog.head().byte + catalog.options.headroom_bytes(0) / 4
+    }
+
     pub fn files_since_checkpoint(&self, catalog: &Catalog) -> usize {
         catalog.contents.sealed.range(self.checkpointed..).count()
     }

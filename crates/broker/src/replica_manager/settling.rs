@@ -70,7 +70,10 @@ impl ReplicaManager {
         let (replica_id, now) =
             (hosted.replica.id, env.view.cluster_now_in(hosted.replica.partition));
         let mut needs_watching = !hosted.waits.is_empty();
-        if let Some(order) = hosted.compacting.settle(&mut hosted.replica, env.out, now) {
+        let is_disk_full = self.disks.get(hosted.slot).is_full();
+        if let Some(order) =
+            hosted.compacting.settle(&mut hosted.replica, is_disk_full, env.out, now)
+        {
             self.disks.command(hosted.slot, order);
         }
         needs_watching |= self.settle_role(env, hosted);

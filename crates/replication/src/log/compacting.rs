@@ -45,12 +45,23 @@ impl Log {
 
     /// Decides the next step of compaction. If that is an order, the caller must send it to the
     /// disk after the changes that this call queues.
-    pub fn compact(&mut self, retention: TombstoneRetention, now: ClusterNow) -> CompactionStep {
-        if !self.is_complete() {
+    pub fn compact(
+        &mut self,
+        is_disk_full: bool,
+        retention: TombstoneRetention,
+        now: ClusterNow,
+    ) -> CompactionStep {
+        if self.producer_state_is_lost() {
             return CompactionStep::Nothing;
         }
-        let earlier = self.marks();
-        let mut step = self.compaction.step(self.bounds().last_stable, retention, now);
+        let (earlier, stable) = (self.marks(), self.bounds().last_stable);
+        let mut step = match self.gaps().first().map(|gap| gap.start) {
+            None => self.compaction.step(stable, is_disk_full, retention, now),
+            Some(gap) if is_disk_full && gap > self.start => {
+                self.compaction.step_before_gap(stable.min(gap), now.instant)
+            }
+            Some(_) => return CompactionStep::Nothing,
+        };
         if let CompactionStep::Order(order) = &mut step {
             // The markers of transactions in the dirty range may lie beyond that range.
             self.note_commit();

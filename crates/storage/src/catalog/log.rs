@@ -223,8 +223,12 @@ impl Log {
             }
             LogEntry::Mark(marks) => {
                 // The lost batches may have keys whose tombstones the new marks call purged.
-                let is_same = (self.marks.purged, self.marks.clean) == (marks.purged, marks.clean);
-                self.drop_lost(|_, _| !is_same);
+                // Those beyond what is called clean need not have been compacted.
+                let old = self.marks;
+                self.drop_lost(|_, it| {
+                    old.purged != marks.purged
+                        || old.clean != marks.clean && it.start < old.clean.max(marks.clean)
+                });
                 self.marks = marks;
             }
             LogEntry::Stored(from, segment)

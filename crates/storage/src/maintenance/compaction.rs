@@ -3,24 +3,27 @@
 //!
 //! A pass first builds a map of each key's latest offset in the dirty range, as far as memory
 //! allows. It then copies the log up to there into new segments, leaving out superseded and aborted
-//! records.
+//! records. On a disk that is short of space it is [sparing].
 //!
 //! # Invariant
 //!
 //! Each new segment is fsynced, and then replaces the old ones through the journal, in offset order.
-//! So after a crash the log is compacted up to some offset and unchanged beyond it, and a record is
-//! removed no later than the tombstone or marker that cancels it. Nothing more of a pass is recorded
-//! once a change to the replica's compaction marks has been submitted.
+//! So after a crash the log is compacted up to some offset, but for what a sparing pass has left out,
+//! and unchanged beyond it. A record is removed no later than the last tombstone or marker that
+//! cancels it. Nothing more of a pass is recorded once a change to the replica's compaction marks has
+//! been submitted.
 
 mod sieve;
+mod sparing;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::io;
 
 use hawser_model::{Offset, ReplicaId, TopicId};
 use hawser_protocol::batch::Batch;
 
 use self::sieve::Sieve;
+use self::sparing::{Margin, Sparing, Trial};
 use super::context::Context;
 use crate::command::{Compacted, CompactionOrder, Completion};
 use crate::commits::{Answer, Request, Serial};
@@ -46,6 +49,10 @@ pub struct Compactor {
     waiting: VecDeque<Order>,
     /// The orders whose passes take turns. A job is always of the first.
     begun: VecDeque<Order>,
+    /// The replicas whose passes have run short of space. They are sparing until one is complete.
+    short_of_space: BTreeSet<ReplicaId>,
+    /// The request that records the last copies of a sparing pass.
+    last_recorded: Serial,
 }
 
 struct Order {
@@ -68,15 +75,18 @@ struct Pass {
     next: Offset,
     end: Offset,
     cursor: Option<Cursor>,
-    /// The segment that is being written. `None` while the map of keys is being built.
+    /// The segment that is being written. `None` while the map of keys is being built, and in a trial.
     output: Option<Segment>,
     /// Batches that are to be kept, and have not been written yet.
     kept: Vec<Batch>,
+    sparing: Option<Sparing>,
 }
 
 pub struct Job {
     pass: Box<Pass>,
     walk: Option<Walk>,
+    /// Set if the pass is sparing.
+    margin: Option<Margin>,
 }
 
 impl Compactor {
@@ -101,6 +111,12 @@ impl Compactor {
     }
 
     pub fn has_work(&self, cx: &Context) -> bool {
+        let is_sparing = |it: &Order| it.pass.as_ref().is_some_and(|it| it.sparing.is_some());
+        let is_freeing =
+            !cx.commits.has_applied(self.last_recorded) || !cx.catalog.garbage.is_empty();
+        if is_freeing && self.begun.iter().any(is_sparing) {
+            return false;
+        }
         !self.begun.is_empty()
             || self.waiting.front().is_some_and(|first| cx.commits.has_applied(first.after))
     }
@@ -121,7 +137,11 @@ impl Compactor {
         self.begin_another(cx);
         let first = self.begun.front_mut()?;
         let replica_id = first.replica_id;
-        let log = cx.catalog.logs().get(&replica_id).filter(|_| !first.is_cancelled && !cx.is_full);
+        let is_greedy = first.pass.as_ref().is_some_and(|pass| pass.sparing.is_none());
+        if cx.is_full && (is_greedy || cx.commits.is_nearly_out_of_space(cx.catalog)) {
+            return self.abandon_for_space(cx);
+        }
+        let log = cx.catalog.logs().get(&replica_id).filter(|_| !first.is_cancelled);
         let Some(log) = log else { return self.abandon(cx) };
         let pass = first.pass.get_or_insert_with(|| {
             let order = std::mem::take(&mut first.order);
@@ -133,6 +153,7 @@ impl Compactor {
                 (cx.catalog.policy(replica_id), cx.catalog.crowd_around(replica_id));
             let limits = policy.limits_when_compacting(&cx.catalog.options, crowd);
             let (cursor, output, kept) = Default::default();
+            let is_sparing = cx.is_full || self.short_of_space.contains(&replica_id);
             Box::new(Pass {
                 replica_id,
                 sieve: Sieve::new(order),
@@ -142,26 +163,34 @@ impl Compactor {
                 cursor,
                 output,
                 kept,
+                sparing: is_sparing.then(Sparing::default),
             })
         });
         pass.next = pass.next.max(log.start);
         let mut walk = None;
-        if pass.kept.is_empty() && pass.next < pass.end {
-            walk = Walk::plan(log, replica_id, pass.next..pass.end, cx.piece_bytes);
+        if pass.kept.is_empty() && pass.next < pass.stop() {
+            walk = Walk::plan(log, replica_id, pass.next..pass.stop(), cx.piece_bytes);
             let Some(walk) = &mut walk else { return self.abandon(cx) };
             (walk.access, walk.cursor) = (Access::Direct, pass.cursor);
         }
-        Some(Job { pass: first.pass.take()?, walk })
+        let margin = pass.sparing.as_ref().map(|_| Margin::of(cx.catalog));
+        Some(Job { pass: first.pass.take()?, walk, margin })
     }
 
-    pub fn finish(&mut self, Job { pass, walk }: Job, had_space: bool, cx: &mut Context) {
+    pub fn finish(&mut self, Job { pass, walk, .. }: Job, had_space: bool, cx: &mut Context) {
         if let Some(mut walk) = walk {
             walk.report_corruption(cx.catalog);
         }
         let first = self.begun.front_mut().expect("a job is of the first pass");
         let (is_cancelled, pass) = (first.is_cancelled, first.pass.insert(pass));
-        let log = cx.catalog.logs().get(&pass.replica_id).filter(|_| had_space && !is_cancelled);
+        if !had_space {
+            return drop(self.abandon_for_space(cx));
+        }
+        let log = cx.catalog.logs().get(&pass.replica_id).filter(|_| !is_cancelled);
         let Some(start) = log.map(|log| log.start) else { return drop(self.abandon(cx)) };
+        if pass.sparing.is_some() {
+            return self.go_on_sparingly(start, cx);
+        }
         let mut begin_at = |start| {
             Some(Segment::empty(cx.catalog.new_stored_file_id(), Origin::Compaction, start))
         };
@@ -181,14 +210,9 @@ impl Compactor {
             }
             // All has been copied.
             (Some(last), None) if pass.next >= pass.end => {
-                let done =
-                    Compacted { before: pass.end, has_tombstones: pass.sieve.has_tombstones };
                 let record = Record::stored(pass.replica_id, last.start, last.ending_at(pass.end));
                 let records = Vec::from_iter((last.start < pass.end).then_some(record));
-                cx.commits.submit(Request::internal(
-                    records,
-                    Some(Answer::Compacted(pass.replica_id, done)),
-                ));
+                cx.commits.submit(Request::internal(records, Some(pass.answer())));
                 return drop(self.begun.pop_front());
             }
             _ => {}
@@ -196,10 +220,65 @@ impl Compactor {
         self.begun.rotate_left(1);
     }
 
+    /// Decides what follows a turn of the first pass, which is sparing. `start` is its log's.
+    fn go_on_sparingly(&mut self, start: Offset, cx: &mut Context) {
+        let pass = self.begun.front_mut().and_then(|first| first.pass.as_mut());
+        let pass = pass.expect("a job is of the first pass");
+        if pass.next < pass.stop() {
+            return self.begun.rotate_left(1);
+        }
+        let sparing = pass.sparing.as_mut().expect("the pass is sparing");
+        let (replica_id, extent) = (pass.replica_id, sparing.extent.clone());
+        let mut lacks_space = false;
+        (pass.next, pass.cursor) = (extent.end.max(start), None);
+        match (sparing.trial.take().filter(|trial| trial.removes_any), pass.output.take()) {
+            (Some(trial), _) if trial.fits() => {
+                let id = cx.catalog.new_stored_file_id();
+                pass.output = Some(Segment::empty(id, Origin::Compaction, extent.start));
+                (pass.next, pass.sieve.open) = (extent.start, trial.open);
+                sparing.gained_bytes += trial.removed_bytes;
+                return self.begun.rotate_left(1);
+            }
+            (Some(_), _) if sparing.copies.is_empty() => sparing.has_left_out = true,
+            // It is tried again once the earlier copies have freed what they replace.
+            (Some(trial), _) => {
+                (pass.next, pass.sieve.open) = (extent.start.max(start), trial.open);
+                lacks_space = true;
+            }
+            (None, copy) => sparing.copies.extend(copy.map(|it| it.ending_at(extent.end))),
+        }
+        let is_over = pass.next >= pass.end;
+        if !sparing.copies.is_empty() && (is_over || lacks_space || sparing.is_worth_recording()) {
+            cx.commits.submit(Request::internal(sparing.take_records(replica_id), None));
+            self.last_recorded = cx.commits.submitted();
+        }
+        if !is_over {
+            let mut extents = cx.catalog.logs()[&replica_id].history.extents(pass.next..pass.end);
+            let end = extents.next().map_or(pass.end, |(extent, _)| extent.end.min(pass.end));
+            sparing.extent = pass.next..end;
+            sparing.trial = Some(Trial::new(pass.sieve.open.clone()));
+            self.begun.rotate_left(1);
+        } else if sparing.has_left_out {
+            self.abandon_for_space(cx);
+        } else {
+            cx.commits.submit(Request::internal(Vec::new(), Some(pass.answer())));
+            self.short_of_space.remove(&replica_id);
+            self.begun.pop_front();
+        }
+    }
+
+    fn abandon_for_space(&mut self, cx: &mut Context) -> Option<Job> {
+        self.short_of_space.retain(|replica_id| cx.catalog.logs().contains_key(replica_id));
+        self.short_of_space.insert(self.begun.front()?.replica_id);
+        self.abandon(cx)
+    }
+
     fn abandon(&mut self, cx: &mut Context) -> Option<Job> {
         let Order { replica_id, pass, .. } = self.begun.pop_front()?;
-        let output = pass.and_then(|pass| pass.output);
-        cx.catalog.garbage.extend(output.map(|segment| segment.name(replica_id)));
+        if let Some(pass) = pass {
+            let written = pass.sparing.into_iter().flat_map(|it| it.copies).chain(pass.output);
+            cx.catalog.garbage.extend(written.map(|segment| segment.name(replica_id)));
+        }
         cx.out.push(Completion::Compacted { replica_id, done: None });
         None
     }
@@ -207,22 +286,43 @@ impl Compactor {
 
 impl Job {
     pub fn run(&mut self, files: &Files) -> io::Result<Cost> {
-        let Self { pass, walk } = self;
+        let Self { pass, walk, margin } = self;
         let mut read_bytes = 0;
         if let Some(walk) = walk {
             pass.sieve.decoded_bytes = 0;
             walk.run(files, &mut |batch| pass.take(&batch, files.options.compaction_keys))?;
             (pass.next, pass.cursor, read_bytes) = (walk.range.start, walk.cursor, walk.bytes);
         }
+        if let Some(margin) = margin {
+            match pass.sparing.as_mut().and_then(|it| it.trial.as_mut()) {
+                Some(trial) => trial.spare_bytes = margin.spare_bytes(&files.folder)?,
+                None => margin.admit(&files.folder, &pass.kept)?,
+            }
+        }
         Ok(Cost { read_bytes, ..Cost::of_write(pass.write(files)?) })
     }
 }
 
 impl Pass {
+    /// Where the reading that is under way ends.
+    fn stop(&self) -> Offset {
+        let sifting =
+            self.sparing.as_ref().filter(|it| it.trial.is_some() || self.output.is_some());
+        sifting.map_or(self.end, |it| it.extent.end)
+    }
+
+    fn answer(&self) -> Answer {
+        let done = Compacted { before: self.end, has_tombstones: self.sieve.has_tombstones };
+        Answer::Compacted(self.replica_id, done)
+    }
+
     /// Notes a batch's keys, or sifts it. If the map of keys is full, the pass ends with the batch.
     fn take(&mut self, batch: &Batch, most_keys: usize) -> Flow {
-        if self.output.is_some() {
-            self.kept.extend(self.sieve.sift(batch, batch.header.end() >= self.end));
+        let is_last = batch.header.end() >= self.end;
+        if let Some(trial) = self.sparing.as_mut().and_then(|it| it.trial.as_mut()) {
+            trial.note(batch, self.sieve.sift(batch, is_last).as_ref());
+        } else if self.output.is_some() {
+            self.kept.extend(self.sieve.sift(batch, is_last));
         } else {
             self.sieve.note_keys(batch);
             if self.sieve.keys() >= most_keys || batch.header.end() > self.end {
@@ -237,12 +337,14 @@ impl Pass {
         }
     }
 
-    /// Writes as many of the kept batches as the segment may take, and returns their size.
+    /// Writes as many of the kept batches as the segment may take, and returns their size. A
+    /// sparing pass makes one segment of one, since a part of a copy would free nothing.
     fn write(&mut self, files: &Files) -> io::Result<u64> {
         let Some(segment) = &mut self.output else { return Ok(0) };
         let (mut grown, mut count) = (*segment, 0);
         while let Some(batch) = self.kept.get(count)
-            && self.limits.admit(&grown, &batch.header, batch.size() as u64)
+            && (self.sparing.is_some()
+                || self.limits.admit(&grown, &batch.header, batch.size() as u64))
         {
             grown.note(&batch.header, batch.size() as u64);
             count += 1;

@@ -385,3 +385,139 @@ fn a_sector_that_works_again_never_brings_back_what_compaction_dropped_meanwhile
     }
     assert!(rereads > 0);
 }
+
+const RESERVE_BYTES: u64 = 512 << 10;
+
+/// A sorted log of 1 kB records with these keys, in segments of this many, on a full disk.
+fn on_a_full_disk(keys: &[String], per_segment: u64, free_bytes: u64) -> (Rig, Vec<String>) {
+    let (journal_file_bytes, reserve_bytes) = (RESERVE_BYTES / 2, RESERVE_BYTES);
+    let log = Vec::from_iter(keys.iter().zip(0..).map(|(key, n)| format!("{key:5}={n:.<1000}")));
+    let place = |(text, offset): (&String, u64)| {
+        let (key, value) = text.split_once('=').unwrap();
+        let builder = Builder::new().record(TIME, Some(key.as_bytes()), Some(value.as_bytes()));
+        builder.finish().place(Offset::new(offset), LeaderEpoch::new(1), TIME)
+    };
+    let batches = Vec::from_iter(log.iter().zip(0..).map(place));
+    let (segment_bytes, compaction_keys) = (per_segment * batches[0].size() as u64, keys.len() + 1);
+    let options =
+        Options { journal_file_bytes, reserve_bytes, segment_bytes, compaction_keys, ..quiet() };
+    let mut rig = Rig::with(options);
+    for batches in batches.chunks(100).map(<[_]>::to_vec) {
+        let committed = batches.last().unwrap().header.end();
+        rig.write(Change::Append { replica_id: REPLICA, batches, committed });
+    }
+    rig.save(keys.len() as u64, b"state");
+    rig.checkpoint();
+    // A full disk first gives up its spare journal files.
+    for free_bytes in [0, free_bytes] {
+        rig.memory.set_capacity(Some(rig.memory.used_bytes() + free_bytes));
+        rig.pass(Duration::from_secs(2));
+    }
+    (rig, log)
+}
+
+/// So many records, whose keys repeat after `distinct`.
+fn keys(prefix: &str, count: u64, distinct: u64) -> Vec<String> {
+    (0..count).map(|n| format!("{prefix}{}", n % distinct)).collect()
+}
+
+#[test]
+fn compaction_frees_a_full_disk_even_if_it_has_no_free_space_at_all() {
+    for free_bytes in [0, RESERVE_BYTES / 2] {
+        let (mut rig, log) = on_a_full_disk(&keys("a", 3000, 10), 200, free_bytes);
+        assert!(rig.is_full());
+
+        rig.submit(Command::Compact { replica_id: REPLICA, order: order(0..3000, 0) });
+        rig.pass(Duration::from_secs(2));
+
+        assert!(!rig.is_full() && outcome(&mut rig).is_some());
+        assert_eq!(contents(&mut rig, 3000), log[2990..]);
+    }
+}
+
+#[test]
+fn a_full_disk_does_not_copy_a_segment_that_would_lose_nothing() {
+    let keys = [keys("a", 600, 600), keys("b", 2400, 10)].concat();
+    let (mut rig, log) = on_a_full_disk(&keys, 600, RESERVE_BYTES / 2);
+
+    assert!(compact(&mut rig, order(0..3000, 0)).is_some());
+
+    assert_eq!(contents(&mut rig, 3000), [&log[..600], &log[2990..]].concat());
+}
+
+#[test]
+fn a_segment_that_does_not_fit_is_left_for_a_later_pass_and_so_is_the_journals_space() {
+    // The first segment has one replaced record. The others would fit only in the journal's space.
+    let keys = [keys("a", 200, 199), keys("b", 2800, 10)].concat();
+    let (mut rig, log) = on_a_full_disk(&keys, 200, RESERVE_BYTES / 2);
+    let most_bytes = rig.memory.used_bytes() + RESERVE_BYTES / 4;
+
+    rig.submit(Command::Compact { replica_id: REPLICA, order: order(0..3000, 0) });
+    until_idle(|queue| rig.work(queue) && rig.memory.used_bytes() <= most_bytes);
+    assert!(rig.memory.used_bytes() <= most_bytes);
+    assert_eq!(outcome(&mut rig), None);
+    assert_eq!(contents(&mut rig, 3000), [&log[..200], &log[2990..]].concat());
+
+    assert!(compact(&mut rig, order(0..3000, 0)).is_some());
+    assert_eq!(contents(&mut rig, 3000), [&log[1..200], &log[2990..]].concat());
+}
+
+#[test]
+fn a_full_disks_journal_is_not_used_up_by_the_records_of_compaction() {
+    let (mut rig, _) = on_a_full_disk(&keys("a", 3000, 10), 200, 0);
+    rig.memory.set_capacity(Some(0));
+
+    // Each pass that ends takes a block of the journal, although it frees nothing.
+    (0..100).for_each(|_| _ = compact(&mut rig, order(0..1, 0)));
+    rig.write(Change::Delete { replica_id: REPLICA });
+
+    assert!(rig.is_all_durable());
+}
+
+#[test]
+fn a_pass_that_has_run_out_of_space_is_followed_by_one_that_needs_less() {
+    let keys = [keys("a", 1500, 1500), keys("b", 1500, 10)].concat();
+    let (mut rig, log) = on_a_full_disk(&keys, 1500, 5 * RESERVE_BYTES / 2);
+    assert!(!rig.is_full());
+    assert_eq!(compact(&mut rig, order(0..3000, 0)), None);
+    rig.pass(Duration::from_secs(5));
+
+    assert!(compact(&mut rig, order(0..3000, 0)).is_some());
+
+    assert_eq!(contents(&mut rig, 3000), [&log[..1500], &log[2990..]].concat());
+}
+
+#[test]
+fn a_full_disk_keeps_the_same_records_and_markers_as_any_other() {
+    let texts = ["a=1", "*b=1", "c=1 a=2", "*b", "COMMIT", "*c=2", "ABORT", "a", "*d=1", "COMMIT"];
+    let aborted = vec![(TRUCK, offsets(6..7))];
+    let history = |segment_bytes, reserve_bytes| {
+        let rig = Rig::with(Options { segment_bytes, reserve_bytes, ..quiet() });
+        let (mut rig, end) = holding_in(rig, &texts);
+        rig.checkpoint();
+        rig.memory.set_capacity(Some(rig.memory.used_bytes() + (1 << 20)));
+        let first = CompactionOrder { aborted: aborted.clone(), ..order(0..end, 0) };
+        [first, order(end..end, end), order(end..end, end)].map(|order| {
+            rig.pass(Duration::from_secs(1));
+            (compact(&mut rig, order).unwrap(), contents(&mut rig, end))
+        })
+    };
+
+    for segment_bytes in [1, 200, 300, 4096] {
+        assert_eq!(history(segment_bytes, 2 << 20), history(segment_bytes, 0));
+    }
+}
+
+// A known bug: journal/bugs/full-disk-cannot-copy-a-large-segment.md
+#[test]
+#[should_panic(expected = "the disk is still full")]
+fn compaction_frees_a_full_disk_although_no_segments_live_records_fit() {
+    let live = keys("a", 1500, 1500).into_iter();
+    let keys = Vec::from_iter(live.flat_map(|key| [key.clone(), key]));
+    let (mut rig, _) = on_a_full_disk(&keys, 1000, RESERVE_BYTES / 2);
+
+    rig.submit(Command::Compact { replica_id: REPLICA, order: order(0..3000, 0) });
+    rig.pass(Duration::from_secs(10));
+
+    assert!(!rig.is_full(), "the disk is still full");
+}

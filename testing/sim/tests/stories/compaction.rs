@@ -1,5 +1,6 @@
 //! Compaction keeps each key's last value on every replica, and never lets a deleted key come back.
 
+use hawser_model::metadata::DiskState;
 use hawser_protocol::batch::Outcome::Commit;
 use hawser_protocol::peer::transaction::Protocol;
 use hawser_sim::overdue;
@@ -127,6 +128,49 @@ fn nothing_is_compacted_sooner_than_the_topic_allows_or_later_than_it_demands() 
     assert_eq!(contents(&mut sim, parcels), ["a=2", "a=3"]);
     sim.run_for(seconds(2));
     assert_eq!(contents(&mut sim, parcels), ["a=3"]);
+}
+
+/// A follower's disk fills with replaced records, and the others go on. Then it gets this much space,
+/// which is too little to catch up, and compaction is allowed.
+fn compact_on_a_full_follower(freed_bytes: u64) {
+    let (mut sim, parcels, mut depot) =
+        compacted(&[EAGER[0], EAGER[1], EAGER[2], ("min.compaction.lag.ms", "3600000")]);
+    let is_full = |sim: &Sim| {
+        let mut replicas = sim.partition(parcels).replicas.iter();
+        replicas.any(|replica| sim.cluster().disk_state(replica) == Some(DiskState::Full))
+    };
+    let large = format!("a={:2000}", "");
+    write(&mut sim, &mut depot, &[large.as_str(); 300]);
+    sim.run_for(seconds(5));
+    let disk = sim.disk_holding(parcels, C);
+    let files = sim.drive(disk).files.clone();
+    for _ in 0..5 {
+        files.set_capacity(Some(files.used_bytes()));
+        sim.run_for(seconds(2));
+    }
+    write(&mut sim, &mut depot, &[large.as_str(); 300]);
+    write(&mut sim, &mut depot, &["a=1", "b=1"]);
+    sim.run_for(seconds(5));
+    files.set_capacity(Some(files.used_bytes() + freed_bytes));
+    sim.run_until(is_full);
+    sim.run_for(seconds(5));
+
+    configure(&mut sim, A, parcels, "min.compaction.lag.ms", "0");
+    sim.run_for(seconds(30));
+
+    assert!(!is_full(&sim), "the disk is still full");
+    assert_eq!(contents(&mut sim, parcels), ["a=1", "b=1"]);
+    sim.audit();
+}
+
+#[test]
+fn a_follower_whose_disk_is_full_of_replaced_records_compacts_them_and_catches_up() {
+    compact_on_a_full_follower(0);
+}
+
+#[test]
+fn a_follower_whose_disk_is_too_full_to_fill_its_gap_compacts_what_lies_before_it() {
+    compact_on_a_full_follower(400 << 10);
 }
 
 #[test]

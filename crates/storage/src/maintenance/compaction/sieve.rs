@@ -34,14 +34,20 @@ pub struct Sieve {
     purge_before: Offset,
     /// The offset of the last record that [`Self::note_keys`] has seen.
     last_record: Option<Offset>,
-    /// The producers whose current transaction had a batch before this pass. `has_records` lists
-    /// those that still have one after it.
-    had_records: BTreeSet<ProducerId>,
-    has_records: BTreeSet<ProducerId>,
+    pub open: OpenTransactions,
     /// Whether a tombstone or marker has been kept that a later pass could purge.
     pub has_tombstones: bool,
     /// The decompressed size of the records that have been processed since this was last reset.
     pub decoded_bytes: usize,
+}
+
+/// The transactions whose marker [`Sieve::sift`] has yet to see.
+#[derive(Clone, Default)]
+pub struct OpenTransactions {
+    /// The producers whose current transaction had a batch before this pass. `has_records` lists
+    /// those that still have one after it.
+    had_records: BTreeSet<ProducerId>,
+    has_records: BTreeSet<ProducerId>,
 }
 
 impl Sieve {
@@ -57,8 +63,7 @@ impl Sieve {
             dirty_start: order.dirty.start,
             purge_before: order.purge_before,
             last_record: None,
-            had_records: BTreeSet::new(),
-            has_records: BTreeSet::new(),
+            open: OpenTransactions::default(),
             has_tombstones: false,
             decoded_bytes: 0,
         }
@@ -91,8 +96,8 @@ impl Sieve {
             }
             (Kind::Transactional, Some(id)) => {
                 let kept = self.sift_records(batch, is_last);
-                self.had_records.insert(id);
-                self.has_records.extend(kept.is_some().then_some(id));
+                self.open.had_records.insert(id);
+                self.open.has_records.extend(kept.is_some().then_some(id));
                 kept
             }
             // Backfill passes these offsets in one step only if a batch covers them.
@@ -102,8 +107,8 @@ impl Sieve {
     }
 
     fn keeps_marker(&mut self, marker: &Batch, producer: ProducerId, is_last: bool) -> bool {
-        let had_records = self.had_records.remove(&producer);
-        let has_records = self.has_records.remove(&producer);
+        let had_records = self.open.had_records.remove(&producer);
+        let has_records = self.open.has_records.remove(&producer);
         let is_kept = had_records || is_last || marker.header.base >= self.purge_before;
         self.has_tombstones |= is_kept && !has_records && !is_last;
         is_kept
