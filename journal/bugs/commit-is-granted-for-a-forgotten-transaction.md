@@ -25,4 +25,7 @@ There are two new messages, and a new field in the record of a transactional id,
 
 **Tests.** `a_commit_is_not_taken_for_a_repeat_by_a_coordinator_that_has_lost_its_transaction`, `a_commit_is_not_taken_for_that_of_the_transaction_before_whose_end_was_skipped` and `a_commit_holds_in_a_partition_whose_addition_the_coordinator_skipped`
 failed until the fix. `a_commit_is_not_granted_for_only_what_its_transaction_wrote_after_a_skip` has the fourth order. `a_transaction_that_is_known_in_full_commits_whether_or_not_its_leaders_answer`
-and `a_repeated_commit_completes_one_whose_decision_was_skipped` are the controls. No stock client has been run through such a skip.
+and `a_repeated_commit_completes_one_whose_decision_was_skipped` are the controls.
+
+**Review.** On real processes, twenty producers of seven stock libraries ran while `__transaction_state` lost its tail. Before the fix, one run had two acknowledged commits that were aborted in whole or in part. After it, six runs had none.
+Three skips that lost nothing refused no commit, one of them beside an offline partition. With or without the fix, some producers could not write after such a loss until their transaction had timed out. The tests' changed helper does what it did.

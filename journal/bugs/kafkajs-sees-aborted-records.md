@@ -11,3 +11,5 @@ Fixed. A wrong answer, with no fault (P21). Found by a tester of the clients.
 **Cost.** None.
 
 **Tests.** `no_aborted_transaction_is_listed_at_a_batch_that_compaction_has_emptied` failed before the fix. The simulator checks that of every response. Both of the tester's scripts pass.
+
+**Review.** On real processes, KafkaJS and six other clients were shown the same records as Java's on two compacted topics, where three producers had committed and aborted at random. That held from three offsets, with three limits.

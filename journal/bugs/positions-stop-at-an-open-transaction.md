@@ -11,3 +11,5 @@ Fixed. A wrong answer, with no fault (P60). Found by a tester of the operator's 
 **Cost.** `consume --until` with an offset or a time waits for an open transaction before it.
 
 **Tests.** `an_open_transaction_changes_no_offset_that_was_asked_for` failed before the fix. The tester's script passes.
+
+**Review.** On real processes, twelve combinations of positions for `consume` and six for `group reset` were right around an open transaction, whether it then committed or aborted. A start inside the aborted one showed none of its records.

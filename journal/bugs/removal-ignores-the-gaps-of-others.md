@@ -12,3 +12,6 @@ For an offline partition the status recommended it "with no known loss".
 **Cost.** If that broker is gone for good, the operator must run `elect-unclean` first. Damage that no replica has noticed yet cannot be allowed for.
 
 **Tests.** `a_broker_is_not_removed_while_it_may_have_a_batch_that_every_running_replica_lacks` failed before the fix. Both of the tester's scripts pass.
+
+**Review.** On real processes the removal stayed refused while the other replicas' brokers were restarted, or their leader was down. After `elect-unclean` it was allowed.
+But it succeeded in three of three runs when it was asked for right after the active controller was killed: the successor had no report of the gap yet. Half a second later it was refused.

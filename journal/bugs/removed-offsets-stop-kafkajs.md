@@ -11,3 +11,5 @@ Fixed. A stall, with no fault (P52). Found by a tester of the clients. What [an 
 **Cost.** One fetch may take several reads, which the client would otherwise have asked for.
 
 **Tests.** `a_fetch_in_a_long_run_of_removed_offsets_is_answered_with_the_next_record` failed before the fix. The tester's script passes with nine clients.
+
+**Review.** On real processes, nine stock clients read the same records from compacted topics, from two offsets and with two limits. Reads that had to go on through 1,500 hidden batches found the next record. The move was not repeated.

@@ -13,3 +13,7 @@ kafka-go goes back to offset 1 after that, so a sessionless Fetch of version 10 
 
 **Tests.** `skipped_offsets_are_sent_as_an_empty_batch_only_at_the_end_and_never_to_kafka_go` failed before the fix. The simulator now checks every response for empty batches among others.
 Its readers may pass over a skip, which holds no record, without being sent it. The tester's script passes with nine clients.
+
+**Review.** On real processes, nine stock clients read across three skips after a rolling restart, also with a limit of 200 bytes. Four had waited at a log that ended in two skips, and got each later record once.
+Eight read past two hidden transactions of 1,500 batches. While it waits in front of a skip, kafka-go logs an error and reconnects at each fetch. KafkaJS fetches without pause, which took a quarter of a core of the broker.
+By reading, the simulator's `comes_next` still fails if a record that is known to be committed is passed over. It is a little less strict for one that lies right before a skip and is not yet known to be.

@@ -15,3 +15,6 @@ The transaction's number in each batch's header would not be enough either: its 
 **Cost.** A producer that both commits and aborts has up to four more markers for each partition, in its record, in the coordinator's memory budget and in the messages to leaders. The record has a new field at feature level 3.
 
 **Tests.** `a_skipped_commit_is_not_undone_by_a_later_skipped_abort` and `nor_is_it_undone_when_its_producer_goes_on` fail without the runs. `a_skipped_commit_is_not_undone_by_any_number_of_later_skipped_aborts` is expected to fail.
+
+**Review.** On real processes with librdkafka, a producer's first transaction stayed committed through up to four lost aborts, and was aborted after five. Before the fix one was enough. No aborted one was shown.
+Six runs in which twenty stock producers lost a short tail had no wrong outcome. The new tests are as strict as the expected failure that they replace, but their lost marker is never the producer's first.

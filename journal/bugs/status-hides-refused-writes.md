@@ -11,3 +11,5 @@ Fixed. A false report (P61). Found by a tester of the operator's tools.
 **Cost.** None.
 
 **Tests.** `a_partition_that_waits_for_absent_holders_is_counted_as_refusing_writes` failed before the fix. The tester's script passes.
+
+**Review.** Read, and the tester's script was run again on real processes. The metric counted the partition.
