@@ -68,6 +68,7 @@ impl Connections {
                     Software::LikeAiokafka
                 }
                 "" => source.software,
+                "kafka-python" => Software::KafkaPython3,
                 _ if !is_librdkafka(name) => Software::Other,
                 _ if major_of_librdkafka(version) >= Some(2) => Software::Librdkafka,
                 _ => Software::OldLibrdkafka,

@@ -56,6 +56,7 @@ pub struct Produce {
     source: Source,
     acks: i16,
     version: i16,
+    is_transactional: bool,
     timeout: Duration,
     /// When searches of the log are given up.
     deadline: Instant,
@@ -133,8 +134,18 @@ impl Producers {
         };
         let batches = partitions.into_iter().enumerate().map(begin).collect();
         let deadline = cx.view.now() + timeout;
+        let (is_transactional, hangs_up) = (transactional_id.is_some(), false);
         cx.complete(
-            Produce { source, acks, version, timeout, deadline, batches, hangs_up: false },
+            Produce {
+                source,
+                acks,
+                version,
+                is_transactional,
+                timeout,
+                deadline,
+                batches,
+                hangs_up,
+            },
             Produce::into_response,
         )
     }
@@ -323,10 +334,29 @@ fn fit_for_producer(code: ErrorCode, version: i16) -> ErrorCode {
     }
 }
 
+/// kafka-python 3 meets these three errors by taking a new epoch. That aborts its transaction, yet a
+/// commit that waits for the write then returns as if it had succeeded. It is given errors that
+/// stop it instead.
+fn fit_for_kafka_python(refusal: Refusal) -> Refusal {
+    use ErrorCode::*;
+    match refusal.code {
+        InvalidProducerEpoch => ProducerFenced.into(),
+        OutOfOrderSequenceNumber | UnknownProducerId => Refusal {
+            message: Some("this write does not follow the producer's last: create a new producer"),
+            ..InvalidTxnState.into()
+        },
+        _ => refusal,
+    }
+}
+
 impl Produce {
     fn into_response(self) -> Response {
+        let may_feign_commit =
+            self.is_transactional && self.source.software == Software::KafkaPython3;
         let results = self.batches.into_iter().map(|(Origin { topic, index, .. }, stage)| {
             let Stage::Done(result) = stage else { unreachable!("no batch waits any more") };
+            let result =
+                if may_feign_commit { result.map_err(fit_for_kafka_python) } else { result };
             PartitionResult { topic, index, result }
         });
         let partitions: Vec<_> = results.collect();

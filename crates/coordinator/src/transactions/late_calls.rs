@@ -47,6 +47,8 @@ pub enum Software {
     LikeAiokafka,
     /// A producer of kafka-python 2. It gives no name, and is known by its default client id.
     KafkaPython2,
+    /// From version 3 on, it gives its name.
+    KafkaPython3,
     Other,
 }
 

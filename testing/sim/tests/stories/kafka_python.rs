@@ -1,12 +1,14 @@
 //! A producer of kafka-python 2 hangs at any error in the answer to its offsets. It also hangs if it
-//! is sent to a coordinator under an id whose connection it has lost.
+//! is sent to a coordinator under an id whose connection it has lost. Version 3 reports a commit
+//! that it has never asked for, if a write of the transaction gets an error that it tries to recover from.
 
 use std::collections::BTreeMap;
 
 use hawser_model::metadata::Topic;
 use hawser_protocol::batch::Outcome::{self, Abort, Commit};
 use hawser_protocol::kafka::client::Call;
-use hawser_protocol::kafka::messages::FindCoordinatorRequest;
+use hawser_protocol::kafka::messages::{FindCoordinatorRequest, ProduceRequest};
+use hawser_sim::clients::requests::{self, LIBRDKAFKA};
 use hawser_sim::story::Connection;
 
 use crate::groups::{coordinate, fetch_offset};
@@ -153,4 +155,42 @@ fn kafka_python_2s_admin_client_finds_a_group() {
 #[should_panic(expected = "no broker has the coordinator's id")]
 fn kafka_python_2s_admin_client_finds_a_group_under_a_producers_client_id() {
     admin_client_finds_a_group(DEFAULT_ID);
+}
+
+/// What librdkafka and kafka-python 3 are told about the same write.
+fn answers(sim: &mut Sim, scans: PartitionId, write: &ProduceRequest) -> [ErrorCode; 2] {
+    [LIBRDKAFKA, "kafka-python 3.0.12"].map(|software| {
+        let connection = sim.open_as(sim.leader(scans).unwrap(), software);
+        let pending = sim.begin_on(&connection, write, 9);
+        sim.receipt(&pending).unwrap_err()
+    })
+}
+
+#[test]
+fn kafka_python_3_is_stopped_by_a_write_to_a_transaction_that_has_timed_out() {
+    let (mut sim, mut truck) = under_way();
+    sim.run_for(seconds(30));
+
+    let write = truck.write_request(&sim, "too late");
+
+    let due = [ErrorCode::InvalidProducerEpoch, ErrorCode::ProducerFenced];
+    assert_eq!(answers(&mut sim, truck.scans, &write), due);
+}
+
+#[test]
+fn kafka_python_3_is_stopped_by_a_gap_in_its_sequence_only_in_a_transaction() {
+    let (mut sim, mut truck) = under_way();
+    let mut van = sim.sender(truck.scans);
+    sim.write(&van.pack("first"));
+    sim.run_for(seconds(11));
+    truck.write_request(&sim, "lost");
+    van.pack("lost");
+
+    let transactional = truck.write_request(&sim, "third");
+    let batch = van.pack("third").batch;
+    let idempotent = requests::produce(&[(&sim.target(truck.scans), &batch)], seconds(10));
+
+    let gap = ErrorCode::OutOfOrderSequenceNumber;
+    assert_eq!(answers(&mut sim, truck.scans, &transactional), [gap, ErrorCode::InvalidTxnState]);
+    assert_eq!(answers(&mut sim, truck.scans, &idempotent), [gap, gap]);
 }
