@@ -120,8 +120,9 @@ impl Requests {
                     .handle(cx, sender.source, (&sender.user, &rights), version, request)
                     .map(Waiting::Produce)
             }),
-            RequestBody::Fetch(request) => {
+            RequestBody::Fetch(mut request) => {
                 let payer = sender.payer();
+                kafkajs::ignore_rack(sender.source.software, version, &mut request);
                 // A session has one request at a time, so an earlier one is answered first.
                 if let Some(key) = self.fetches.find(id.connection, request.session_id) {
                     self.answer_fetch(cx, key, false);

@@ -1,13 +1,28 @@
-//! Finds the connections on which KafkaJS may call a transaction coordinator, for the sake of
-//! [`Callers`](crate::coordinators::Callers). It gives no name, so its versions must do.
+//! Recognises KafkaJS. It gives no name, so its versions must do.
+//!
+//! The connections on which it may call a transaction coordinator are noted for the sake of
+//! [`Callers`](crate::coordinators::Callers). Its consumers are kept at the leader.
 
 use hawser_coordinator::Transactions;
-use hawser_protocol::kafka::{Request, RequestBody};
+use hawser_coordinator::transactions::Software;
+use hawser_protocol::kafka::messages::FetchRequest;
+use hawser_protocol::kafka::{Request, RequestBody, StrBytes};
 
 use super::context::Context;
 use super::find_coordinator::TRANSACTION_KEY;
 use crate::coordinators::coordinating_partition;
 use crate::event::ConnectionId;
+
+/// The newest that it sends, and the first that has a rack.
+const FETCH_VERSION: i16 = 11;
+
+/// Once KafkaJS has been sent to a follower, it asks no other broker for five minutes, even if that
+/// one refuses it or has died. Another client that is taken for it only reads from further away.
+pub fn ignore_rack(software: Software, version: i16, request: &mut FetchRequest) {
+    if (software, version) == (Software::Unnamed, FETCH_VERSION) {
+        request.rack_id = StrBytes::default();
+    }
+}
 
 /// Whether a connection has been used for more than metadata and lookups, which go to any broker.
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -7,7 +7,7 @@ use hawser_model::Offset;
 use hawser_protocol::batch::Outcome::Abort;
 use hawser_protocol::kafka::messages::FetchRequest;
 use hawser_protocol::peer::transaction::Protocol;
-use hawser_sim::clients::requests::{self, NO_EPOCH, Want};
+use hawser_sim::clients::requests::{self, LIBRDKAFKA, NO_EPOCH, Want};
 
 use crate::compaction::EAGER;
 use crate::stage::*;
@@ -117,6 +117,22 @@ fn without_controllers_the_leader_itself_serves_a_consumer_from_another_rack() {
     sim.run_for(seconds(5));
 
     assert_eq!(redirection(&mut sim, scans), None);
+}
+
+#[test]
+fn kafkajs_reads_from_the_leader_whatever_its_rack() {
+    let (mut sim, scans) = in_three_racks();
+    let fetch = requests::fetch(&[(&sim.target(scans), from(0, 1000))], millis(100));
+    let fetch = fetch.with_rack_id("rack-2".into());
+    let connections = [sim.open(A), sim.open_as(A, LIBRDKAFKA), sim.open_with_id(A, "aiokafka", 0)];
+
+    let [kafkajs, others @ ..] = connections.map(|it| {
+        sim.request_on(&it, &fetch, 11).unwrap().responses.remove(0).partitions.remove(0)
+    });
+
+    assert_eq!(*kafkajs.preferred_read_replica, -1);
+    assert!(kafkajs.records.is_some_and(|bytes| !bytes.is_empty()));
+    assert_eq!(others.map(|it| *it.preferred_read_replica), [2, 2]);
 }
 
 #[test]
