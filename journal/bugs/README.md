@@ -164,6 +164,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A replica could serve an aborted record that its leader's list of aborted transactions left out](unlisted-abort-is-served.md)
 - [Two processes shared a range of producer ids after the controllers had forgotten a broker's start](two-processes-share-a-range-of-producer-ids.md)
 - [`hawser verify` overlooked a lost marker, or another producer or leader epoch, on a compacted topic](verify-misses-a-lost-marker.md)
+- [kafka-python 3 reported the commit of a transaction that had been aborted](kafka-python-3-reports-a-commit-that-it-never-sent.md)
 
 ## Fixed: stalls, crashes and other broken promises
 
@@ -337,6 +338,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Batches were stored that stock consumers cannot read](unreadable-batches-are-stored.md)
 - [franz-go was taken for KafkaJS, and its transactions failed](franz-go-taken-for-kafkajs.md)
 - [kafka-python 2.2 and 2.3 hung when they sent offsets after an abort](kafka-python-2-hangs-after-an-abort.md)
+- [KafkaJS with a rack read nothing for five minutes after its follower had gone](kafkajs-stays-with-a-follower.md)
 - [`hawser elect-unclean` did not name the skipped offsets](unclean-election-does-not-name-skips.md)
 - [`hawser elect-unclean` named only the torn transactions that it hid](unclean-election-names-only-hidden-transactions.md)
 - [A test read a transaction before its marker was written](test-reads-before-the-marker.md)
@@ -347,6 +349,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 ## Not fixed: no bug, or beyond any cure
 
 - [librdkafka hangs in a transaction after a short blackout](librdkafka-hangs-after-a-short-blackout.md), by a fault of its own
+- [librdkafka's abort waits for a retry that it never sends](librdkafka-abort-waits-for-a-retry.md), by a fault of its own
 - [Guesses at a password from a user's own address delay that user, and Prometheus sends its password in the clear](guesses-delay-a-login.md)
 - [The simulator demanded the purge of a partition's last record](final-tombstone-counted-as-overdue.md)
 - [A request that is over a limit closes its connection](oversized-request-closes-its-connection.md)
