@@ -362,7 +362,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A bad sector costs the rest of a journal file of feature level 2 that has no outline](journal-of-level-2-is-not-read-past-damage.md)
 - [An abort is fatal to librdkafka if its AddPartitionsToTxn never reaches the coordinator, and its last transaction was committed](empty-abort-kills-librdkafka.md)
 - [A running broker can kill an aiokafka producer whose client id does not begin with `aiokafka`](closure-kills-aiokafka.md)
-- [A change of coordinator hangs a transactional producer of kafka-python 2.2 or 2.3, if its application has set the client id](kafka-python-2-hangs-at-a-new-coordinator.md)
+- [A restart of its coordinator's broker hangs a transactional producer of kafka-python 2.2 or 2.3, and under some client ids any change of coordinator does](kafka-python-2-hangs-at-a-new-coordinator.md)
 - [An admin client of kafka-python 2 cannot ask about a group if its client id begins with `kafka-python-producer`](kafka-python-2-admin-passes-for-a-producer.md)
 - [Restored controllers commit batches that an absent or removed holder had replaced](removed-rival-replaced-uncommitted-batches.md)
 - [Restored controllers skip to the very offset to which the lost branch had skipped](two-branches-skip-to-one-offset.md)

@@ -11,6 +11,7 @@ use hawser_protocol::kafka::messages::{FindCoordinatorRequest, ProduceRequest};
 use hawser_sim::clients::requests::{self, LIBRDKAFKA};
 use hawser_sim::story::Connection;
 
+use crate::absent_holders::stop;
 use crate::groups::{coordinate, fetch_offset};
 use crate::late_requests::{lead_elsewhere, under_way};
 use crate::stage::*;
@@ -108,6 +109,22 @@ fn kafka_python_2_goes_on_at_coordinators_that_have_returned() {
 fn kafka_python_2_goes_on_at_a_coordinator_that_has_returned_under_a_client_id_of_its_applications()
 {
     go_on_after_a_return("billing", Topic::GROUPS);
+}
+
+// The same bug.
+#[test]
+#[should_panic(expected = "the producer hangs on a closed connection")]
+fn kafka_python_2_goes_on_after_a_restart_of_its_coordinators_broker() {
+    let (mut sim, mut producer) = Producer::new(DEFAULT_ID);
+    producer.transact(&mut sim, 72, Commit);
+    let coordinator = sim.leader(producer.truck.log).unwrap();
+
+    stop(&mut sim, coordinator);
+    sim.start(coordinator);
+    sim.run_for(seconds(10));
+
+    producer.transact(&mut sim, 73, Commit);
+    assert_eq!(producer.committed(&mut sim), Ok(73));
 }
 
 fn go_on_after_a_return(client_id: &'static str, topic: &'static str) {
