@@ -91,6 +91,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 ## Fixed: wrong answers
 
 - [Restored controllers used offsets again if a broker that was back showed them only empty disks](empty-disk-passes-for-a-heard-broker.md)
+- [Restored controllers skipped the records of a late holder whose new follower was emptied or absent](skip-gives-up-a-late-holders-records.md)
 - [A follower that jumped forgot what only its leader had archived of a producer](jump-overwrites-an-unarchived-producer.md)
 - [On a compacted topic, KafkaJS was shown aborted records and missed committed ones](kafkajs-sees-aborted-records.md)
 - [While a transaction was open, `consume` and `group reset` used another offset than the one asked for](positions-stop-at-an-open-transaction.md)

@@ -9,7 +9,7 @@ After a blackout all the controllers were restored, and started with only the tw
 [which brokers there are](added-broker-leaves-no-trace.md), and about [what their disks have seen](empty-disk-passes-for-a-heard-broker.md). Each earlier fix had corrected the count for one case.
 
 **Fix.** The skip no longer depends on a count (`may_be_outrun` in `controller/src/rules/rivals.rs`). Short of an operator's consent to a loss, another branch begins with one of the backup's holders.
-So if no holder has kept running, and one is unheard or was lost unheard, the partition skips offsets. The count still decides whether it must rather wait for an operator, which it does in the same cases as before.
+So if no holder has kept running, and one is unheard or was lost unheard, the partition skips offsets. The count still decides whether it must rather wait for an operator, which it did in the same cases as before, and [now does in more](skip-gives-up-a-late-holders-records.md).
 
 Where the count finds no rival, the skip is half as long. Without that, the fix brought in a bug: two brokers skipped after a restart, and restored controllers that had only the third skipped to the same offset.
 

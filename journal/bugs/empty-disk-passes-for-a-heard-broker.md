@@ -8,6 +8,7 @@ The holder that had the record was absent or emptied. It had gone on with a brok
 **Cause.** A broker counts as heard once it shows any disk (`controller/src/state_machine/unheard.rs`). An empty one has seen no metadata, so it does not show that the controllers have lost none.
 
 **Fix.** [Any holder that is unheard or lost costs a skip](absent-holder-went-on-with-less-than-the-backup-requires.md), whoever else is absent. That entry has the cost, and what is left.
+The skip still gave up the records of a holder that was only late, so [the partition now waits for it](skip-gives-up-a-late-holders-records.md).
 
 **Tests.** `nor_those_of_a_holder_whose_new_follower_is_back_with_empty_disks` was the expected failure.
 

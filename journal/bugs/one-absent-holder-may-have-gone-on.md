@@ -24,5 +24,5 @@ The first form of this fix took a running broker whose only disk had failed for 
 `restored_controllers_use_no_offset_of_an_absent_holder_again`. `a_clean_restart_of_the_cluster_skips_no_offset_if_the_brokers_start_one_after_another` and `one_of_two_replicas_goes_on_alone_after_a_restart_of_the_quorum` are the controls.
 
 **Review.** The default settings and one dead broker did pay, [after a shutdown under load](clean-restart-skips-beside-a-released-replica.md), which is fixed. Reading found no flaw in counting a broker as heard by a failed disk.
-A cost that remains: in a clean restart of four or more brokers, a partition skips offsets if one of its holders and any other broker come over 10 s after the rest.
+A cost that remains: in a clean restart of four or more brokers, a partition skips offsets if one of its holders and any other broker come over 10 s after the rest. It [now waits instead](skip-gives-up-a-late-holders-records.md).
 The model's two assumptions are not true of the system, and what they hide is [partly open](removed-rival-replaced-uncommitted-batches.md).

@@ -5,7 +5,7 @@ Open. A wrong answer. What is left of [the removal of an absent holder](removed-
 **How it shows.** A leader stops with an uncommitted batch, and the controllers are backed up. Its successor acknowledges another record at that offset. The controllers are restored, and the operator removes
 the absent successor, or its disks are lost. The former leader is elected and commits its batch, so consumers read a second record at that offset.
 No removal is needed if the backup shows too few absent brokers to have committed anything, since the election then does not wait. That is so if [min ISR was lowered](absent-holder-went-on-with-less-than-the-backup-requires.md),
-if [an added broker left no trace](added-broker-leaves-no-trace.md), or if the successor's follower [was emptied](empty-disk-passes-for-a-heard-broker.md). To wait there too would make a plain restart with one dead broker need an operator.
+or if [an added broker left no trace](added-broker-leaves-no-trace.md). To wait there too would make a plain restart with one dead broker need an operator.
 
 **Cause.** A skip begins at the end of the new leader's log. That cannot tell whether its last batches were replaced or acknowledged, and only the lost disks knew.
 

@@ -66,8 +66,8 @@ pub trait Environment {
         false
     }
 
-    /// How many brokers are unheard, those that have just been removed included. So is one whose
-    /// replica of this partition is.
+    /// How many brokers are unheard or have an unheard disk, those that have just been removed or emptied
+    /// included. The count may stop at the partition's min ISR.
     fn count_unheard(&self, _: &Partition) -> usize {
         0
     }

@@ -7,8 +7,8 @@
 //! a partition that is given a leader without the word of every holder skips offsets. That rests on no
 //! count of brokers, since the backup may be wrong about min ISR, and about which brokers there are.
 //!
-//! Counts decide only where a skip is not enough, and the partition waits: for two or more holders that
-//! could have committed by themselves, and for one that could have replaced uncommitted batches.
+//! Counts decide only whether the partition rather waits: for a holder that could have committed with
+//! other brokers that are absent or emptied, and for one that could have replaced uncommitted batches.
 
 use hawser_model::metadata::{Partition, Replica, ReplicaState, count_brokers};
 
@@ -83,7 +83,9 @@ pub fn forget_lost_rival(partition: &mut Partition, environment: &impl Environme
 /// Whether a replica that may be outrun is to stop waiting, and skip offsets. A single dead broker must
 /// stop nothing for long. But while a holder with a [quorum](has_rival_quorum) may still come, the replica
 /// waits for enough others to take writes, since a skip cannot be undone. And it waits if it has
-/// uncommitted batches, which that holder may have replaced, and which no skip covers.
+/// uncommitted batches, which that holder may have replaced, and which no skip covers. It also waits if
+/// the holder's followers may be other unheard brokers: that is no single failure, and a skip would give
+/// up their records.
 pub fn is_skip_due(
     partition: &Partition,
     replica: &Replica,
@@ -92,8 +94,10 @@ pub fn is_skip_due(
 ) -> bool {
     let is_running = |it: &&Replica| environment.health(it) >= Health::Degraded;
     let running = count_brokers(heard(partition, environment).filter(is_running));
+    let min_isr = usize::from(partition.min_isr);
+    let has_unheard_followers = min_isr > 1 && environment.count_unheard(partition) >= min_isr;
     let is_ready =
-        running >= usize::from(partition.min_isr) && report.committed.end == report.position.end;
+        running >= min_isr && report.committed.end == report.position.end && !has_unheard_followers;
     let is_none_awaited = unheard_holders(partition, environment).next().is_none();
     partition.leader.is_none()
         && match has_rival_quorum(partition, replica, environment) {

@@ -15,9 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use hawser_model::Timestamp;
-use hawser_model::metadata::{
-    Broker, BrokerState, Cluster, DiskState, Partition, Record, Replica, count_brokers,
-};
+use hawser_model::metadata::{Broker, BrokerState, Cluster, DiskState, Partition, Record, Replica};
 use hawser_model::metadata::{EVIDENCE_LEVEL, Evidence};
 use hawser_model::{
     Instant, LeaderEpoch, LogPosition, Map, NodeId, Nonce, Offset, PartitionId, ReplicaId,
@@ -544,8 +542,10 @@ impl Environment for View<'_> {
 
     fn count_unheard(&self, partition: &Partition) -> usize {
         let brokers = self.pending.notes.unheard();
-        let others = partition.replicas.iter().filter(|it| !brokers.contains(&it.node));
-        brokers.len() + count_brokers(others.filter(|it| self.is_unheard(it)))
+        let of_disks = self.pending.notes.unheard_disks().iter().map(|it| it.broker);
+        let mut counted = BTreeSet::new();
+        let all = brokers.iter().copied().chain(of_disks).filter(|&it| counted.insert(it));
+        all.take(usize::from(partition.min_isr)).count()
     }
 
     fn has_gone_past(&self, replica: &Replica, batch: LogPosition) -> bool {

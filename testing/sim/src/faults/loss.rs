@@ -276,7 +276,8 @@ impl Losses {
 }
 
 /// After a crash of all its holders, a partition waits for a dead disk until an operator says that
-/// it is gone. A partition that has a holder which kept running must need no such help. But a disk
+/// it is gone. So it does after a restart of the quorum, if another broker has lost a disk too.
+/// A partition that has a holder which kept running must need no such help. But a disk
 /// whose opening hangs is rebuilt unasked only after `repair_grace`, which may outlast the run.
 fn remove_if_awaited(sim: &mut Sim, bay: Bay) {
     let broker = bay.node();
@@ -285,11 +286,17 @@ fn remove_if_awaited(sim: &mut Sim, bay: Bay) {
     let mut disks = sim.cluster().broker(broker).into_iter().flat_map(|it| &it.disks);
     let failed = disks.find(|(_, it)| it.path == bay.path() && it.state == state);
     let Some((&disk, _)) = failed else { return };
+    let unheard = sim.unheard_disks();
+    let is_unheard_with_another =
+        unheard.contains(&Place { broker, disk }) && unheard.iter().any(|it| it.broker != broker);
     let is_waiting = |partition: &Partition| {
         let (here, others): (Vec<&_>, Vec<&_>) =
             partition.holders().partition(|it| it.disk == disk);
         let is_doubtful = |it: &&Replica| it.state == ReplicaState::Doubtful;
-        partition.leader.is_none() && !here.is_empty() && others.iter().any(is_doubtful)
+        let may_have_gone_on = is_unheard_with_another && partition.min_isr > 1;
+        partition.leader.is_none()
+            && !here.is_empty()
+            && (others.iter().any(is_doubtful) || may_have_gone_on)
     };
     if sim.is_ready(broker) && (is_hung || sim.cluster().partitions().any(|(_, it)| is_waiting(it)))
     {

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use hawser_controller::{Controller, Effect, Event, Store, Write};
 use hawser_model::metadata::Position;
 use hawser_model::{Instant, NodeId, Now};
+use hawser_protocol::peer::admin::Place;
 use hawser_storage::WorkQueue;
 use tracing::info;
 
@@ -45,6 +46,13 @@ impl Sim {
         let mut roles =
             self.nodes.values().filter_map(|it| it.process.as_ref()?.controller.as_ref());
         roles.any(|role| role.machine.is_active() && role.machine.is_unheard(broker))
+    }
+
+    /// The disks that restarted brokers have not shown to the active controller since then.
+    pub fn unheard_disks(&self) -> Vec<Place> {
+        let roles = self.nodes.values().filter_map(|it| it.process.as_ref()?.controller.as_ref());
+        let active = roles.filter(|role| role.machine.is_active());
+        active.flat_map(|role| role.machine.unheard_disks()).collect()
     }
 
     /// Those that a running controller's log names as missing.

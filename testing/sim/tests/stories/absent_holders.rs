@@ -3,7 +3,7 @@
 use hawser_model::Offset;
 
 use crate::clean_restarts::{GRACE, RESUMED_AT};
-use crate::removed_holders::wipe;
+use crate::removed_holders::{give_up_on_a, wipe};
 use crate::restored_controllers::{back_up_controllers, restore_controllers, start};
 use crate::retention::fill_every_disk;
 use crate::salvage::{CONTROLLERS, black_out_brokers};
@@ -189,26 +189,40 @@ fn offsets_on_both_branches(
     (mut sim, scans): (Sim, PartitionId),
     go_on: impl FnOnce(&mut Sim, PartitionId),
 ) -> (Option<u64>, u64) {
-    let backups = back_up_controllers(&mut sim);
-    go_on(&mut sim, scans);
+    (restore_without_a(&mut sim, scans, go_on), write_without_a(&mut sim, scans))
+}
+
+fn restore_without_a(
+    sim: &mut Sim,
+    scans: PartitionId,
+    go_on: impl FnOnce(&mut Sim, PartitionId),
+) -> Option<u64> {
+    let backups = back_up_controllers(sim);
+    go_on(sim, scans);
     let first = sim.write_at(A, &Parcel::plain(scans, "first")).ok();
     sim.kill(D, PowerLoss);
-    black_out_brokers(&mut sim);
-    restore_controllers(&mut sim, &backups);
+    black_out_brokers(sim);
+    restore_controllers(sim, &backups);
 
-    start(&mut sim, &CONTROLLERS);
-    start(&mut sim, &[B, C]);
-    first.inspect(|&first| sim.checks.expect_loss_from(scans, Offset::new(first)));
+    start(sim, &CONTROLLERS);
+    start(sim, &[B, C]);
+    first.inspect(|&first| sim.checks.expect_loss_from(scans, Offset::new(first)))
+}
+
+fn write_without_a(sim: &mut Sim, scans: PartitionId) -> u64 {
     sim.run_for(seconds(20));
-
     let parcel = Parcel::plain(scans, "second");
-    (first, [B, C].into_iter().find_map(|node| sim.write_at(node, &parcel).ok()).unwrap())
+    [B, C].into_iter().find_map(|node| sim.write_at(node, &parcel).ok()).unwrap()
 }
 
 #[test]
 fn restored_controllers_do_not_use_the_offsets_of_an_absent_holder_and_its_new_replica_again() {
-    let (first, second) = offsets_on_both_branches(two_of_three_replicas_stopped(true), move_to_d);
-    assert!(second > first.unwrap());
+    let (mut sim, scans) = two_of_three_replicas_stopped(true);
+    let first = restore_without_a(&mut sim, scans, move_to_d);
+
+    give_up_on_a(&mut sim, scans);
+
+    assert!(write_without_a(&mut sim, scans) > first.unwrap());
 }
 
 #[test]

@@ -21,6 +21,22 @@ fn assert_that_offset_0_is_not_used_again(sim: &mut Sim, scans: PartitionId) {
     assert!(second.unwrap() > 0, "an offset was used again");
 }
 
+fn assert_that_it_waits_for_a(sim: &mut Sim, scans: PartitionId) {
+    let waits = status(sim, B).under_replicated.into_iter().filter(|it| !it.writable);
+    let advice = String::from_iter(waits.flat_map(|it| it.waiting_for));
+    assert!(advice.contains("`hawser remove-broker 1`"), "it goes on without its holder: {advice}");
+    let parcel = Parcel::plain(scans, "early");
+    assert!([B, C].into_iter().all(|node| sim.write_at(node, &parcel).is_err()));
+}
+
+/// The partition waits for [`A`], until an operator does what the status says.
+pub fn give_up_on_a(sim: &mut Sim, scans: PartitionId) {
+    sim.run_for(seconds(30));
+    assert_that_it_waits_for_a(sim, scans);
+    sim.checks.expect_loss_from(scans, Offset::ZERO);
+    sim.operate(Operation::RemoveBroker(A)).unwrap();
+}
+
 /// [`A`] acknowledges a record alone after the controllers' backup. All but [`A`] start again.
 fn restored_without_a_lone_holder() -> (Sim, PartitionId) {
     let mut sim = Sim::with_brokers(3);
@@ -77,13 +93,13 @@ fn restored_without_a_new_follower() -> (Sim, PartitionId) {
     black_out_brokers(&mut sim);
     restore_controllers(&mut sim, &backups);
     start(&mut sim, &CONTROLLERS);
-    sim.checks.expect_loss_from(scans, Offset::ZERO);
     (sim, scans)
 }
 
 #[test]
 fn nor_those_of_a_holder_whose_new_follower_is_removed_before_it() {
     let (mut sim, scans) = restored_without_a_new_follower();
+    sim.checks.expect_loss_from(scans, Offset::ZERO);
     sim.start(B);
     sim.run_for(seconds(40));
 
@@ -105,6 +121,7 @@ fn nor_those_of_a_holder_whose_new_follower_is_removed_while_it_still_passes_for
     sim.run_for(seconds(1));
 
     sim.operate(Operation::RemoveBroker(D)).unwrap();
+    give_up_on_a(&mut sim, scans);
 
     assert_that_offset_0_is_not_used_again(&mut sim, scans);
 }
@@ -116,6 +133,7 @@ fn nor_those_of_an_absent_holder_whose_new_follower_is_removed() {
     sim.run_for(seconds(4));
 
     sim.operate(Operation::RemoveBroker(D)).unwrap();
+    give_up_on_a(&mut sim, scans);
 
     assert_that_offset_0_is_not_used_again(&mut sim, scans);
 }
@@ -176,8 +194,36 @@ fn nor_those_of_a_holder_whose_new_follower_is_back_with_empty_disks() {
 
     wipe(&mut sim, D);
     start(&mut sim, &[B, C, D]);
+    give_up_on_a(&mut sim, scans);
 
     assert_that_offset_0_is_not_used_again(&mut sim, scans);
+}
+
+/// `spoil` does what it will with [`D`], and [`A`] is a minute late.
+fn the_late_holders_record_is_served(spoil: fn(&mut Sim)) {
+    let (mut sim, scans) = restored_without_a_new_follower();
+    spoil(&mut sim);
+    start(&mut sim, &[B, C]);
+    sim.run_for(seconds(60));
+    assert_that_it_waits_for_a(&mut sim, scans);
+
+    start_all(&mut sim);
+    sim.run_for(seconds(30));
+
+    assert_eq!(sim.consume(scans), ["first"]);
+}
+
+#[test]
+fn restored_controllers_wait_for_a_holder_whose_new_follower_is_back_with_empty_disks() {
+    the_late_holders_record_is_served(|sim| {
+        wipe(sim, D);
+        sim.start(D);
+    });
+}
+
+#[test]
+fn restored_controllers_wait_for_a_holder_whose_new_follower_is_absent_too() {
+    the_late_holders_record_is_served(|_| {});
 }
 
 /// Everything has been stopped cleanly. The controllers are back, and so is [`B`].

@@ -393,7 +393,7 @@ fn restored_controllers_do_not_let_replicas_that_were_released_use_offsets_again
 #[test]
 fn a_partition_that_waits_for_brokers_after_a_restart_of_the_quorum_says_how_to_go_on() {
     let mut sim = Sim::with_brokers(5);
-    let (split, whole) = (sim.create_partition([A, B, C, D]), sim.create_partition([A, B, C, E]));
+    let (split, whole) = (sim.create_partition([A, B, C, D]), sim.create_partition([A, B, E]));
     for node in [A, B, C, D, E] {
         sim.stop(node);
         sim.run_until(|sim| !sim.is_running(node));
@@ -401,16 +401,19 @@ fn a_partition_that_waits_for_brokers_after_a_restart_of_the_quorum_says_how_to_
     sim.kill(A, Blackout);
     start(&mut sim, &CONTROLLERS);
     start(&mut sim, &[A, B, E]);
-    sim.write(&Parcel::plain(whole, "one absent broker holds nothing up"));
+    sim.write(&Parcel::plain(whole, "absent brokers hold up only their own"));
     // The next active controller waits too.
     let active = status(&mut sim, A).active_controller;
     sim.kill(active, Crash);
     sim.run_for(seconds(5));
     assert!([A, B].iter().all(|&it| sim.write_at(it, &Parcel::plain(split, "early")).is_err()));
 
-    let advice = status(&mut sim, A).under_replicated.into_iter().flat_map(|it| it.waiting_for);
-    assert!(String::from_iter(advice).contains("`hawser remove-broker 4`"));
-    sim.operate(Operation::RemoveBroker(D)).unwrap();
+    for node in [D, C] {
+        let advice = status(&mut sim, A).under_replicated.into_iter().flat_map(|it| it.waiting_for);
+        assert!(String::from_iter(advice).contains(&format!("`hawser remove-broker {node}`")));
+        sim.operate(Operation::RemoveBroker(node)).unwrap();
+        sim.run_for(seconds(1));
+    }
 
     sim.write(&Parcel::plain(split, "next"));
 }

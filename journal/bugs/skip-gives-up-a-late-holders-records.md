@@ -1,0 +1,25 @@
+# Restored controllers skipped the records of a late holder whose new follower was emptied or absent
+
+Fixed. Lost data. What was left of [empty disks that passed for a heard broker](empty-disk-passes-for-a-heard-broker.md). Found by a tester of the promises, on real processes. The case of an absent follower was found by its fixer, by reading.
+
+**How it showed.** After the controllers' backup, a partition was moved to a fourth broker, and its leader acknowledged records with that one. Every node was killed, the controllers were restored, and the fourth broker's disks were emptied.
+The leader started 18 s after the rest, with intact disks. By then the partition had skipped offsets, and 2,371 acknowledged records lay in the skip. The leader's disks were refused, since [the histories had parted](diverged-metadata.md), so two other partitions stayed offline.
+
+**Cause.** There were two. A broker that had shown only new disks was not counted among those with which an absent holder could have gone on, although a new disk has seen no metadata.
+And where the count did find enough such brokers, the partition still skipped after 10 s, unless they were all its holders.
+
+**Fix.** A broker is counted while any disk that it had before the quorum's restart has not been shown (`count_unheard`). If min ISR brokers are counted, and at least two, a partition waits for its absent holder or for `hawser remove-broker`
+(`is_skip_due` in `controller/src/rules/rivals.rs`).
+
+**Cost.** Availability, after two failures. With the defaults, once the controllers and all of a partition's brokers have restarted, it stays offline while a holder is absent and any other broker of the cluster is absent too, has been removed since,
+or has a disk that is emptied or does not open. That used to cost 10 s and a skip. `hawser status` names the holder and the command. One dead broker alone, or emptied brokers alone, still need no operator.
+An emptied holder costs the longer skip and its 10 s if another broker has lost a disk too. No format has changed.
+
+**Limits.** A holder that could have gone on alone, or only by settings or brokers that the backup lacks, is still given [10 s and then a skip](absent-holder-went-on-with-less-than-the-backup-requires.md): the nodes that are present see only one dead broker.
+While one partition waits, the repair of another can still [part the histories](diverged-metadata.md).
+
+**Tests.** `restored_controllers_wait_for_a_holder_whose_new_follower_is_back_with_empty_disks` and `restored_controllers_wait_for_a_holder_whose_new_follower_is_absent_too` fail without the fix.
+`a_partition_with_an_emptied_holder_goes_on_as_soon_as_no_broker_is_absent` and `one_dead_broker_holds_up_no_partition_after_a_restart_of_the_quorum` are the controls.
+Four stories had demanded an unaided skip here. They now demand the wait and its advice, and the skip after the holder's removal (`give_up_on_a`).
+`a_partition_that_waits_for_brokers_after_a_restart_of_the_quorum_says_how_to_go_on` now removes both absent holders, and the partition that must go on meanwhile has no replica on either.
+Seed 2784 met the cost, with a dead disk on one broker and an emptied one on another. The simulator's operator now runs `remove-disk` in that case too.
