@@ -137,6 +137,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Restored controllers used offsets again once an absent holder came back empty, or its follower was removed](emptied-rival-leaves-no-skip.md)
 - [Restored controllers used offsets again, depending on the order in which an emptied holder and the others came back](lost-rival-is-forgotten-early.md)
 - [Damage at the end of both the journal and its outline passed for a torn write](damaged-outline-hides-a-damaged-end.md)
+- [A disk that was upgraded while full passed for damaged](full-disk-passes-for-a-cut-outline.md)
 - [An aborted record was exposed if its sector was read again just after an unclean election](batch-read-again-after-its-election-is-exposed.md)
 - [After two skips in a coordinator's log, the next transaction decided one whose record the second had lost](second-skip-reuses-a-serial.md)
 - [A lost commit marker counted as an abort, if its producer had since used many partitions and its coordinator had skipped offsets too](commit-counts-as-aborted-after-two-skips.md)

@@ -10,7 +10,7 @@ use parking_lot::RwLock;
 use crate::disk_format::DiskFormat;
 use crate::frame::Salt;
 use crate::fs::{Access, File, FileSystem, Space, if_found};
-use crate::name::{CHECKPOINT_FILES, Name};
+use crate::name::{CHECKPOINT_FILES, JournalPosition, Name};
 use crate::opening::Owner;
 
 /// What never changes about a disk.
@@ -72,6 +72,10 @@ impl Folder {
         file.write_at(position, bytes)?;
         file.sync()?;
         Ok(file)
+    }
+
+    pub fn is_keyed(&self, at: JournalPosition) -> bool {
+        self.salt(Name::Journal(at.file)).scheme(at.byte).is_keyed()
     }
 
     /// A file's size, which is zero if it is gone.

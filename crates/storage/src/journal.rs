@@ -121,6 +121,7 @@ impl OpenFile {
         records: &[Record],
         buffer: &mut BytesMut,
     ) -> io::Result<Layout> {
+        self.outline.note_if_absent(folder, at)?;
         let layout = group_commit::write(folder, &*self.file, at, records, buffer)?;
         self.restore_if_deleted(folder, at.file.at(layout.end))?;
         self.outline.add(folder, &[outline::describe(folder, at, buffer, records, &layout)])?;

@@ -38,7 +38,7 @@ pub enum Name {
     /// A second copy of that file of producer state, byte for byte.
     Twin(ReplicaId, FileId),
     ScrubBookmark,
-    /// How far the journal was durable when an outline last had no space.
+    /// How far the journal was durable when an outline was last left incomplete.
     DurableEnd,
     /// A small file that the journal can go on in when there is no space for a new one.
     Standby,

@@ -92,7 +92,7 @@ pub fn open(
     let (replay, unmended) = replay(folder, &listed, &mut catalog)?;
     catalog.is_replaying = false;
     checkpoint_files.make_durable(&*folder.fs, &bytes)?;
-    let (ending, outline) = (replay.ending, replay.make_durable()?);
+    let (ending, outline) = (replay.ending, replay.make_durable(catalog.head())?);
     if ending == Ending::Lossy {
         resume::resume(folder, &listed, &mut catalog)?;
     }
@@ -136,7 +136,7 @@ pub fn open(
     if catalog.contents.lossy || catalog.contents.damaged_end {
         set_unknown_segments_aside(folder, &mut catalog)?;
     }
-    durable_end::keep(folder)?;
+    durable_end::keep(folder, catalog.head())?;
     keep_standby(folder, &files.options)?;
 
     let mut commits = Commits::new(open, checkpointed, next_file, &catalog, now.instant);

@@ -5,7 +5,8 @@
 //!
 //! # Invariant
 //!
-//! The journal has been durable at least up to the position in the file.
+//! The journal has been durable at least up to the position in the file. From there on, each keyed
+//! group commit was given a frame before the next began. A file that is not whole says neither.
 
 use std::io;
 
@@ -17,11 +18,12 @@ use crate::fs::{Access, BLOCK_BYTES, unless_full};
 use crate::name::{JournalId, JournalPosition, Name};
 use crate::record::Entry;
 
-/// Makes the file, unless it exists.
-pub fn keep(folder: &Folder) -> io::Result<()> {
-    match folder.size(Name::DurableEnd)? < BLOCK_BYTES as u64 {
-        true => raise(folder, JournalPosition::default()),
-        false => Ok(()),
+/// Makes the file, unless it is whole. Nothing then says which group commits before `head` had a frame.
+pub fn keep(folder: &Folder, head: JournalPosition) -> io::Result<()> {
+    match outlined_from(folder)? {
+        None if folder.is_keyed(head) => raise(folder, head),
+        None => raise(folder, JournalPosition::default()),
+        Some(_) => Ok(()),
     }
 }
 
@@ -36,10 +38,19 @@ pub fn raise(folder: &Folder, end: JournalPosition) -> io::Result<()> {
 
 /// The journal's very start if the file is gone or corrupt.
 pub fn load(folder: &Folder) -> io::Result<JournalPosition> {
+    Ok(read(folder)?.unwrap_or_default())
+}
+
+/// From where on no outline has lacked space. `None` if there may have been no space to note that.
+pub fn outlined_from(folder: &Folder) -> io::Result<Option<JournalPosition>> {
+    let has_block = folder.size(Name::DurableEnd)? >= BLOCK_BYTES as u64;
+    Ok(read(folder)?.filter(|_| has_block))
+}
+
+fn read(folder: &Folder) -> io::Result<Option<JournalPosition>> {
     let mut scanner =
         Scanner::open(folder, Name::DurableEnd, Access::Buffered, BLOCK_BYTES as u64)?;
-    let end = scanner.bare_at(0)?.and_then(|(mut body, _)| {
+    Ok(scanner.bare_at(0)?.and_then(|(mut body, _)| {
         Some(JournalId(body.try_get_u64_le().ok()?).at(body.try_get_u64_le().ok()?))
-    });
-    Ok(end.unwrap_or_default())
+    }))
 }

@@ -88,6 +88,14 @@ impl Outline {
         Ok(())
     }
 
+    /// Before the group commit at `at`: notes that there was no space for the file, lest it pass for deleted.
+    pub fn note_if_absent(&self, folder: &Folder, at: JournalPosition) -> io::Result<()> {
+        match self.file.is_none() && durable_end::load(folder)? < self.id.at(BLOCK) {
+            true => durable_end::raise(folder, at),
+            false => Ok(()),
+        }
+    }
+
     /// Adds what [`describe`] has made, and fsyncs it. A full disk notes only where the last one ends.
     pub fn add(&mut self, folder: &Folder, descriptions: &[Vec<u8>]) -> io::Result<()> {
         let Some(last) = descriptions.last() else { return Ok(()) };
@@ -134,41 +142,63 @@ pub fn goes_beyond(folder: &Folder, at: JournalPosition) -> Result<bool, OpenErr
     let last = Outline::read(folder, at.file)?.pop();
     let (mut byte, mut explained) = last.map_or((BLOCK, 0), |it| (it.bytes.end, it.frame.end));
     while explained < size && byte < at.byte {
-        let found = group_commit::read(&mut scanner, byte)?;
-        let Some(found) = found.filter(|it| it.condition != Condition::Flawed) else { break };
-        let Some((records, layout)) = found.records(scanner.salt)? else { break };
-        let description = describe(folder, at.file.at(byte), &found.bytes, &records, &layout);
-        explained += (bare_header_bytes(folder.salt(name), explained) + description.len()) as u64;
-        byte = layout.end;
+        let Some((bytes, end)) = measure(folder, &mut scanner, at.file.at(byte), explained)? else {
+            break;
+        };
+        (byte, explained) = (end, explained + bytes);
     }
     Ok(explained < size)
 }
 
-/// Whether the outline's file is too short for these group commits, which follow its last intact frame
-/// and were each followed by another. It has then been cut or deleted, and may have had any number more.
-/// Nothing follows from those that found the disk full, or have no key: an old release kept no outlines.
+/// Whether the outline's file is too short for the group commits before `end`, which were all
+/// reported durable. It has then been cut or deleted, and may have had any number more. Nothing follows
+/// from those that may have found the disk full, or have no key: an old release kept no outlines.
 pub fn is_cut(
     folder: &Folder,
-    id: JournalId,
+    end: JournalPosition,
     reach: Option<&Reach>,
-    descriptions: &[Vec<u8>],
-) -> io::Result<bool> {
-    let (name, noted) = (Name::Outline(id), durable_end::load(folder)?);
-    let had_frame = |description: &&Vec<u8>| {
-        let byte = (&description[..]).get_u64_le();
-        id.at(byte) >= noted && folder.salt(Name::Journal(id)).scheme(byte).is_keyed()
+) -> Result<bool, OpenError> {
+    let Some(from) = durable_end::outlined_from(folder)?.filter(|&it| it < end) else {
+        return Ok(false);
     };
-    let add_frame =
-        |at, it: &Vec<u8>| at + (bare_header_bytes(folder.salt(name), at) + it.len()) as u64;
-    let intact_bytes = reach.map_or(0, |it| it.frame.end);
-    Ok(folder.size(name)? < descriptions.iter().filter(had_frame).fold(intact_bytes, add_frame))
+    let (outlined, intact_bytes) = reach.map_or((BLOCK, 0), |it| (it.journal_bytes, it.frame.end));
+    let mut scanner = Scanner::open(folder, Name::Journal(end.file), Access::Buffered, end.byte)?;
+    let mut at = from.max(end.file.at(outlined));
+    if !folder.is_keyed(at) {
+        at.byte = scanner.salt.scheme_end(at.byte);
+    }
+    let (size, mut needed) = (folder.size(Name::Outline(end.file))?, intact_bytes);
+    while needed <= size && at < end {
+        (needed, at.byte) = match measure(folder, &mut scanner, at, needed)? {
+            Some((bytes, next)) => (needed + bytes, next),
+            // All that is known of a damaged one is that it had a frame.
+            None => (needed.max(intact_bytes + 1), at.byte + BLOCK),
+        };
+    }
+    Ok(size < needed)
 }
 
-/// Whether the outline's file is gone, although nothing says that the disk had no space to make it.
+/// Whether the outline's file is gone, although the disk had space to make it.
 pub fn is_deleted(folder: &Folder, at: JournalPosition) -> io::Result<bool> {
-    Ok(folder.salt(Name::Journal(at.file)).scheme(at.byte).is_keyed()
-        && durable_end::load(folder)? < at.file.at(BLOCK)
+    Ok(folder.is_keyed(at)
+        && durable_end::outlined_from(folder)?.is_some_and(|from| from < at.file.at(BLOCK))
         && folder.open(Name::Outline(at.file), Access::Buffered)?.is_none())
+}
+
+/// The size of the frame that the group commit at `at` has at `frame_at` in the outline, and where
+/// that group commit ends. `None` if it is damaged.
+fn measure(
+    folder: &Folder,
+    scanner: &mut Scanner,
+    at: JournalPosition,
+    frame_at: u64,
+) -> Result<Option<(u64, u64)>, OpenError> {
+    let found = group_commit::read(scanner, at.byte)?;
+    let Some(found) = found.filter(|it| it.condition != Condition::Flawed) else { return Ok(None) };
+    let Some((records, layout)) = found.records(scanner.salt)? else { return Ok(None) };
+    let header_bytes = bare_header_bytes(folder.salt(Name::Outline(at.file)), frame_at);
+    let description = describe(folder, at, &found.bytes, &records, &layout);
+    Ok(Some(((header_bytes + description.len()) as u64, layout.end)))
 }
 
 /// Outlines the group commit that has these `bytes`. Its padding may be among the records or not.

@@ -151,8 +151,10 @@ impl<'a> Replay<'a> {
     /// Repairs the bits that were corrected, and makes the last group commit durable. If its fsync
     /// failed, the page cache may show it although the device lacks it, and no later fsync would
     /// write it. So the same bytes are written again. Then it completes the outlines, and returns
-    /// that of the last file.
-    pub fn make_durable(mut self) -> io::Result<Outline> {
+    /// that of the last file, which ends at `head`.
+    pub fn make_durable(mut self, head: JournalPosition) -> io::Result<Outline> {
+        let intact_bytes = self.outlines.get(&head.file).map_or(0, |reach| reach.frame.end);
+        let mut drops_frames = self.folder.size(Name::Outline(head.file))? > intact_bytes;
         for (id, found) in &self.to_rewrite {
             let name = Name::Journal(*id);
             if found.condition == Condition::Corrected {
@@ -160,9 +162,17 @@ impl<'a> Replay<'a> {
                 tracing::warn!(%disk, file = %name, position, "corrected a flipped bit in the journal");
             }
             match self.folder.write(name, found.position, &found.bytes) {
-                Err(error) if is_full(&error) => self.to_outline.clear(),
+                Err(error) if is_full(&error) => {
+                    self.to_outline.clear();
+                    drops_frames = true;
+                }
                 written => drop(written?),
             }
+        }
+        // What this recovery leaves without a frame must not look like a cut to the next.
+        durable_end::keep(self.folder, head)?;
+        if drops_frames && self.folder.is_keyed(head) {
+            durable_end::raise(self.folder, head)?;
         }
         let complete = |id, descriptions: &[Vec<u8>]| {
             let last = self.outlines.get(&id).map_or(0..0, |reach| reach.frame.clone());
@@ -182,13 +192,13 @@ impl<'a> Replay<'a> {
     /// For a journal that has no group commit after this position, and no intact one at it.
     /// `has_begun` says whether there is a flawed one.
     fn ending_at(&self, at: JournalPosition, has_begun: bool) -> Result<Ending, OpenError> {
-        let unoutlined = self.to_outline.get(&at.file).map_or(&[][..], Vec::as_slice);
-        // A crash explains why the last group commit that was begun has no frame.
-        let followed = &unoutlined[..unoutlined.len().saturating_sub(usize::from(!has_begun))];
+        // A crash explains why the last group commit that was begun has no frame, unless a checkpoint has it.
+        let last = self.to_rewrite.last().filter(|(id, _)| *id == at.file && !has_begun);
+        let reported = last.map_or(at, |(id, found)| id.at(found.position));
         let has_lost_frame = !self.is_outlined(at)
             && (outline::goes_beyond(self.folder, at)?
                 || (has_begun || at.byte > BLOCK) && outline::is_deleted(self.folder, at)?
-                || outline::is_cut(self.folder, at.file, self.outlines.get(&at.file), followed)?);
+                || outline::is_cut(self.folder, reported, self.outlines.get(&at.file))?);
         if has_lost_frame {
             // The outline is about to be made whole, and recovery may then be interrupted.
             durable_end::raise(self.folder, at.file.at(at.byte + BLOCK))?;

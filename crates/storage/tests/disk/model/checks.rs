@@ -48,8 +48,11 @@ fn add_sequel(reference: &mut Reference, later: &[Reference], found: &RecoveredR
 impl World {
     pub(super) fn check_recovered(&mut self, recovered: Recovered) {
         assert!(self.has_journal_corrupted || !recovered.lossy);
-        assert!(self.has_journal_corrupted || self.has_outline_cut || !recovered.damaged_end);
         let writes = (recovered.position % LEAP) as usize;
+        let is_repeated = self.had_damaged_end && writes == self.writes_at_opening;
+        let may_end_damaged = self.has_journal_corrupted || self.has_outline_cut || is_repeated;
+        assert!(may_end_damaged || !recovered.damaged_end, "a whole journal passes for damaged");
+        (self.has_outline_cut, self.had_damaged_end) = (false, recovered.damaged_end);
         // Without its outline, damage to the very end of the journal looks like a torn write.
         let is_excused = self.has_journal_corrupted && self.may_lack_outline;
         let is_admitted = recovered.lossy || recovered.damaged_end;

@@ -156,8 +156,10 @@ struct World {
     /// The ranges that the disk has reported missing, by replica instance.
     admitted: Vec<(u64, Range<Offset>)>,
     has_journal_corrupted: bool,
-    /// Whether an outline has been deleted or cut short. It then cannot show that the journal is whole.
+    /// Whether the newest outline has been deleted or cut short since the last recovery.
     has_outline_cut: bool,
+    /// Whether the last recovery reported a damaged end, which the disk does until its next write.
+    had_damaged_end: bool,
     /// The replicas that the last recovery said had lost their tails.
     lost_tails: Vec<ReplicaId>,
     /// Whether an outline has been damaged since the disk was last opened.
@@ -186,6 +188,7 @@ impl World {
             admitted: Vec::new(),
             has_journal_corrupted: false,
             has_outline_cut: false,
+            had_damaged_end: false,
             lost_tails: Vec::new(),
             may_lack_outline: false,
             writes_until_raised: [0, 0, 20, 100, 300][seed as usize % 5],

@@ -85,7 +85,8 @@ impl World {
             file.sync()
         };
         let harm = self.random.random_range(0..7);
-        self.has_outline_cut |= name.ends_with(".outline") && harm < 2;
+        let outlines = files.iter().map(|it| &it.0).filter(|it| it.ends_with(".outline"));
+        self.has_outline_cut |= harm < 2 && outlines.max() == Some(name);
         // These fail if the disk has just died.
         _ = match harm {
             0 => self.fs.remove(name),
