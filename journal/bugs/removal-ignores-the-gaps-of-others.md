@@ -8,10 +8,11 @@ For an offline partition the status recommended it "with no known loss".
 **Cause.** Any other holder counted as complete unless its tail was severed. Neither the removal nor the advice looked at gaps.
 
 **Fix.** Both ask which committed offsets every running replica lacks. While there are any, a broker with a replica of that partition is not removed, and the status names the unclean election, which says what is lost.
+A tester of that fix found that a new active controller, which has had no reports yet, still allowed the removal. It now waits for the running replicas' brokers to report, and the command asks again.
 
-**Cost.** If that broker is gone for good, the operator must run `elect-unclean` first. Damage that no replica has noticed yet cannot be allowed for.
+**Cost.** A removal just after a failover takes up to 2 s. If that broker is gone for good, the operator must run `elect-unclean` first. Damage that no replica has noticed yet cannot be allowed for.
 
-**Tests.** `a_broker_is_not_removed_while_it_may_have_a_batch_that_every_running_replica_lacks` failed before the fix. Both of the tester's scripts pass.
+**Tests.** `a_broker_is_not_removed_while_it_may_have_a_batch_that_every_running_replica_lacks` failed before the fix, and its second half before the wait for reports. Both of the tester's scripts pass.
 
 **Review.** On real processes the removal stayed refused while the other replicas' brokers were restarted, or their leader was down. After `elect-unclean` it was allowed.
 But it succeeded in three of three runs when it was asked for right after the active controller was killed: the successor had no report of the gap yet. Half a second later it was refused.

@@ -185,7 +185,7 @@ impl StateMachine {
         if !self.sessions.hear(pending, id, heartbeat) {
             return;
         }
-        self.progress.take_reports(pending, &heartbeat.replicas);
+        self.progress.take_reports(pending, id, &heartbeat.replicas);
         self.progress.take_passed_over(id, &heartbeat.passed_over);
         if !self.sessions.was_sent_since_takeover(heartbeat) {
             return;

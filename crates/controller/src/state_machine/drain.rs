@@ -101,6 +101,13 @@ pub fn remove_broker(
         );
         return reject(ErrorCode::InvalidRequest, why);
     }
+    let shared = pending.index().partitions_on(broker);
+    let mut others = shared.iter().flat_map(|&id| pending.partition(id).replicas.iter());
+    if let Some(other) = others.find(|it| pending.is_running(it) && !progress.has_reported(it.node))
+    {
+        let why = format!("broker {} has yet to report on its replicas; try again", other.node);
+        return reject(ErrorCode::CoordinatorLoadInProgress, why);
+    }
     pending.record(Record::RemoveBroker(broker));
     places.iter().for_each(|&place| disks.forget(pending, place));
     pending.review_broker(broker);

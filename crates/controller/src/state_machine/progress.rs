@@ -2,14 +2,19 @@
 //! whether a move is stalled.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use hawser_model::metadata::{BrokerState, DiskState, Partition, Replica, ReplicaState};
-use hawser_model::{NodeId, PartitionId, ReplicaId};
+use hawser_model::{Instant, NodeId, PartitionId, ReplicaId};
 use hawser_protocol::peer::control::ReplicaReport;
 
 use super::index::{Size, place};
 use super::pending::PendingImage;
 use crate::rules::{self, Health};
+
+/// A broker reports a replica with gaps every second. One that sends heartbeats for this long without
+/// any report has none.
+const LONGEST_WITHOUT_REPORTS: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct ReplicaProgress {
@@ -17,11 +22,19 @@ pub struct ReplicaProgress {
     reports: BTreeMap<ReplicaId, ReplicaReport>,
     /// For each broker, the partitions of which it keeps a replica that an election passed over.
     passed_over: BTreeMap<NodeId, Vec<PartitionId>>,
+    /// The brokers whose gaps this controller has been told since it became active.
+    reported: BTreeSet<NodeId>,
+    first_heard: BTreeMap<NodeId, Instant>,
 }
 
 impl ReplicaProgress {
     pub fn report(&self, replica: ReplicaId) -> Option<&ReplicaReport> {
         self.reports.get(&replica)
+    }
+
+    /// Until it has, a replica of this broker's that has no report may still have gaps.
+    pub fn has_reported(&self, broker: NodeId) -> bool {
+        self.reported.contains(&broker)
     }
 
     pub fn reports(&self) -> impl Iterator<Item = &ReplicaReport> {
@@ -59,7 +72,16 @@ impl ReplicaProgress {
 
     /// Every busy replica reports every second, so the usual case must cost next to nothing. The
     /// known sizes are fetched in a loop of their own, so that the CPU cache misses overlap.
-    pub fn take_reports(&mut self, pending: &mut PendingImage, reports: &[ReplicaReport]) {
+    pub fn take_reports(
+        &mut self,
+        pending: &mut PendingImage,
+        broker: NodeId,
+        reports: &[ReplicaReport],
+    ) {
+        let silence = pending.now() - *self.first_heard.entry(broker).or_insert(pending.now());
+        if !reports.is_empty() || silence >= LONGEST_WITHOUT_REPORTS {
+            self.reported.insert(broker);
+        }
         let known: Vec<_> = reports.iter().map(|it| pending.index().size(it.partition)).collect();
         reports
             .iter()

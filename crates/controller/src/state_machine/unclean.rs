@@ -184,12 +184,14 @@ pub fn gaps_of_all_running_replicas(
     id: PartitionId,
 ) -> Vec<Range<Offset>> {
     let (partition, view) = (pending.partition(id), pending.view(id));
-    if partition.leader.is_some() {
-        return gaps_that_no_replica_can_fill(pending, progress, id);
-    }
     let never = Offset::new(u64::MAX);
     let running = partition.replicas.iter().filter(|replica| pending.is_running(replica));
     let lacking = running.filter_map(|replica| {
+        if partition.leader.is_some() {
+            // A replica that is no holder, and is not being filled, may have nothing yet.
+            let gaps = progress.report(replica.id).map(|it| it.gaps.clone());
+            return gaps.or_else(|| replica.state.is_holder().then(Vec::new));
+        }
         let Candidate { gaps, position, .. } = view.candidate(replica)?;
         Some(Vec::from_iter(gaps.iter().cloned().chain(Some(position.end..never))))
     });

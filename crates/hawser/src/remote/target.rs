@@ -8,6 +8,7 @@
 use std::collections::BTreeMap;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use hawser_model::PartitionId;
@@ -22,6 +23,10 @@ use serde::de::DeserializeOwned;
 
 use super::identity::{Identity, METADATA_VERSION};
 use super::{Connection, Login, Resource, http, id_of, name_of};
+
+/// How long an operation is repeated while a new active controller waits for the brokers' reports.
+const LOADING_TIMEOUT: Duration = Duration::from_secs(10);
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(200);
 
 /// The options that every command which talks to a cluster takes.
 #[derive(Default, clap::Args)]
@@ -144,12 +149,18 @@ impl Target {
 
     pub fn operate(&self, operation: Operation, dry_run: bool) -> Result<Plan> {
         let request = Request::Operate { operations: vec![operation], dry_run };
-        let Reply::Plans(mut plans) = self.ask(&request)? else {
-            bail!("the controller gave an unexpected answer");
-        };
-        match plans.pop().context("the controller gave no plan")? {
-            Ok(plan) => Ok(plan),
-            Err(rejection) => bail!("{}", rejection.message),
+        let began = Instant::now();
+        loop {
+            let Reply::Plans(mut plans) = self.ask(&request)? else {
+                bail!("the controller gave an unexpected answer");
+            };
+            let rejection = match plans.pop().context("the controller gave no plan")? {
+                Ok(plan) => return Ok(plan),
+                Err(rejection) => rejection,
+            };
+            let is_loading = rejection.code == ErrorCode::CoordinatorLoadInProgress.code();
+            ensure!(is_loading && began.elapsed() < LOADING_TIMEOUT, "{}", rejection.message);
+            std::thread::sleep(ASK_AGAIN_AFTER);
         }
     }
 

@@ -78,8 +78,9 @@ impl Checks {
         // No reader is given a skip that records follow, so it may not be known to be committed yet.
         let follows_a_skip = || {
             let appended = self.history(id).into_iter().flat_map(|it| it.appended.values());
-            let mut skips = appended.map(|it| it.entry).filter(Entry::is_skip);
-            position < offsets.start && skips.any(|it| it.end() == offsets.start)
+            let skips = appended.map(|it| it.entry).filter(Entry::is_skip);
+            let begins = skips.clone().any(|it| (it.base..it.end()).contains(&position));
+            begins && position < offsets.start && skips.clone().any(|it| it.end() == offsets.start)
         };
         offsets.contains(&position)
             || (skipped.peek().is_some() || follows_a_skip()) && skipped.all(is_passed)

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use hawser_model::Offset;
+use hawser_protocol::peer::admin::Request;
 use hawser_storage::fs::Damage;
 
 use crate::stage::*;
@@ -133,7 +134,17 @@ fn a_broker_is_not_removed_while_it_may_have_a_batch_that_every_running_replica_
         assert!(!advice(&mut sim, B).contains("no known loss"));
         let refusal = sim.operate(Operation::RemoveBroker(A)).unwrap_err();
         assert!(refusal.message.contains("only complete replica"), "{refusal:?}");
-        sim.start(A);
+        let former = sim.active_controller();
+        sim.kill(former.unwrap(), Crash);
+        sim.run_until(|sim| sim.active_controller().is_some_and(|it| Some(it) != former));
+        for _ in 0..30 {
+            let operations = vec![Operation::RemoveBroker(A)];
+            sim.ask(B, Request::Operate { operations, dry_run: false });
+            sim.run_for(millis(50));
+        }
+        assert!(sim.cluster().broker(A).is_some(), "a new active controller removed it");
+
+        start_all(&mut sim);
         sim.run_until_settled();
         assert_eq!(sim.consume(scans), PARCELS);
     }
