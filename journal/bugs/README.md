@@ -367,7 +367,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A restart of its coordinator's broker hangs a transactional producer of kafka-python 2.2 or 2.3, and under some client ids any change of coordinator does](kafka-python-2-hangs-at-a-new-coordinator.md)
 - [An admin client of kafka-python 2 cannot ask about a group if its client id begins with `kafka-python-producer`](kafka-python-2-admin-passes-for-a-producer.md)
 - [Restored controllers commit batches that an absent or removed holder had replaced](removed-rival-replaced-uncommitted-batches.md)
-- [Restored controllers skip to the very offset to which the lost branch had skipped](two-branches-skip-to-one-offset.md)
+- [By a small chance, restored controllers resume at an offset or in a leader epoch that the lost branch had skipped to](two-branches-skip-to-one-offset.md)
 - [An offset is used again if every holder's last write is damaged, and its outline is cut to what a crash could leave](cut-outline-hides-a-damaged-end.md)
 - [Equal records are acknowledged and dropped if a client of Produce version 7 restarts its sequence after one batch](equal-first-batch-dropped-in-old-versions.md)
 - [A transaction of which a batch was given up is still shown in its other partitions](torn-transaction-shows-in-other-partitions.md)

@@ -24,7 +24,7 @@ A broker that was released before the restart is no holder, and costs nothing. F
 
 **Cures that were rejected unbuilt.** The lone leader could skip when min ISR is lowered. But it would first commit the batches that it already has, at offsets which the other branch uses. The restored branch would write where its consumers had been shown a gap. And each other way to go on would need a rule of its own.
 
-**What is left.** A skip does not cover [uncommitted batches that the absent holder had replaced](removed-rival-replaced-uncommitted-batches.md), and [two branches can still skip to one offset](two-branches-skip-to-one-offset.md).
+**What is left.** A skip does not cover [uncommitted batches that the absent holder had replaced](removed-rival-replaced-uncommitted-batches.md), and [two branches can still, by a small chance, skip to one offset](two-branches-skip-to-one-offset.md).
 
 **Tests.** `nor_those_that_were_committed_after_min_isr_was_lowered` was the expected failure. `restored_controllers_skip_past_the_offsets_to_which_a_restart_with_one_dead_broker_had_skipped` fails if both skips are equally long.
 `a_clean_restart_with_one_dead_broker_needs_no_operator_for_an_uncommitted_batch` is a control.

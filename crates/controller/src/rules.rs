@@ -16,18 +16,20 @@ mod links;
 mod moves;
 mod proposal;
 mod rivals;
+mod skips;
 
 use hawser_model::metadata::{Partition, Replica};
 use hawser_model::{LogPosition, NodeId, ReplicaId};
 
 pub use comparison::{Comparison, Winner, compare};
-pub use election::{Reopening, reopen, review, sever, skip_offsets, take_final_commit};
+pub use election::{Reopening, reopen, review, sever, take_final_commit};
 pub use links::is_stranded;
 pub use moves::{advance_move, brokers_in_sync, end_move, retarget, target};
 pub use proposal::grant;
 pub use rivals::{
     has_rival_quorum, holds_up_election, may_be_outrun, possible_rivals, unheard_holders,
 };
+pub use skips::{Scatter, skip_offsets};
 
 /// The health of a replica's broker and disk, as the controller sees it. The variants are ordered
 /// from worst to best.
@@ -64,6 +66,11 @@ pub trait Environment {
     /// Whether nothing has shown, since the quorum's restart, what the replica's disk has seen.
     fn is_unheard(&self, _: &Replica) -> bool {
         false
+    }
+
+    /// The active controller's term. It leaps by a random number at a restart of the quorum.
+    fn term(&self) -> u64 {
+        0
     }
 
     /// How many brokers are unheard or have an unheard disk, those that have just been removed or emptied

@@ -5,11 +5,12 @@ use std::cmp::Reverse;
 use hawser_model::metadata::{
     CommitBound, OffsetSkip, Partition, Replica, ReplicaState, SeveredLog,
 };
-use hawser_model::{LogPosition, Offset, ReplicaId};
+use hawser_model::{LogPosition, ReplicaId};
 use hawser_protocol::peer::control::FinalCommit;
 
 use super::links::{blocks_move, is_stranded, unless_stranded};
 use super::rivals::{forget_lost_rival, has_rival_quorum, is_skip_due, note_lost_rival};
+use super::skips::{Scatter, skip_offsets, skip_to};
 use super::{
     Comparison, Environment, Health, compare, holds_up_election, may_be_outrun, set_leader,
 };
@@ -41,8 +42,9 @@ pub fn review(partition: &mut Partition, environment: &impl Environment) {
             elect(partition, Some(winner.id), environment)
         }
         Err(Comparison::Winner(winner)) if !may_have_rival => {
+            let scatter = Scatter::draw(partition, environment);
             set_leader(partition, Some(winner.id));
-            skip_offsets(partition, winner.position, false);
+            skip_offsets(partition, winner.position, scatter, false);
         }
         // There is no leader. The replica that told of this commit may not be waited for again.
         Err(Comparison::Short { committed, .. }) => partition.known_committed = committed,
@@ -83,8 +85,9 @@ fn elect(partition: &mut Partition, leader: Option<ReplicaId>, environment: &imp
                 true => OffsetSkip::target,
                 false => OffsetSkip::near_target,
             };
+            let scatter = Scatter::draw(partition, environment);
             set_leader(partition, leader);
-            skip_to(target, partition, report.position, false);
+            skip_to(target, partition, report.position, scatter, false);
         }
         None => set_leader(partition, None),
     }
@@ -125,27 +128,6 @@ fn choose_trusted(partition: &Partition, environment: &impl Environment) -> Opti
 
 fn is_trusted(replica: &Replica) -> bool {
     matches!(replica.state, ReplicaState::InSync | ReplicaState::Eligible)
-}
-
-/// Has the leader that was just elected, whose log is at `from`, resume beyond every offset that
-/// may have been used. That includes those after an earlier skip, which its disk may have lost.
-/// Returns the offset at which it resumes.
-pub fn skip_offsets(partition: &mut Partition, from: LogPosition, is_written_off: bool) -> Offset {
-    skip_to(OffsetSkip::target, partition, from, is_written_off)
-}
-
-fn skip_to(
-    target: fn(Offset) -> Offset,
-    partition: &mut Partition,
-    from: LogPosition,
-    is_written_off: bool,
-) -> Offset {
-    let earlier = partition.skips.last().map(|skip| skip.to).unwrap_or_default();
-    let known = earlier.max(partition.known_committed.end).max(partition.start.offset);
-    let to = target(known.max(from.end));
-    partition.skips = partition.retained_skips().copied().collect();
-    partition.skips.push(OffsetSkip { epoch: partition.epoch, from, to, is_written_off });
-    to
 }
 
 /// Commits no longer wait for a holder that was released, and one that has caught up lacks nothing.

@@ -540,6 +540,10 @@ impl Environment for View<'_> {
         notes.is_unheard(replica.node) || notes.unheard_disks().contains(&place(replica))
     }
 
+    fn term(&self) -> u64 {
+        self.pending.cluster.position.term
+    }
+
     fn count_unheard(&self, partition: &Partition) -> usize {
         let brokers = self.pending.notes.unheard();
         let of_disks = self.pending.notes.unheard_disks().iter().map(|it| it.broker);

@@ -82,11 +82,11 @@ pub fn elect_unclean(
     let from = survivor.as_ref().map(|(it, _)| it.position).unwrap_or_default();
     let skips = pending.cluster().feature_level() >= EVIDENCE_LEVEL;
     let (survivor, first_fresh) = (survivor.map(|(_, it)| it.id), pending.cluster().next_replica());
-    pending.revise(id, |partition, _| {
-        let ended = partition.epoch;
+    pending.revise(id, |partition, view| {
+        let (ended, scatter) = (partition.epoch, rules::Scatter::draw(partition, view));
         start_again(partition, home, survivor, first_fresh);
         if skips {
-            let to = rules::skip_offsets(partition, from, true);
+            let to = rules::skip_offsets(partition, from, scatter, true);
             written_off
                 .truncation
                 .iter_mut()

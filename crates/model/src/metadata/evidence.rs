@@ -83,17 +83,20 @@ impl OffsetSkip {
         Offset::new(Self::target(end).get() - Self::BATCHES / 2 * Self::BATCH_OFFSETS)
     }
 
-    /// The number of offsets in the batch that a log which ends at `end` needs next, if any.
+    /// The number of offsets in the batch that a log which ends at `end` needs next, if any. Each ends
+    /// at a multiple of [`Self::BATCH_OFFSETS`], but the last may run on to the end of the skip.
     pub fn next_span(self, end: Offset) -> Option<u32> {
         let next = (end.get().div_ceil(Self::BATCH_OFFSETS) + 1) * Self::BATCH_OFFSETS;
-        (end < self.to).then(|| (next - end.get()) as u32)
+        let rest = self.to.get().checked_sub(end.get()).filter(|&rest| rest > 0)?;
+        let is_last = rest / Self::BATCH_OFFSETS == 1;
+        Some(if is_last { rest } else { next - end.get() } as u32)
     }
 
     /// Whether an offset is among the skipped ones, and no batch of the skip begins or ends there.
     pub fn lies_amid(self, offset: Offset) -> bool {
-        self.from.end < offset
-            && offset < self.to
-            && !offset.get().is_multiple_of(Self::BATCH_OFFSETS)
+        let may_begin_batch = offset.get().is_multiple_of(Self::BATCH_OFFSETS)
+            && offset.get() + Self::BATCH_OFFSETS <= self.to.get();
+        self.from.end < offset && offset < self.to && !may_begin_batch
     }
 
     /// Whether a replica that knows of this commit has records that the elected replica lacked. The

@@ -2,7 +2,7 @@
 
 use hawser_model::Offset;
 
-use crate::clean_restarts::{GRACE, RESUMED_AT};
+use crate::clean_restarts::{GRACE, RESUMED_AT, end_of_only_skip};
 use crate::removed_holders::{give_up_on_a, wipe};
 use crate::restored_controllers::{back_up_controllers, restore_controllers, start};
 use crate::retention::fill_every_disk;
@@ -153,7 +153,7 @@ fn a_disk_that_does_not_open_costs_a_restart_of_everything_one_skip_and_no_opera
 
         let parcel = Parcel::plain(scans, "second");
         let second = [A, B].into_iter().find_map(|node| sim.write_at(node, &parcel).ok());
-        assert_eq!(second, Some(RESUMED_AT));
+        assert_eq!(second, Some(end_of_only_skip(&sim, scans, RESUMED_AT)));
         sim.drive(disk).pace = Pace::Normal;
         sim.heal_disk(disk);
     }
@@ -292,9 +292,7 @@ fn restored_controllers_skip_past_the_offsets_to_which_a_restart_with_one_dead_b
     assert!(second > first, "an offset was used again");
 }
 
-// A known bug: journal/bugs/two-branches-skip-to-one-offset.md
 #[test]
-#[should_panic(expected = "an offset was used again")]
 fn nor_do_they_skip_to_the_offset_to_which_an_absent_holder_had_skipped_alone() {
     let mut sim = Sim::with_brokers(3);
     let scans = sim.create_partition_with([A, C], &[("min.insync.replicas", "1")]);
@@ -302,9 +300,7 @@ fn nor_do_they_skip_to_the_offset_to_which_an_absent_holder_had_skipped_alone() 
     assert!(second != first, "an offset was used again");
 }
 
-// The same bug.
 #[test]
-#[should_panic(expected = "two leaders in one epoch")]
 fn nor_do_they_elect_a_leader_in_an_epoch_of_the_lost_branch() {
     let (sim, scans, _) = three_replicas();
     offsets_after_a_restart_on_each_branch(sim, scans, |_, _| {});
@@ -322,7 +318,8 @@ fn a_clean_restart_with_one_dead_broker_needs_no_operator_for_an_uncommitted_bat
 
     restart_with(&mut sim, &[A, B]);
 
-    assert_eq!(sim.write_at(A, &Parcel::plain(scans, "scan")), Ok(RESUMED_AT));
+    let offset = sim.write_at(A, &Parcel::plain(scans, "scan"));
+    assert_eq!(offset, Ok(end_of_only_skip(&sim, scans, RESUMED_AT)));
     assert_eq!(sim.consume(scans), ["stranded", "scan"]);
 }
 

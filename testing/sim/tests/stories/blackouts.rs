@@ -11,6 +11,7 @@ use hawser_sim::clients::TopicPlan;
 use hawser_sim::clients::requests::{self, NO_EPOCH, Want};
 use hawser_storage::fs::FileSystem;
 
+use crate::clean_restarts::end_of_only_skip;
 use crate::stage::*;
 use crate::unclean::elect_unclean;
 use crate::witnesses::back_up_unnoticed;
@@ -267,7 +268,8 @@ fn a_replica_that_returns_with_a_skipped_commit_is_kept_and_reported_until_it_is
         assert_eq!(sim.checks.durable_end(intact.disk, intact.id), Some(Offset::new(3)));
         assert_eq!(status(&mut sim, A).skipped_offsets[0].kept_on, [C]);
 
-        assert!(elect_unclean(&mut sim, scans).contains("offsets 0 to 9999999999 are lost"));
+        let last = end_of_only_skip(&sim, scans, 10_000_000_000) - 1;
+        assert!(elect_unclean(&mut sim, scans).contains(&format!("offsets 0 to {last} are lost")));
         sim.audit();
         assert_eq!(status(&mut sim, A).skipped_offsets[0].kept_on, []);
     }
@@ -276,17 +278,21 @@ fn a_replica_that_returns_with_a_skipped_commit_is_kept_and_reported_until_it_is
 #[test]
 fn an_unclean_election_names_the_offsets_that_it_skips_and_those_of_an_earlier_skip() {
     let (mut sim, scans) = with_records_only_on_c(Setup::default());
+    let first = end_of_only_skip(&sim, scans, 10_000_000_000);
     sim.controller_settings().comparison_wait = None;
     sim.run_for(seconds(2));
     sim.kill(A, Blackout);
     start_all_but(&mut sim, B);
     sim.run_for(seconds(5));
-    sim.checks.expect_loss_from(scans, Offset::new(10_000_000_001));
+    sim.checks.expect_loss_from(scans, Offset::new(first + 1));
 
     let told = elect_unclean(&mut sim, scans);
 
-    assert!(told.contains("records at the skipped offsets 0 to 9999999999 are lost"), "{told}");
-    assert!(told.contains("offsets 10000000001 to 20999999999 are skipped"), "{told}");
+    let second = sim.write(&Parcel::plain(scans, "after the second skip"));
+    assert_eq!(second / 1_000_000_000, 21);
+    let lost = format!("records at the skipped offsets 0 to {} are lost", first - 1);
+    let skipped = format!("offsets {} to {} are skipped", first + 1, second - 1);
+    assert!(told.contains(&lost) && told.contains(&skipped), "{told}");
 }
 
 #[test]

@@ -12,10 +12,17 @@ use crate::stage::*;
 
 /// How long an election waits for an absent holder, after the last broker has turned up.
 pub const GRACE: Duration = Duration::from_secs(10);
-/// Where a log with a few records then resumes, if that holder alone is too few to have gone on.
+/// The least offset at which a log with a few records then resumes, if that holder alone is too few to have gone on.
 pub const RESUMED_AT: u64 = 6_000_000_000;
 /// The same for a log without records.
 pub const EMPTY_RESUMED_AT: u64 = 5_000_000_000;
+
+/// The end of the partition's only skip, which must be within a billion offsets after `least`.
+pub fn end_of_only_skip(sim: &Sim, id: PartitionId, least: u64) -> u64 {
+    let [skip] = sim.partition(id).skips[..] else { panic!("{:?}", sim.partition(id)) };
+    assert!((least..least + 1_000_000_000).contains(&skip.to.get()), "{skip:?}");
+    skip.to.get()
+}
 
 #[test]
 fn a_clean_restart_of_the_cluster_skips_no_offset_if_the_brokers_start_one_after_another() {
@@ -67,7 +74,8 @@ fn a_clean_restart_with_one_dead_broker_goes_on_unaided_beside_a_replica_that_wa
         start(&mut sim, &[A, holder]);
         sim.run_for(seconds(3) + GRACE);
 
-        assert_eq!(sim.write_at(holder, &Parcel::plain(scans, "third")), Ok(RESUMED_AT));
+        let offset = sim.write_at(holder, &Parcel::plain(scans, "third"));
+        assert_eq!(offset, Ok(end_of_only_skip(&sim, scans, RESUMED_AT)));
         assert_eq!(sim.consume(scans), ["first", "second", "third"]);
     }
 }
@@ -82,7 +90,7 @@ fn brokers_that_start_far_apart_skip_offsets_only_if_the_last_is_a_holder() {
             sim.run_for(seconds(30));
         }
 
-        let next = if order[2] == A { 2 } else { RESUMED_AT };
+        let next = if order[2] == A { 2 } else { end_of_only_skip(&sim, scans, RESUMED_AT) };
         assert_eq!(sim.write(&Parcel::plain(scans, "third")), next, "{order:?}");
         assert_eq!(sim.partition(scans).in_sync().count(), 3, "{order:?}");
     }
@@ -167,5 +175,6 @@ fn a_partition_with_an_emptied_holder_goes_on_as_soon_as_no_broker_is_absent() {
     sim.run_for(seconds(3));
 
     let leader = sim.leader(scans).expect("the partition is still offline");
-    assert_eq!(sim.write_at(leader, &Parcel::plain(scans, "scan")), Ok(EMPTY_RESUMED_AT));
+    let offset = sim.write_at(leader, &Parcel::plain(scans, "scan"));
+    assert_eq!(offset, Ok(end_of_only_skip(&sim, scans, EMPTY_RESUMED_AT)));
 }

@@ -5,7 +5,7 @@ use hawser_protocol::peer::admin::Place;
 use hawser_storage::fs::Fault;
 
 use crate::absent_holders::{restored_beside_an_emptied_follower, stop};
-use crate::clean_restarts::EMPTY_RESUMED_AT;
+use crate::clean_restarts::{EMPTY_RESUMED_AT, end_of_only_skip};
 use crate::restored_controllers::{back_up_controllers, restore_controllers, start};
 use crate::salvage::{CONTROLLERS, black_out_brokers};
 use crate::stage::*;
@@ -246,7 +246,8 @@ fn the_removal_of_one_dead_broker_costs_one_short_skip_though_another_has_yet_to
     sim.run_for(seconds(20));
     sim.start(C);
 
-    assert_eq!(sim.write(&Parcel::plain(scans, "scan")), EMPTY_RESUMED_AT);
+    let offset = sim.write(&Parcel::plain(scans, "scan"));
+    assert_eq!(offset, end_of_only_skip(&sim, scans, EMPTY_RESUMED_AT));
 
     [B, C].into_iter().for_each(|node| stop(&mut sim, node));
     sim.kill(B, Blackout);
@@ -266,7 +267,8 @@ fn so_does_one_broker_with_empty_disks_though_another_is_a_little_late() {
     sim.run_for(seconds(5));
     sim.start(D);
 
-    assert_eq!(sim.write(&Parcel::plain(scans, "scan")), EMPTY_RESUMED_AT);
+    let offset = sim.write(&Parcel::plain(scans, "scan"));
+    assert_eq!(offset, end_of_only_skip(&sim, scans, EMPTY_RESUMED_AT));
 }
 
 #[test]

@@ -17,8 +17,10 @@ pub fn unsound(facts: &Facts) -> Vec<String> {
     let mut evidence: Vec<_> =
         facts.other_replicas.values().flat_map(|replicas| unlike(replicas)).collect();
     for FinalLog { name, partition, log, .. } in facts.logs() {
-        let faults =
-            log.corruption.iter().cloned().chain(misshapen(facts.may_compact(partition), log));
+        let replicas = facts.replicas.iter().filter(|it| it.partition == *partition);
+        let on_disks = Vec::from_iter(replicas.map(|it| it.log));
+        let shape = misshapen(facts.may_compact(partition), log, &on_disks);
+        let faults = log.corruption.iter().cloned().chain(shape);
         evidence.extend(faults.map(|fault| format!("{name}: {fault}")));
     }
     for (&partition, served) in &facts.served {
@@ -87,7 +89,7 @@ fn last_of_each_key(log: &Log) -> HashMap<Option<&str>, &Stored> {
 }
 
 /// Offsets rise, and only compaction or a skip leaves gaps in them. Leader epochs never fall.
-fn misshapen(may_compact: bool, log: &Log) -> Option<String> {
+fn misshapen(may_compact: bool, log: &Log, on_disks: &[&Log]) -> Option<String> {
     let is_disordered = |pair: &&[Stored]| {
         pair[0].offset >= pair[1].offset || pair[0].leader_epoch > pair[1].leader_epoch
     };
@@ -97,18 +99,20 @@ fn misshapen(may_compact: bool, log: &Log) -> Option<String> {
     let offsets = || log.within(log.start..log.end).iter().map(|stored| stored.offset);
     let due = std::iter::once(log.start).chain(offsets().map(|offset| offset + 1));
     let mut gaps = due.zip(offsets().chain([log.end])).filter(|(due, next)| due < next);
-    let gap = gaps.find(|&(due, next)| !is_skip(log, due..next));
+    let gap = gaps.find(|&(due, next)| !is_skip(log, on_disks, due..next));
     gap.filter(|_| !may_compact).map(|(offset, _)| format!("offset {offset} is missing"))
 }
 
-/// On a disk, empty batches must cover the whole gap. A reader sees only that it is at least ten
-/// billion offsets wide, unless the log starts within it, and ends at a whole billion.
-fn is_skip(log: &Log, gap: Range<i64>) -> bool {
+/// On a disk, empty batches must cover the whole gap. A reader sees only that it is at least five
+/// billion offsets wide, unless the log starts within it. So it must end where a replica's disk shows
+/// that a skip does, unless those offsets, or the topic, have been deleted since.
+fn is_skip(log: &Log, on_disks: &[&Log], gap: Range<i64>) -> bool {
     const BILLION: i64 = 1_000_000_000;
     let follow = |next, skip: &Range<i64>| if skip.contains(&next) { skip.end } else { next };
-    (log.skips.is_empty() || log.skips.iter().fold(gap.start, follow) == gap.end)
-        && gap.end % BILLION == 0
-        && (gap.start == log.start || gap.end - gap.start >= 10 * BILLION)
+    let covers = |log: &Log| log.skips.iter().fold(gap.start.max(log.start), follow) == gap.end;
+    (log.skips.is_empty() || covers(log))
+        && (on_disks.is_empty() || on_disks.iter().any(|it| covers(it) || it.start > gap.end))
+        && (gap.start == log.start || gap.end - gap.start >= 5 * BILLION)
 }
 
 fn difference(may_delete: bool, served: &Log, replica: &Log) -> Option<String> {
