@@ -12,6 +12,7 @@ mod maintenance;
 mod mending;
 mod model;
 mod opening;
+mod outlines;
 mod real;
 mod recovery;
 mod resuming;

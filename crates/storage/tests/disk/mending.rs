@@ -4,17 +4,17 @@ use std::ops::Range;
 
 use hawser_format::FeatureLevel;
 use hawser_model::{LeaderEpoch, Offset};
-use hawser_storage::fs::{BLOCK_BYTES, Fault, FileSystem};
+use hawser_storage::fs::{BLOCK_BYTES, FileSystem};
 use hawser_storage::{Change, Command, OpenError, Options, SavedState, WorkQueue};
 
-use crate::rig::{REPLICA, Rig, batch, batches, offsets, quiet, until_idle};
+use crate::rig::{REPLICA, Rig, batch, batches, offsets, quiet};
 
 const BLOCK: u64 = BLOCK_BYTES as u64;
-const SECTOR: u64 = 512;
-const LEVELS: [FeatureLevel; 2] = [FeatureLevel::OLDEST, FeatureLevel::NEWEST];
+pub const SECTOR: u64 = 512;
+pub const LEVELS: [FeatureLevel; 2] = [FeatureLevel::OLDEST, FeatureLevel::NEWEST];
 
 /// Each batch in a group commit of its own, and no checkpoint among them.
-fn append_singly(rig: &mut Rig, range: Range<u64>) {
+pub fn append_singly(rig: &mut Rig, range: Range<u64>) {
     for n in range {
         let (batches, committed) = (batches(n..n + 1), Offset::new(n + 1));
         rig.queue(vec![Change::Append { replica_id: REPLICA, batches, committed }]);
@@ -22,12 +22,12 @@ fn append_singly(rig: &mut Rig, range: Range<u64>) {
     }
 }
 
-fn one_large_file() -> Options {
+pub fn one_large_file() -> Options {
     Options { journal_file_bytes: 1 << 20, ..quiet() }
 }
 
 /// Writes zeros from the start of the block that holds this record.
-fn blank(rig: &Rig, offset: u64, bytes: u64) {
+pub fn blank(rig: &Rig, offset: u64, bytes: u64) {
     let (name, at) = rig.find(".journal", offset);
     let at = at - at % BLOCK;
     rig.overwrite(&name, at, &vec![0; bytes.min(rig.contents(&name).len() as u64 - at) as usize]);
@@ -145,248 +145,6 @@ fn damage_at_the_end_of_the_journal_is_reported_until_the_next_write() {
         assert!(!found.lossy && !found.damaged_end);
         assert_eq!(rig.read(0..20), Ok(batches(0..20)));
     }
-}
-
-#[test]
-fn an_outline_outlasts_a_power_loss_at_once() {
-    let mut rig = Rig::with(one_large_file());
-    append_singly(&mut rig, 0..20);
-    rig.memory.restore(&rig.memory.image());
-    blank(&rig, 19, u64::MAX);
-
-    assert!(rig.restart().damaged_end);
-}
-
-/// Writes zeros over the last bytes of the outline.
-fn blank_outline(rig: &Rig, bytes: usize) {
-    let name = rig.files(".outline").pop().unwrap();
-    let size = rig.contents(&name).len();
-    rig.overwrite(&name, size.saturating_sub(bytes) as u64, &vec![0; bytes.min(size)]);
-}
-
-#[test]
-fn damage_at_the_end_of_both_the_journal_and_its_outline_does_not_pass_for_a_torn_write() {
-    for bytes in [1, SECTOR as usize] {
-        let mut rig = Rig::with(one_large_file());
-        append_singly(&mut rig, 0..20);
-        blank(&rig, 19, u64::MAX);
-        blank_outline(&rig, bytes);
-        let image = rig.memory.image();
-        for operations in 0.. {
-            rig.memory.restore(&image);
-            let has_died = rig.die_during_recovery(operations);
-
-            assert!(rig.restart().damaged_end, "after {operations}");
-            if !has_died {
-                break;
-            }
-        }
-    }
-}
-
-#[test]
-fn damage_at_the_end_of_an_outline_alone_is_no_loss_wherever_the_checkpoint_lies() {
-    for checkpointed in 17..=20 {
-        let mut rig = Rig::with(one_large_file());
-        append_singly(&mut rig, 0..checkpointed);
-        rig.checkpoint();
-        append_singly(&mut rig, checkpointed..20);
-        blank_outline(&rig, 2 * SECTOR as usize);
-
-        let found = rig.restart();
-
-        assert!(!found.damaged_end && !found.lossy);
-    }
-}
-
-/// A file system may make a file's size durable before its bytes, which then read as zeros.
-#[test]
-fn a_power_loss_is_no_damage_though_the_disk_fills_up_and_the_outline_keeps_only_its_size() {
-    for (level, free) in LEVELS.into_iter().flat_map(|it| [0, 50, 500, 5000].map(|free| (it, free)))
-    {
-        for operations in 0.. {
-            let mut rig = Rig::at_level(level, one_large_file());
-            rig.memory.set_capacity(Some(rig.memory.used_bytes() + free));
-            rig.memory.die_after(operations);
-            // A frame that is larger than those after it.
-            let (batches, committed) = (batches(0..20), Offset::new(20));
-            rig.queue(vec![Change::Append { replica_id: REPLICA, batches, committed }]);
-            while rig.work(WorkQueue::Journal) {}
-            rig.submit(Command::SetLevel(FeatureLevel::NEWEST));
-            append_singly(&mut rig, 20..22);
-            rig.memory.set_capacity(None);
-            append_singly(&mut rig, 22..24);
-            let (has_died, sizes) = (rig.memory.has_died(), rig.memory.files());
-            rig.memory.power_loss(operations);
-            for (name, size) in sizes.iter().filter(|(name, _)| name.ends_with(".outline")) {
-                rig.shorten(name, *size);
-            }
-
-            for _ in 0..2 {
-                let found = rig.restart();
-                assert!(!found.damaged_end && !found.lossy, "{level}, {free}, {operations}");
-            }
-            if !has_died {
-                break;
-            }
-        }
-    }
-}
-
-#[test]
-fn a_damaged_end_is_reported_if_its_outline_lacks_more_than_a_crash_explains() {
-    for (outlined, is_blank) in [(0, true), (17, true), (0, false), (18, false)] {
-        let mut rig = Rig::with(one_large_file());
-        append_singly(&mut rig, 0..outlined);
-        let outline = rig.files(".outline").pop().unwrap();
-        let size = rig.contents(&outline).len() as u64;
-        append_singly(&mut rig, outlined..20);
-
-        match is_blank {
-            true => blank(&rig, 19, u64::MAX),
-            false => rig.corrupt_record(".journal", 19),
-        }
-        match outlined {
-            0 => rig.memory.remove(&outline).unwrap(),
-            _ => rig.shorten(&outline, size),
-        }
-
-        assert!(rig.restart().damaged_end, "{outlined}, {is_blank}");
-    }
-}
-
-#[test]
-fn so_is_a_blank_second_group_commit_of_a_file_whose_outline_is_deleted() {
-    let mut rig = Rig::with(one_large_file());
-    rig.append(0..1);
-    rig.seal();
-    append_singly(&mut rig, 1..3);
-
-    blank(&rig, 2, u64::MAX);
-    rig.remove(&rig.files(".outline").into_iter().max().unwrap());
-
-    assert!(rig.restart().damaged_end);
-}
-
-/// Batches 1 to 18 and a checkpoint lie in the open journal file. Returns the name of its outline.
-fn disk_with_a_checkpoint_in_the_middle_of_a_file() -> (Rig, String) {
-    let mut rig = Rig::with(one_large_file());
-    rig.append(0..1);
-    rig.seal();
-    append_singly(&mut rig, 1..19);
-    let (before, outline) = (rig.contents("a.checkpoint"), rig.files(".outline").into_iter().max());
-    rig.pass(Options::default().sort_delay);
-    assert!(rig.contents("a.checkpoint") != before);
-    assert_eq!(rig.files(".outline").into_iter().max(), outline);
-    (rig, outline.unwrap())
-}
-
-#[test]
-fn so_is_a_damaged_end_whose_outline_is_cut_before_the_checkpoint() {
-    for (halves, is_blank) in [(0, true), (1, true), (0, false), (1, false)] {
-        let (mut rig, outline) = disk_with_a_checkpoint_in_the_middle_of_a_file();
-        append_singly(&mut rig, 19..20);
-
-        match is_blank {
-            true => blank(&rig, 19, u64::MAX),
-            false => rig.corrupt_record(".journal", 19),
-        }
-        rig.shorten(&outline, rig.contents(&outline).len() as u64 * halves / 2);
-
-        assert!(rig.restart().damaged_end, "{halves}, {is_blank}");
-    }
-}
-
-/// Whatever step of the first recovery a power loss interrupts.
-#[track_caller]
-fn assert_reopens_whole(mut rig: Rig) {
-    rig.memory.power_loss(0);
-    let image = rig.memory.image();
-    for operations in 0.. {
-        rig.memory.restore(&image);
-        let has_died = rig.die_during_recovery(operations);
-        for _ in 0..2 {
-            let found = rig.restart();
-            assert!(!found.damaged_end && !found.lossy, "after {operations}");
-        }
-        if !has_died {
-            break;
-        }
-    }
-}
-
-#[test]
-fn an_outline_that_recovery_has_rid_of_damaged_frames_does_not_pass_for_a_cut_one() {
-    for end in [19, 30] {
-        let (mut rig, outline) = disk_with_a_checkpoint_in_the_middle_of_a_file();
-        append_singly(&mut rig, 19..end);
-        let half = rig.contents(&outline).len() / 2;
-        rig.overwrite(&outline, half as u64, &vec![0; half]);
-
-        assert_reopens_whole(rig);
-    }
-}
-
-#[test]
-fn a_disk_that_was_upgraded_while_full_does_not_pass_for_damaged() {
-    let mut rig = Rig::at_level(FeatureLevel::OLDEST, one_large_file());
-    rig.lose_outlines();
-    rig.remove("durable");
-    rig.take_all_free_space();
-    rig.restart();
-    rig.submit(Command::SetLevel(FeatureLevel::NEWEST));
-    append_singly(&mut rig, 0..5);
-    assert!(rig.is_all_durable() && rig.bytes_in("durable") == 0);
-    rig.memory.set_capacity(None);
-
-    assert_reopens_whole(rig);
-}
-
-/// Opening a disk ends with a group commit, which is here the first of its file.
-#[test]
-fn nor_does_one_that_loses_power_when_it_has_had_no_space_to_make_an_outline() {
-    let mut rig = Rig::with(one_large_file());
-    rig.append(0..1);
-    rig.pass(rig.options.tick);
-    rig.now.instant = rig.now.instant + rig.options.journal_file_age;
-    until_idle(|work_queue| rig.files(".outline").len() == 1 && rig.work(work_queue));
-    // As if the new journal file had been a spare one, on a disk without a free inode.
-    rig.remove("00000001.outline");
-    rig.faulty.inject(Fault::Full).unwrap();
-
-    assert_reopens_whole(rig);
-}
-
-// A known bug: journal/bugs/cut-outline-hides-a-damaged-end.md
-#[test]
-#[should_panic(expected = "a durable write is lost unnoticed")]
-fn a_blank_end_of_the_journal_is_reported_though_its_outline_is_cut_short() {
-    let mut rig = Rig::with(one_large_file());
-    let files = |rig: &Rig| Vec::from_iter(rig.files("").iter().map(|name| rig.contents(name)));
-    append_singly(&mut rig, 0..19);
-    let (earlier, outline) = (files(&rig), rig.files(".outline").pop().unwrap());
-    let size = rig.contents(&outline).len() as u64;
-    append_singly(&mut rig, 19..20);
-
-    blank(&rig, 19, u64::MAX);
-    rig.shorten(&outline, size);
-
-    assert!(files(&rig) == earlier, "some byte still tells of the write");
-    assert!(rig.restart().damaged_end, "a durable write is lost unnoticed");
-}
-
-// A known bug: journal/bugs/cut-outline-hides-a-damaged-end.md
-#[test]
-#[should_panic(expected = "a durable write is lost unnoticed")]
-fn so_it_is_if_both_its_outline_and_the_note_of_its_end_are_emptied() {
-    let mut rig = Rig::with(one_large_file());
-    append_singly(&mut rig, 0..20);
-
-    blank(&rig, 19, u64::MAX);
-    rig.lose_outlines();
-    rig.shorten("durable", 0);
-
-    assert!(rig.restart().damaged_end, "a durable write is lost unnoticed");
 }
 
 /// The simulator found this as seed 92702898.
