@@ -34,3 +34,6 @@ Storage's model test now allows a damaged end, but no lossy disk, in the first r
 **Second review.** A tester found two flaws in the fix as first built, on real processes. It counted only the group commits after the checkpoint. So with a checkpoint just before the last write, as sorting takes one, an outline that lacked 200 frames went unseen, and the offset was used again.
 And a disk that was upgraded while full to the last block had no space for the file `durable`, so a clean restart at level 3 passed for damage. About 1,000 other kills, stops and power cuts on ext4 and XFS did not, with full disks and 40 upgrades among them.
 The torn tail's test is as strict as before. The model test is looser only in runs that have cut or deleted an outline, but then for the rest of the run, and for any outline. It does not demand that a cut is reported.
+
+After the second fix, on real processes: an outline that was emptied or halved before the checkpoint led to a skip, with a blank last write and with a damaged one. So did a deleted outline just after recovery had made `durable` again.
+By reading, the model test is stricter than before: it excuses a damaged end in fewer recoveries, and demands the same writes.

@@ -14,3 +14,5 @@ And an outline for which there had been no space looked deleted after a crash in
 
 **Tests.** `a_disk_that_was_upgraded_while_full_does_not_pass_for_damaged`, `nor_does_one_that_loses_power_when_it_has_had_no_space_to_make_an_outline` and
 `an_outline_that_recovery_has_rid_of_damaged_frames_does_not_pass_for_a_cut_one` fail without the fix.
+
+**Review.** The tester's script passed five of five times, on tmpfs and ext4. About 340 kills, stops and power cuts, most of them in runs that also filled the disk or used up its inodes, lost nothing and never passed for damage.

@@ -16,3 +16,6 @@ A tester of that fix found that a new active controller, which has had no report
 
 **Review.** On real processes the removal stayed refused while the other replicas' brokers were restarted, or their leader was down. After `elect-unclean` it was allowed.
 But it succeeded in three of three runs when it was asked for right after the active controller was killed: the successor had no report of the gap yet. Half a second later it was refused.
+
+With the wait for reports it stayed refused after such a failover, also if the leader was paused, killed or restarted, and after a restart of everything. A harmless removal took under a second.
+But it succeeded in five of five runs while neither of the other replicas' brokers ran, since no running replica then lacks anything. The record came back when the removed broker was started again.

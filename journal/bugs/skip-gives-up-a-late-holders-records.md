@@ -23,3 +23,8 @@ While one partition waits, the repair of another can still [part the histories](
 Four stories had demanded an unaided skip here. They now demand the wait and its advice, and the skip after the holder's removal (`give_up_on_a`).
 `a_partition_that_waits_for_brokers_after_a_restart_of_the_quorum_says_how_to_go_on` now removes both absent holders, and the partition that must go on meanwhile has no replica on either.
 Seed 2784 met the cost, with a dead disk on one broker and an emptied one on another. The simulator's operator now runs `remove-disk` in that case too.
+
+**Review.** On real processes, with the follower emptied or absent, the partition waited and then served the late holder's record. Before the fix it skipped. With an emptied follower, reads resumed only after `repair_grace`, and `remove-disk` could not tell its old disks from the new.
+One dead broker, dead disk or emptied broker beside a clean restart healed unaided. So did a dead broker after an earlier change of a disk or removal of a broker. After two failures, the commands that the status named ended the wait in five of five cases.
+But a disk that was drained and retired long before counts as unheard after every restart, so one dead broker or disk then needed an operator. Before the fix a dead broker did not.
+The five stories are as strict about offsets as before. The simulator's operator goes by the controller's own list of unheard disks, so it would excuse that regression.
