@@ -12,3 +12,5 @@ A node was then started with each time at 100 years, and with each size and coun
 **Cost.** A file with a larger value must be corrected before the node starts. The error names the setting and its bound.
 
 **Tests.** `a_value_that_is_too_large_to_compute_with_is_refused` fails without the fix.
+
+**Review.** A real node was given 83 large values, one at a time: times of 100 and 101 years, and sizes up to 2^63 - 1. It refused each, or served a write and a group's read.

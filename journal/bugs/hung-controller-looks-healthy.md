@@ -17,3 +17,5 @@ A stalled controller could have fallen silent instead, which needs no new field.
 The feature level and the topic defaults cannot be changed while a standby is stalled.
 
 **Tests.** `crates/controller/tests/stories/stalls.rs`, and `a_controller_is_not_ready_while_its_disk_hangs`. All but the one for a slow disk fail without the fix.
+
+**Review.** On real processes a hung controller was missing within 11 s, also in an idle cluster, and was back a second after it healed: as a standby, as the active one, on a broker, at level 2, and as a node of `ab53891` among new ones. A frozen file system showed too. Pausing every node for 15 s raised no alarm.

@@ -13,3 +13,5 @@ That is no worse than a restored disk, which every start allows for. Stores of d
 **Cost.** A node with both roles and no store in sight starts no controller until each disk can be written, or has been taken out of `disks`. That was so already for its first disk, and for one that cannot be read.
 
 **Tests.** `no_second_store_is_made_while_a_disk_is_not_mounted`, `of_two_stores_the_later_is_used_and_the_other_is_kept` and `the_stores_of_two_clusters_are_left_to_the_operator_and_the_check_says_so`, which all fail on the old binary.
+
+**Review.** The first case passes on real processes. So did 2.5 minutes of load in which stores were hidden under writable mount points and nodes were killed, and a start with all three stores hidden. But one store that a symbolic link showed on a second disk was taken for its own rival, and renamed.

@@ -11,3 +11,5 @@ Fixed. A refusal; nothing was lost. Found by a tester of the operator's tools.
 **Cost.** A few refused requests at the start, on such a topic.
 
 **Tests.** `small_lines_are_produced_to_a_topic_that_takes_only_small_batches` fails without the fix.
+
+**Review.** 52 files of 4,000 keyed lines went to real topics with limits of 300 to 20,000 bytes, while brokers were killed and, in some, the limit was lowered. Each line arrived once, in its key's order.

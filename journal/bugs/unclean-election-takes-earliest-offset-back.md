@@ -12,3 +12,5 @@ Below level 3 an unclean election uses the offsets again, so the earliest offset
 **Cost.** None.
 
 **Tests.** `an_unclean_election_does_not_take_the_earliest_offset_back` fails without the fix. The simulator's check on deletions now allows a start among skipped offsets, if it was published before the skip.
+
+**Review.** On real processes the earliest offset held, with a survivor of 100 records or none, compacted or not, through moves, crashes and a second election that lost everything. Nine stock consumers read from it. The simulator's check is as strict, since it exempts only skipped offsets before a start of an earlier epoch.
