@@ -11,3 +11,6 @@ Nor is what follows a gap compacted, and a full disk fills no gap. Nor is anythi
 **Fix.** None yet, and none has been tried. The file would have to shrink as its records are copied, which needs holes in files, or a new kind of journal entry that shortens a segment.
 
 **Tests.** `compaction_frees_a_full_disk_although_no_segments_live_records_fit` is expected to fail.
+
+**Review.** On real processes, two of these cases took no fault and no other program. With default settings and 40 or 60 MB/s over ten keys, a follower on a 1.1 GB disk got a new gap whenever a pass had made room.
+In two of two runs it stayed full, with 1 GB behind its first gap and over 60 MB free, while the leader held under 2 MB. On disks of about 200 MB the broker also took the last byte itself, and then compacted not even a replica without gaps. A restart did not help there.

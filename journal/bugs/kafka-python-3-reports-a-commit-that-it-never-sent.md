@@ -17,3 +17,6 @@ transaction, though its `abort_transaction()` raised an error in that state. An 
 
 **Tests.** `kafka_python_3_is_stopped_by_a_write_to_a_transaction_that_has_timed_out` and `kafka_python_3_is_stopped_by_a_gap_in_its_sequence_only_in_a_transaction`.
 By hand, the real client raised an error in each of eight orders of calls after a timeout. Its abort after a record that is too large works as before.
+
+**Review.** Six real producers were paused past their timeouts for 70 s, and five ran through kills, pauses and moves for 120 s. All of their 3,229 reported commits were whole, and no fault of a broker brought one of the new errors.
+Under those faults the client hung about as often as before the fix. kafka-python 2.3.0 gets the same errors as before in all eight orders of calls.

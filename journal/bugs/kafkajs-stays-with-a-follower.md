@@ -14,3 +14,5 @@ A follower could instead have sent it back to the leader, but a dead one cannot.
 **Cost.** KafkaJS's reads may cross racks. So may those of another client that gives no name and uses that version, other than aiokafka.
 
 **Test.** `kafkajs_reads_from_the_leader_whatever_its_rack`. By hand, the real client read on through a kill, a move and the loss of all controllers.
+
+**Review.** The real client read on after the replica in its rack was killed, and then without controllers. The kill stalled it for over 20 s, while it tried the dead broker and restarted its consumer. kafka-python 3.0.12 with a rack read on without a pause.

@@ -17,3 +17,6 @@ So was a leader that always waits for its ISR, since one replica that cannot com
 
 **Tests.** `tombstones_are_purged_although_another_replica_is_always_a_goal_behind` fails without the fix. `compaction_goes_on_beside_a_replica_that_never_ends_its_pass` and
 `compaction_goes_on_while_no_controller_confirms_a_purge` bound the cost.
+
+**Review.** On real processes, beside a slow follower, tombstones with a `delete.retention.ms` of 10 s went 24 to 47 s after their values, and none early. Replaced values stayed for up to 12 s under a `max.compaction.lag.ms` of 2 s.
+Beside a slow follower that was also stopped for 12 s of every 18, they stayed for up to 44 s, against 5 s before the fix, and tombstones for 147 s or more, where none had gone in 330 s. Beside one whose disk was full most of the time, none went in 130 s, as before.
