@@ -132,6 +132,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A lost page of the producers' archive could double a batch, or let a fenced epoch write](lost-page-lets-a-first-batch-in.md)
 - [After 1,023 re-creations of topics, a new producer's first batch was taken on trust at any sequence](newcomer-counts-as-older-than-its-topic.md)
 - [An unclean election hid at most 1,000 torn transactions of a partition](only-a-thousand-torn-transactions-are-hidden.md)
+- [A salvage forgot a skip, and `hawser elect-unclean` then deleted records that it did not name](salvage-forgets-a-skip.md)
 - [Restored controllers used offsets again once an absent holder was removed](removed-rival-leaves-no-skip.md)
 - [An unclean election exposed an aborted record that had been repaired while the producer state was rebuilt](repair-behind-the-scan-exposes-aborted-records.md)
 - [Restored controllers used offsets again once an absent holder came back empty, or its follower was removed](emptied-rival-leaves-no-skip.md)
@@ -360,6 +361,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Open
 
+- [A partition that skipped under restored controllers goes offline when its late holder returns](late-holder-stops-a-partition-that-skipped.md)
 - [A salvage can leave a partition without a holder, for the sake of a branch that never served it](salvage-demotes-holders-for-a-branch-that-never-served.md)
 - [A bad sector costs the rest of a journal file of feature level 2 that has no outline](journal-of-level-2-is-not-read-past-damage.md)
 - [An abort is fatal to librdkafka if its AddPartitionsToTxn never reaches the coordinator, and its last transaction was committed](empty-abort-kills-librdkafka.md)

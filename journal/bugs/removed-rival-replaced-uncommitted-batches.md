@@ -7,6 +7,8 @@ the absent successor, or its disks are lost. The former leader is elected and co
 No removal is needed if the backup shows too few absent brokers to have committed anything, since the election then does not wait. That is so if [min ISR was lowered](absent-holder-went-on-with-less-than-the-backup-requires.md),
 or if [an added broker left no trace](added-broker-leaves-no-trace.md). To wait there too would make a plain restart with one dead broker need an operator.
 
+If the successor returns, `hawser elect-unclean` [warns of the replaced batches](salvage-forgets-a-skip.md) only while the partition is offline and replicas of both branches run. Otherwise it names just the skipped offsets.
+
 **Cause.** A skip begins at the end of the new leader's log. That cannot tell whether its last batches were replaced or acknowledged, and only the lost disks knew.
 
 **The nodes that are left cannot cure it.** A disk hears of a commit after the producer does. So after an ordinary blackout under load, the last replica also has batches that it does not know to be committed, and those were acknowledged.

@@ -5,14 +5,16 @@
 //!
 //! One version replaces another only if it includes that one's last structural change. What the
 //! other had beyond that was failovers, and the result allows for those: it reuses none of their
-//! ids and epochs, and trusts no replica that they may have left behind. No leader is kept: a lost
-//! decision may have released a holder, so every holder becomes doubtful and their logs are compared.
+//! ids and epochs, keeps their skips, and trusts no replica that they may have left behind. No leader is
+//! kept: a lost decision may have released a holder, so every holder becomes doubtful and their logs are
+//! compared.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use hawser_model::metadata::{
-    Broker, Cluster, DiskState, Partition, Position, Record, ReplicaState, Witness, count_brokers,
+    Broker, Cluster, DiskState, EVIDENCE_LEVEL, OffsetSkip, Partition, Position, Record,
+    ReplicaState, Witness, count_brokers,
 };
 use hawser_model::{LeaderEpoch, NodeId, Nonce, PartitionEpoch, PartitionId};
 
@@ -122,6 +124,11 @@ impl Branches {
         for (other, theirs) in self.others.iter().filter_map(|it| Some((it, it.partition(id)?))) {
             (new.version, new.epoch) =
                 (new.version.max(theirs.version), new.epoch.max(theirs.epoch));
+            if self.chosen.feature_level() >= EVIDENCE_LEVEL
+                && !self.chosen.descends_from(other.position)
+            {
+                add_skips(&mut new.skips, theirs);
+            }
             if self.may_have_committed(other, theirs) {
                 let is_holder = |id| theirs.replica(id).is_some_and(|it| it.state.is_holder());
                 let left_behind = new.replicas.iter_mut().filter(|it| !is_holder(it.id));
@@ -179,6 +186,21 @@ impl Branches {
     fn has_followed(&self, broker: NodeId, other: &Cluster) -> bool {
         let mut seen = self.testimonies.get(&broker).into_iter().flat_map(|it| &it.seen);
         seen.any(|it| other.descends_from(it.position) && !self.chosen.descends_from(it.position))
+    }
+}
+
+/// Adds the skips of another branch, whose replicas may have them in their logs. Each passed over what the
+/// branches without it have committed. An operator who accepted one did not know of the others' records.
+fn add_skips(skips: &mut Vec<OffsetSkip>, theirs: &Partition) {
+    let key = |it: &OffsetSkip| (it.to, it.epoch, it.from);
+    for &(mut added) in theirs.retained_skips() {
+        let Err(place) = skips.binary_search_by_key(&key(&added), key) else { continue };
+        for known in skips.iter_mut().filter(|it| theirs.skips.iter().all(|s| key(s) != key(it))) {
+            if known.from.end < added.to && added.from.end < known.to {
+                (known.is_written_off, added.is_written_off) = (false, false);
+            }
+        }
+        skips.insert(place, added);
     }
 }
 

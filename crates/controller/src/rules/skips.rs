@@ -64,7 +64,9 @@ pub(super) fn skip_to(
     let added = (earlier.get() + scatter.offsets) % OffsetSkip::BATCH_OFFSETS;
     let to = Offset::new(target(known.max(from.end)).get() + added);
     partition.epoch = LeaderEpoch::new(partition.epoch.get() + scatter.epochs);
-    partition.skips = partition.retained_skips().copied().collect();
+    // The leader has records among the offsets of a skip that it ends amid. The new skip covers the rest.
+    let kept = partition.retained_skips().filter(|it| it.is_written_off || !it.lies_amid(from.end));
+    partition.skips = kept.copied().collect();
     partition.skips.push(OffsetSkip { epoch: partition.epoch, from, to, is_written_off });
     to
 }

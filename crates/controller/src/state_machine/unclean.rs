@@ -70,7 +70,9 @@ pub fn elect_unclean(
                 truncation: truncation.or(pending.partition(id).truncation()),
                 hidden: with_earlier_hidden(&candidate.torn.transactions, pending.partition(id)),
             };
-            (place(replica), written_off, describe_loss(candidate, truncation, &earlier_skips))
+            let mut losses = vec![describe_loss(candidate, truncation, &earlier_skips)];
+            losses.extend(describe_replaced(&candidates, &earlier_skips));
+            (place(replica), written_off, losses.join("; "))
         }
         None => {
             let loss = "ALL of its records are lost".to_owned();
@@ -300,19 +302,20 @@ fn choose_survivor(
     candidates: &[(Candidate, Replica)],
     skips: &[OffsetSkip],
 ) -> Option<(Candidate, Replica)> {
-    let latest = candidates.iter().map(|(it, _)| it.position.epoch).max()?;
+    let weighed = Vec::from_iter(candidates.iter().map(|it| (before_bare_skips(&it.0, skips), it)));
+    let latest = weighed.iter().map(|(it, _)| it.position.epoch).max()?;
     let held = |it: &Candidate| {
         let end = if it.position.epoch == latest { it.position.end } else { it.committed.end };
-        let skips = skips_in_log_of(it, skips);
+        let skips = &skips_in_log_of(it, skips);
         count_records(&[Offset::ZERO..end], skips).saturating_sub(count_records(&it.gaps, skips))
     };
-    let (complete, others): (Vec<&_>, Vec<&_>) = candidates.iter().partition(|(it, _)| it.complete);
+    let (complete, others): (Vec<&_>, Vec<&_>) = weighed.iter().partition(|(it, _)| it.complete);
     // A log that corruption has cut short keeps its epoch, and may end before another's commits.
     let committed = complete.iter().map(|(it, _)| it.committed.end).max();
-    let furthest = complete
-        .into_iter()
-        .max_by_key(|(it, _)| (Some(it.position.end) >= committed, it.position));
-    others.into_iter().chain(furthest).max_by_key(|(it, _)| held(it)).cloned()
+    let furthest = complete.into_iter().max_by_key(|(it, (reported, _))| {
+        (Some(it.position.end) >= committed, it.position, reported.position)
+    });
+    others.into_iter().chain(furthest).max_by_key(|(it, _)| held(it)).map(|it| it.1.clone())
 }
 
 fn describe_loss(
@@ -320,7 +323,7 @@ fn describe_loss(
     truncation: Option<Truncation>,
     skips: &[OffsetSkip],
 ) -> String {
-    let (mut losses, skips) = (Vec::new(), skips_in_log_of(survivor, skips));
+    let (mut losses, skips) = (Vec::new(), &skips_in_log_of(survivor, skips));
     if !survivor.gaps.is_empty() {
         losses.push(describe_gaps(&survivor.gaps, skips));
         losses.push(describe_tearing(&survivor.torn.transactions));
@@ -377,6 +380,22 @@ fn describe_skipped<'a>(skips: impl IntoIterator<Item = &'a OffsetSkip>) -> Opti
     })
 }
 
+/// A skip commits the batches before it. A replica that it passed over may have committed others in their
+/// place under a later leader, and the reports do not tell from which offset on.
+fn describe_replaced(candidates: &[(Candidate, Replica)], skips: &[OffsetSkip]) -> Option<String> {
+    let parts_them = |skip: &&OffsetSkip| {
+        let (within, passed): (Vec<&_>, Vec<&_>) =
+            candidates.iter().map(|it| &it.0).partition(|it| skip.is_in_log_at(it.position));
+        !within.is_empty() && passed.iter().any(|it| it.committed.epoch > skip.from.epoch)
+    };
+    let open = skips.iter().filter(|skip| !skip.is_written_off && skip.from.end > Offset::ZERO);
+    let end = open.filter(parts_them).map(|skip| skip.from.end).max()?;
+    Some(format!(
+        "acknowledged records before offset {end} may be lost too, since the replicas had different \
+         leaders before they parted, and their last batches may differ"
+    ))
+}
+
 fn name_offsets(first: Offset, end: Offset) -> String {
     format!("offsets {first} to {}", end.get() - 1)
 }
@@ -430,9 +449,23 @@ fn with_earlier_hidden(torn: &[TornTransaction], partition: &Partition) -> Vec<T
     earlier.filter(retained).filter(|it| !new.contains(&key(it))).chain(torn).cloned().collect()
 }
 
-/// A replica of an earlier epoch than a skip's may have records at the skipped offsets.
-fn skips_in_log_of<'a>(candidate: &Candidate, skips: &'a [OffsetSkip]) -> &'a [OffsetSkip] {
-    &skips[..skips.partition_point(|skip| skip.epoch <= candidate.position.epoch)]
+/// A replica that a skip has passed over may have records at the skipped offsets.
+fn skips_in_log_of(candidate: &Candidate, skips: &[OffsetSkip]) -> Vec<OffsetSkip> {
+    skips.iter().copied().filter(|skip| skip.is_in_log_at(candidate.position)).collect()
+}
+
+/// The replica as it was before the skips at its end that no record follows, and no operator has accepted.
+/// It has no more than it had then, so those must not outweigh the records that they passed over.
+fn before_bare_skips(candidate: &Candidate, skips: &[OffsetSkip]) -> Candidate {
+    let mut it = candidate.clone();
+    for skip in skips.iter().rev().filter(|skip| !skip.is_written_off) {
+        let ends_in_skip = skip.from.end < it.position.end && it.position.end <= skip.to;
+        if ends_in_skip && skip.is_in_log_at(it.position) {
+            it.position = skip.from;
+            it.committed.end = it.committed.end.min(skip.from.end);
+        }
+    }
+    it
 }
 
 /// Counts the offsets in `ranges` that were not skipped.

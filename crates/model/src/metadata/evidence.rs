@@ -99,6 +99,12 @@ impl OffsetSkip {
         self.from.end < offset && offset < self.to && !may_begin_batch
     }
 
+    /// Whether a log at this position has begun the skip, and so has no records at its offsets. The epoch
+    /// alone cannot tell if the log is of another branch of the metadata.
+    pub fn is_in_log_at(self, position: LogPosition) -> bool {
+        self.epoch <= position.epoch && !self.lies_amid(position.end)
+    }
+
     /// Whether a replica that knows of this commit has records that the elected replica lacked. The
     /// offset alone must tell if the replica has lost its leader epochs.
     pub fn passes_over(self, committed: LogPosition) -> bool {

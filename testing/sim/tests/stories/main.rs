@@ -19,6 +19,7 @@ mod in_sync;
 mod kafka_python;
 mod last_holder;
 mod last_replica;
+mod late_holders;
 mod late_metadata;
 mod late_requests;
 mod left_behind;

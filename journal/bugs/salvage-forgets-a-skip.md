@@ -1,0 +1,19 @@
+# A salvage forgot a skip, and `hawser elect-unclean` then deleted records that it did not name
+
+Fixed. Lost data and a wrong answer. Found by a tester of that fix: [the one that made every absent holder cost a skip](absent-holder-went-on-with-less-than-the-backup-requires.md), which widened it.
+
+**How it showed.** A holder acknowledged offsets 1 to 5 alone after the controllers' backup. The controllers were restored, the holder was over 10 s late, and the others skipped from offset 1.
+When the holder returned, its metadata was salvaged, and the partition had no holder left. `hawser elect-unclean` named only the records from offset 6,000,000,000 on, and deleted the late holder's replica.
+It did so even if the others had written nothing but the skip. In the partitions that stayed online, the internal topics among them, the skip was forgotten too.
+
+**Cause.** A salvage took the other branches' epochs and holders into account, but not their skips. So the election had no skip to name, counted skipped offsets as records, and could skip to an offset that was in use.
+And even a skip that was known made its replica the furthest.
+
+**Fix.** A salvage keeps the skips of every branch (`controller/src/image/branches.rs`). A log that ends amid a skip does not count as having it, whatever its epoch.
+An unclean election weighs a replica without the skips that no record follows, so the late holder is elected if the others have written nothing.
+It also says so if the running replicas had different leaders before they parted, since their last batches before the skip may then differ.
+
+**Cost.** A partition whose new leader lacks another branch's skip skips once more. If both branches skipped, and the longer skip's log is elected, records that lie at the shorter one's offsets are left out of later counts of lost records,
+though their offsets are named. [The partition still waits for an operator](late-holder-stops-a-partition-that-skipped.md).
+
+**Tests.** The five plain stories in `testing/sim/tests/stories/late_holders.rs` were seen to fail without the fix. The tester's script passes on real processes in its four variants.

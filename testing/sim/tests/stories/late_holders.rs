@@ -1,0 +1,166 @@
+//! Restored controllers skip offsets without a holder that went on after their backup. Then it returns,
+//! and its metadata is salvaged.
+
+use hawser_model::Offset;
+use hawser_model::metadata::{OffsetSkip, Topic};
+use hawser_sim::world::Backup;
+
+use crate::absent_holders::stop;
+use crate::groups::{commit_offset, coordinate, fetch_offset, setup};
+use crate::restored_controllers::{back_up_controllers, restore_controllers, start};
+use crate::salvage::{CONTROLLERS, black_out_brokers};
+use crate::stage::*;
+use crate::unclean::elect_unclean;
+
+/// [`A`] acknowledges `first` at offset 1, alone and after the controllers' backup. Those are restored,
+/// and [`B`] and [`C`] skip from there.
+fn skipped_without_a(min_isr: &str) -> (Sim, PartitionId) {
+    let mut sim = Sim::with(setup());
+    // With a minimum of 1 a third replica would be released and rejoin, which no salvage can allow for.
+    let scans = match min_isr {
+        "1" => sim.create_partition_with([A, B], &[("min.insync.replicas", "1")]),
+        _ => sim.create_partition([A, B, C]),
+    };
+    coordinate(&mut sim, Topic::GROUPS);
+    commit(&mut sim, scans, 17);
+    sim.write(&Parcel::plain(scans, "shared"));
+    let first = sim.sender(scans).pack("first");
+    sim.run_for(seconds(1));
+    [B, C].into_iter().for_each(|node| sim.stop(node));
+    sim.run_until(|sim| !sim.is_running(B) && !sim.is_running(C));
+    let backups = back_up_controllers(&mut sim);
+    configure(&mut sim, A, scans, "min.insync.replicas", "1");
+    configure(&mut sim, A, scans, "retention.ms", "-1");
+    // Its leader epoch passes the one in which the others will skip.
+    for _ in 0..2 {
+        stop(&mut sim, A);
+        sim.start(A);
+        sim.run_for(seconds(5));
+    }
+    assert_eq!(sim.write(&first), 1);
+    restore_without_a(&mut sim, scans, &backups);
+    // It is committed a second time if that holder is elected.
+    sim.checks.expect_again(scans, first.stamp());
+    (sim, scans)
+}
+
+fn restore_without_a(sim: &mut Sim, scans: PartitionId, backups: &[Backup; 3]) {
+    sim.run_for(seconds(3));
+    black_out_brokers(sim);
+    restore_controllers(sim, backups);
+    start(sim, &CONTROLLERS);
+    start(sim, &[B, C]);
+    sim.checks.expect_loss_from(scans, Offset::new(1));
+    sim.run_for(seconds(30));
+}
+
+fn commit(sim: &mut Sim, scans: PartitionId, offset: i64) {
+    assert!([B, C, A].into_iter().any(|node| commit_offset(sim, node, scans, offset).is_ok()));
+}
+
+fn write_without_a(sim: &mut Sim, scans: PartitionId) -> u64 {
+    let parcel = Parcel::plain(scans, "second");
+    [B, C].into_iter().find_map(|node| sim.write_at(node, &parcel).ok()).unwrap()
+}
+
+fn bring_back_a(sim: &mut Sim) {
+    sim.start(A);
+    sim.run_for(seconds(30));
+}
+
+#[test]
+fn an_unclean_election_after_a_salvage_names_what_the_restored_controllers_had_skipped() {
+    let (mut sim, scans) = skipped_without_a("2");
+    write_without_a(&mut sim, scans);
+    bring_back_a(&mut sim);
+
+    let told = elect_unclean(&mut sim, scans);
+
+    assert!(told.contains("records at the skipped offsets 1 to "), "{told}");
+    sim.run_until_settled();
+    assert_eq!(sim.consume(scans), ["shared", "second"]);
+}
+
+#[test]
+fn it_also_names_the_records_before_a_skip_if_the_late_holder_may_have_replaced_them() {
+    let mut sim = Sim::with_brokers(3);
+    let scans = sim.create_partition([B, A, C]);
+    sim.write(&Parcel::plain(scans, "shared"));
+    sim.run_for(seconds(1));
+    let withheld = sim.lose(is_feed);
+    sim.send(B, &Parcel::plain(scans, "stranded"));
+    sim.run_until(|sim| sim.on_disk(scans, B) > 1);
+    [B, C].into_iter().for_each(|node| sim.stop(node));
+    sim.run_until(|sim| !sim.is_running(B) && !sim.is_running(C));
+    sim.clear(withheld);
+    let backups = back_up_controllers(&mut sim);
+    configure(&mut sim, A, scans, "min.insync.replicas", "1");
+    assert_eq!(sim.write(&Parcel::plain(scans, "first")), 1);
+    restore_without_a(&mut sim, scans, &backups);
+    write_without_a(&mut sim, scans);
+    bring_back_a(&mut sim);
+
+    let told = elect_unclean(&mut sim, scans);
+
+    assert!(told.contains("records before offset 2 may be lost too"), "{told}");
+}
+
+#[test]
+fn a_late_holder_loses_no_record_to_replicas_that_have_written_only_a_skip() {
+    let (mut sim, scans) = skipped_without_a("2");
+    bring_back_a(&mut sim);
+    sim.checks.expect_loss_from(scans, Offset::new(1));
+
+    let told = elect_unclean(&mut sim, scans);
+
+    assert!(
+        told.contains("goes to broker 1, and any acknowledged records from offset 2 on"),
+        "{told}"
+    );
+    sim.run_until_settled();
+    sim.write(&Parcel::plain(scans, "second"));
+    assert_eq!(sim.consume(scans), ["shared", "first", "second"]);
+    assert_eq!(sim.partition(scans).skips.len(), 1, "a record lies amid a skip");
+}
+
+#[test]
+fn a_late_holder_that_is_elected_skips_past_what_the_restored_controllers_had_used() {
+    let (mut sim, scans) = skipped_without_a("1");
+    let second = write_without_a(&mut sim, scans);
+    bring_back_a(&mut sim);
+    [B, C].into_iter().for_each(|node| stop(&mut sim, node));
+    sim.checks.expect_loss_from(scans, Offset::new(1));
+
+    sim.run_for(seconds(10));
+    sim.operate(Operation::ElectUnclean(scans)).unwrap();
+    sim.run_for(seconds(5));
+
+    let third = sim.write(&Parcel::plain(scans, "third"));
+    assert!(third > second + OffsetSkip::BATCH_OFFSETS, "{third} is not well beyond {second}");
+}
+
+#[test]
+fn a_salvage_keeps_the_skips_in_the_internal_topics() {
+    let (mut sim, scans) = skipped_without_a("2");
+    commit(&mut sim, scans, 18);
+    let skipped = status(&mut sim, B).skipped_offsets;
+    let to = skipped.iter().find(|it| it.topic == Topic::GROUPS).unwrap().to;
+
+    bring_back_a(&mut sim);
+
+    let offsets = coordinate(&mut sim, Topic::GROUPS);
+    let skips = &sim.partition(offsets).skips;
+    assert!(skips.iter().any(|it| it.to.get() == to), "the skip was forgotten");
+    let coordinator = sim.leader(offsets).unwrap();
+    assert_eq!(fetch_offset(&mut sim, coordinator, scans), Ok(18));
+    assert_eq!(sim.partition(offsets).in_sync().count(), 3);
+}
+
+// A known bug: journal/bugs/late-holder-stops-a-partition-that-skipped.md
+#[test]
+#[should_panic(expected = "the partition waits for an operator")]
+fn a_late_holder_leads_unaided_if_the_others_have_written_only_a_skip() {
+    let (mut sim, scans) = skipped_without_a("2");
+    bring_back_a(&mut sim);
+    assert!(sim.leader(scans).is_some(), "the partition waits for an operator");
+}
