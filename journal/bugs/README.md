@@ -370,7 +370,9 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [An admin client of kafka-python 2 cannot ask about a group if its client id begins with `kafka-python-producer`](kafka-python-2-admin-passes-for-a-producer.md)
 - [Restored controllers commit batches that an absent or removed holder had replaced](removed-rival-replaced-uncommitted-batches.md)
 - [By a small chance, restored controllers resume at an offset or in a leader epoch that the lost branch had skipped to](two-branches-skip-to-one-offset.md)
+- [Restored controllers skip the records of a late holder that went on alone](skip-gives-up-a-lone-holders-records.md)
 - [An offset is used again if every holder's last write is damaged, and its outline is cut to what a crash could leave](cut-outline-hides-a-damaged-end.md)
+- [A full disk can pass for damaged if its file system copies on write](full-copy-on-write-disk-passes-for-damaged.md)
 - [Equal records are acknowledged and dropped if a client of Produce version 7 restarts its sequence after one batch](equal-first-batch-dropped-in-old-versions.md)
 - [A transaction of which a batch was given up is still shown in its other partitions](torn-transaction-shows-in-other-partitions.md)
 - [A transaction of which a batch was given up is shown if it was still open, or if lost headers leave doubt](torn-transaction-is-not-always-hidden.md)
@@ -383,6 +385,8 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Deleting a topic does not free a full disk if uncommitted batches that exceed a journal file are spread over many](emergency-file-runs-out.md)
 - [Deleting a topic does not free a full disk that has thousands of gaps, or one in each of its oldest journal files](gaps-keep-a-disk-full.md)
 - [A full disk does not compact a segment whose live records exceed its free space](full-disk-cannot-copy-a-large-segment.md)
+- [A follower that fills with replaced records after a gap stays full](full-follower-compacts-nothing-after-its-gap.md)
+- [A disk without a free byte is not compacted if each segment has a live record](disk-without-a-free-byte-is-not-compacted.md)
 - [Creating one huge topic, and some large Metadata requests, each hold up writes for one long step](large-changes-and-listings-take-one-step.md)
 - [Two histories of the metadata that both changed topics cannot be joined](diverged-metadata.md)
 - [Emptied controllers found a second cluster if an emptied broker reaches them first](empty-broker-founds-a-second-cluster.md)

@@ -4,7 +4,7 @@ Open. A stop. What [compacting a full disk](full-disk-never-compacts.md) has lef
 
 **How it shows.** In a test, half of every segment is replaced, and the other half is more than the disk has free. The disk stays full. With the default settings a full disk can usually spare about 64 MiB, and a segment holds up to 1 GiB.
 Other segments are compacted meanwhile, and what they free counts. But until one pass has been complete, none reaches beyond that pass's goal or its `storage.compaction_keys` keys.
-Nor is what follows a gap compacted, and a full disk fills no gap. Nor is anything, once another program has taken all free space and the journal's reservation is nearly used up. Nothing is lost, and freeing one segment's worth of space in any other way ends it.
+Nor is anything compacted once all free space is taken and the journal's reservation is nearly used up. Nothing is lost, and freeing one segment's worth of space in any other way ends it.
 
 **Cause.** A segment's file is freed only once all its live records have been copied.
 
@@ -12,5 +12,5 @@ Nor is what follows a gap compacted, and a full disk fills no gap. Nor is anythi
 
 **Tests.** `compaction_frees_a_full_disk_although_no_segments_live_records_fit` is expected to fail.
 
-**Review.** On real processes, two of these cases took no fault and no other program. With default settings and 40 or 60 MB/s over ten keys, a follower on a 1.1 GB disk got a new gap whenever a pass had made room.
-In two of two runs it stayed full, with 1 GB behind its first gap and over 60 MB free, while the leader held under 2 MB. On disks of about 200 MB the broker also took the last byte itself, and then compacted not even a replica without gaps. A restart did not help there.
+**Review.** This entry had named two more cases as if they were rare, and had blamed another program for one. On real processes they took no fault and no other program, and were the usual end if writes went on.
+Each is now a bug of its own: [records after a gap](full-follower-compacts-nothing-after-its-gap.md), and [a disk without a free byte](disk-without-a-free-byte-is-not-compacted.md).

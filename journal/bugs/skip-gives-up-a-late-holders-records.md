@@ -15,7 +15,7 @@ And where the count did find enough such brokers, the partition still skipped af
 or has a disk that is emptied or does not open. That used to cost 10 s and a skip. `hawser status` names the holder and the command. One dead broker alone, or emptied brokers alone, still need no operator.
 An emptied holder costs the longer skip and its 10 s if another broker has lost a disk too. No format has changed.
 
-**Limits.** A holder that could have gone on alone, or only by settings or brokers that the backup lacks, is still given [10 s and then a skip](absent-holder-went-on-with-less-than-the-backup-requires.md): the nodes that are present see only one dead broker.
+**Limits.** A holder that could have gone on alone, or only by settings or brokers that the backup lacks, is still given 10 s and then a skip: the nodes that are present see only one dead broker. That is [an open bug](skip-gives-up-a-lone-holders-records.md).
 While one partition waits, the repair of another can still [part the histories](diverged-metadata.md).
 
 **Tests.** `restored_controllers_wait_for_a_holder_whose_new_follower_is_back_with_empty_disks` and `restored_controllers_wait_for_a_holder_whose_new_follower_is_absent_too` fail without the fix.

@@ -219,6 +219,27 @@ fn nor_does_one_that_loses_power_when_it_has_had_no_space_to_make_an_outline() {
     assert_reopens_whole(rig);
 }
 
+// A known bug: journal/bugs/full-copy-on-write-disk-passes-for-damaged.md
+#[test]
+#[should_panic(expected = "a whole journal passes for damaged")]
+fn nor_does_a_full_one_that_cannot_write_over_the_note_of_its_end() {
+    let mut rig = Rig::with(one_large_file());
+    append_singly(&mut rig, 0..5);
+    let note = rig.contents("durable");
+    rig.faulty.inject(Fault::Full).unwrap();
+    append_singly(&mut rig, 5..8);
+    assert!(rig.is_all_durable() && rig.contents("durable") != note);
+    rig.faulty.inject(Fault::Heal).unwrap();
+    let image = rig.memory.image();
+    assert!(!rig.restart().damaged_end);
+
+    // As if the file system copied on write, and had refused those writes too.
+    rig.memory.restore(&image);
+    rig.overwrite("durable", 0, &note);
+
+    assert!(!rig.restart().damaged_end, "a whole journal passes for damaged");
+}
+
 // A known bug: journal/bugs/cut-outline-hides-a-damaged-end.md
 #[test]
 #[should_panic(expected = "a durable write is lost unnoticed")]

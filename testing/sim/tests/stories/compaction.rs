@@ -130,15 +130,17 @@ fn nothing_is_compacted_sooner_than_the_topic_allows_or_later_than_it_demands() 
     assert_eq!(contents(&mut sim, parcels), ["a=3"]);
 }
 
+fn has_a_full_disk(sim: &Sim, id: PartitionId) -> bool {
+    let mut replicas = sim.partition(id).replicas.iter();
+    replicas.any(|replica| sim.cluster().disk_state(replica) == Some(DiskState::Full))
+}
+
 /// A follower's disk fills with replaced records, and the others go on. Then it gets this much space,
 /// which is too little to catch up, and compaction is allowed.
 fn compact_on_a_full_follower(freed_bytes: u64) {
     let (mut sim, parcels, mut depot) =
         compacted(&[EAGER[0], EAGER[1], EAGER[2], ("min.compaction.lag.ms", "3600000")]);
-    let is_full = |sim: &Sim| {
-        let mut replicas = sim.partition(parcels).replicas.iter();
-        replicas.any(|replica| sim.cluster().disk_state(replica) == Some(DiskState::Full))
-    };
+    let is_full = |sim: &Sim| has_a_full_disk(sim, parcels);
     let large = format!("a={:2000}", "");
     write(&mut sim, &mut depot, &[large.as_str(); 300]);
     sim.run_for(seconds(5));
@@ -171,6 +173,39 @@ fn a_follower_whose_disk_is_full_of_replaced_records_compacts_them_and_catches_u
 #[test]
 fn a_follower_whose_disk_is_too_full_to_fill_its_gap_compacts_what_lies_before_it() {
     compact_on_a_full_follower(400 << 10);
+}
+
+// A known bug: journal/bugs/full-follower-compacts-nothing-after-its-gap.md
+#[test]
+#[should_panic(expected = "the disk is still full")]
+fn so_does_one_whose_replaced_records_all_lie_after_its_gap() {
+    let (mut sim, parcels, mut depot) =
+        compacted(&[EAGER[0], EAGER[1], EAGER[2], ("min.compaction.lag.ms", "3600000")]);
+    let large = format!("a={:2000}", "");
+    sim.kill(C, Crash);
+    write(&mut sim, &mut depot, &[large.as_str(); 10]);
+    let withheld = sim.lose(is_backfill);
+    sim.start(C);
+    sim.run_for(seconds(5));
+    write(&mut sim, &mut depot, &[large.as_str(); 300]);
+    write(&mut sim, &mut depot, &["a=1", "b=1"]);
+    sim.run_for(seconds(5));
+    let disk = sim.disk_holding(parcels, C);
+    let files = sim.drive(disk).files.clone();
+    // A full disk first gives up its spare journal files. The compacted gap needs far less than is left.
+    let reserve_bytes = short_memory(4).storage.reserve_bytes;
+    for free_bytes in [0, 0, 0, 0, 3 * reserve_bytes / 2] {
+        files.set_capacity(Some(files.used_bytes() + free_bytes));
+        sim.run_for(seconds(2));
+    }
+    assert!(has_a_full_disk(&sim, parcels));
+
+    configure(&mut sim, A, parcels, "min.compaction.lag.ms", "0");
+    sim.clear(withheld);
+    sim.run_for(seconds(60));
+
+    assert_eq!(contents(&mut sim, parcels), ["a=1", "b=1"]);
+    assert!(!has_a_full_disk(&sim, parcels), "the disk is still full");
 }
 
 #[test]

@@ -164,3 +164,17 @@ fn a_late_holder_leads_unaided_if_the_others_have_written_only_a_skip() {
     bring_back_a(&mut sim);
     assert!(sim.leader(scans).is_some(), "the partition waits for an operator");
 }
+
+// A known bug: journal/bugs/skip-gives-up-a-lone-holders-records.md
+#[test]
+#[should_panic(expected = "an acknowledged record is not served")]
+fn the_record_of_a_late_holder_that_went_on_alone_is_served_though_clients_write_meanwhile() {
+    let (mut sim, scans) = skipped_without_a("1");
+    // A partition that waited would refuse this.
+    _ = sim.write_at(B, &Parcel::plain(scans, "second"));
+
+    bring_back_a(&mut sim);
+
+    let served = sim.leader(scans).map(|_| sim.consume(scans)).unwrap_or_default();
+    assert!(served.contains(&"first".into()), "an acknowledged record is not served");
+}
