@@ -34,3 +34,7 @@ A salvage leaps over 2^20 epochs, which is sure to pass 63 such skips of one par
 
 Nine stories had demanded a round offset after a skip. They now demand the same billion, and the exact offset that the metadata names.
 The torture checker had taken a gap for a skip if it was ten billion offsets wide and ended at a whole billion. It now demands five billion, and that a replica's disk shows a skip with that very end, unless the offsets have been deleted since.
+
+**Review.** On real processes, a tester had both branches skip from one offset in five restores, and no offset was used twice. Three clusters were each restarted four times without one broker, under librdkafka's idempotent producer and
+a consumer, and then had a disk wiped. The consumer and every replica had each record once, in a compacted topic too. By reading, the nine stories are as strict as before, and so is the torture checker for a gap within a log.
+As first changed, it was looser for a gap at a log's start: one of any width passed if a replica's disk began at or after its end, or the topic had been deleted.
