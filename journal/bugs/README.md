@@ -173,6 +173,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 - [After a move of a compacted partition, KafkaJS stalled and kafka-go read the log again and again](removed-offsets-stop-kafkajs.md)
 - [Skipped offsets crashed kafka-go, and could stall KafkaJS](skip-stops-consumers.md)
+- [Once a disk had been retired, one dead broker at a restart of everything needed an operator](retired-disk-counts-as-absent.md)
 - [A controller whose disk hung was reported as healthy](hung-controller-looks-healthy.md)
 - [A late mount left a node with two stores, and its controller did not start again](late-mount-makes-a-second-store.md)
 - [A broker that had not heard restored controllers put a healthy one in doubt about its users, again and again](stale-broker-raises-doubt-after-a-restore.md)

@@ -105,6 +105,7 @@ impl Sessions {
             Some(BrokerState::Fenced) => pending.count_change(ChangeKind::BrokerRestarted, id),
             Some(_) => pending.open_event(EventText::broker_restarted(id)),
         }
+        note_new_process(pending, id);
         let state = BrokerState::Live;
         pending.put_broker(Broker {
             id,
@@ -118,7 +119,6 @@ impl Sessions {
             disks,
             feature_levels,
         });
-        note_new_process(pending, id);
         pending.review_broker(id);
         self.contacts.insert(id, new_contact(pending));
         let times = pending.confirmed_times_mut();

@@ -28,16 +28,23 @@ pub fn note_restart(pending: &mut PendingImage) {
 
 /// Later metadata is written only to disks that have something else to write. A process that has kept
 /// running knows what all of them have seen, but in a new one each must be shown.
+///
+/// Called before the registration, which makes every disk absent.
 pub fn note_new_process(pending: &mut PendingImage, broker: NodeId) {
     if pending.notes().is_unheard(broker) {
-        let places = pending.broker(broker).disks.keys().map(|&disk| Place { broker, disk });
-        let places = Vec::from_iter(places.filter(|&it| !is_removed(pending, it)));
+        let disks = pending.cluster().broker(broker).into_iter().flat_map(|it| it.disks.keys());
+        let places = disks.map(|&disk| Place { broker, disk });
+        let places = Vec::from_iter(places.filter(|&it| !is_out_of_service(pending, it)));
         places.into_iter().for_each(|place| pending.note(Note::UnheardDisk(place, true)));
     }
 }
 
-fn is_removed(pending: &PendingImage, place: Place) -> bool {
-    matches!(pending.disk_state(place), None | Some(DiskState::Replaced))
+/// Whether the cluster does without this disk. One that was retired or has failed stays in the metadata.
+fn is_out_of_service(pending: &PendingImage, place: Place) -> bool {
+    match pending.disk_state(place) {
+        None | Some(DiskState::Replaced) => true,
+        Some(state) => !state.is_in_use() && pending.index().disk(place).partitions.is_empty(),
+    }
 }
 
 /// A disk is attached only if the metadata accounts for all that it has seen. One that has failed
@@ -80,7 +87,7 @@ pub fn forget_removed(pending: &mut PendingImage) {
         let removed = Vec::from_iter(unheard.filter(|&it| pending.cluster().broker(it).is_none()));
         removed.into_iter().for_each(|broker| pending.note(Note::Unheard(broker, false)));
         let unheard = pending.notes().unheard_disks().iter().copied();
-        let removed = Vec::from_iter(unheard.filter(|&it| is_removed(pending, it)));
+        let removed = Vec::from_iter(unheard.filter(|&it| is_out_of_service(pending, it)));
         removed.into_iter().for_each(|place| pending.note(Note::UnheardDisk(place, false)));
     }
 }

@@ -226,6 +226,35 @@ fn restored_controllers_wait_for_a_holder_whose_new_follower_is_absent_too() {
     the_late_holders_record_is_served(|_| {});
 }
 
+#[test]
+fn a_disk_that_was_out_of_service_before_a_restart_does_not_make_one_dead_broker_two() {
+    let restart = |sim: &mut Sim, brokers: &[NodeId]| {
+        [A, B, C, D].into_iter().for_each(|node| stop(sim, node));
+        sim.kill(A, Blackout);
+        start(sim, &CONTROLLERS);
+        start(sim, brokers);
+        sim.run_for(seconds(30));
+    };
+    for failed_in_a_restart in [false, true] {
+        let mut sim = Sim::with_brokers(4);
+        let scans = sim.create_partition([A, B, C]);
+        let bay = sim.bays(D).find(|it| matches!(it, Bay::Data(..))).unwrap();
+        stop(&mut sim, D);
+        sim.destroy_disk(bay);
+        if failed_in_a_restart {
+            restart(&mut sim, &[A, B, C, D]);
+        } else {
+            sim.start(D);
+            sim.run_for(seconds(30));
+        }
+
+        restart(&mut sim, &[B, C, D]);
+
+        assert!(sim.leader(scans).is_some(), "it waits for an operator");
+        sim.write(&Parcel::plain(scans, "scan"));
+    }
+}
+
 /// Everything has been stopped cleanly. The controllers are back, and so is [`B`].
 fn restarted_with_one_broker(brokers: u32) -> (Sim, PartitionId) {
     let mut sim = Sim::with_brokers(brokers);
