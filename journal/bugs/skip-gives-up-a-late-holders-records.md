@@ -22,7 +22,7 @@ While one partition waits, the repair of another can still [part the histories](
 `a_partition_with_an_emptied_holder_goes_on_as_soon_as_no_broker_is_absent` and `one_dead_broker_holds_up_no_partition_after_a_restart_of_the_quorum` are the controls.
 Four stories had demanded an unaided skip here. They now demand the wait and its advice, and the skip after the holder's removal (`give_up_on_a`).
 `a_partition_that_waits_for_brokers_after_a_restart_of_the_quorum_says_how_to_go_on` now removes both absent holders, and the partition that must go on meanwhile has no replica on either.
-Seed 2784 met the cost, with a dead disk on one broker and an emptied one on another. The simulator's operator now runs `remove-disk` in that case too.
+Seed 2784 met the cost, with a dead disk on one broker and an emptied one on another. The simulator's operator now runs `remove-disk` in that case too. It goes by the disks that the simulator has destroyed or emptied, and not by the controller's count.
 
 **Review.** On real processes, with the follower emptied or absent, the partition waited and then served the late holder's record. Before the fix it skipped. With an emptied follower, reads resumed only after `repair_grace`, and `remove-disk` could not tell its old disks from the new.
 One dead broker, dead disk or emptied broker beside a clean restart healed unaided. So did a dead broker after an earlier change of a disk or removal of a broker. After two failures, the commands that the status named ended the wait in five of five cases.

@@ -7,7 +7,6 @@ use hawser_model::metadata::ClusterSecret;
 use hawser_model::metadata::{self, Cluster};
 use hawser_model::{Instant, MetadataLogId, NodeId, Now, TopicId};
 use hawser_protocol::peer::Message;
-use hawser_protocol::peer::admin::Place;
 use hawser_protocol::peer::control::{FromBroker, FromController};
 use hawser_protocol::peer::status_query::{Overview, PartitionView};
 use rand::rngs::StdRng;
@@ -114,11 +113,6 @@ impl Controller {
     /// Whether the broker has shown no disk since the quorum's restart.
     pub fn is_unheard(&self, broker: NodeId) -> bool {
         self.quorum.image().notes.is_unheard(broker)
-    }
-
-    /// The disks that restarted brokers have not shown since the quorum's restart.
-    pub fn unheard_disks(&self) -> impl Iterator<Item = Place> {
-        self.quorum.image().notes.unheard_disks().iter().copied()
     }
 
     /// The cluster's overview as of the last step. `None` unless this controller is the active one.

@@ -34,6 +34,7 @@ use std::time::Duration;
 
 use hawser_model::metadata::Cluster;
 use hawser_model::{Instant, NodeId};
+use hawser_protocol::peer::admin::Place;
 use rustc_hash::FxHasher;
 use tracing::info;
 
@@ -73,6 +74,8 @@ pub struct Sim {
     network: network::Network,
     connections: connection::Connections,
     answers: questions::Answers,
+    /// For each start of a controller, the disks that had not been given up by then.
+    disks_at_controller_starts: Vec<Vec<Place>>,
     trace: FxHasher,
     steps: u64,
 }
@@ -93,6 +96,7 @@ impl Sim {
             network: network::Network::default(),
             connections: connection::Connections::default(),
             answers: questions::Answers::default(),
+            disks_at_controller_starts: Vec::new(),
             trace: FxHasher::default(),
             steps: 0,
         };

@@ -286,14 +286,12 @@ fn remove_if_awaited(sim: &mut Sim, bay: Bay) {
     let mut disks = sim.cluster().broker(broker).into_iter().flat_map(|it| &it.disks);
     let failed = disks.find(|(_, it)| it.path == bay.path() && it.state == state);
     let Some((&disk, _)) = failed else { return };
-    let unheard = sim.unheard_disks();
-    let is_unheard_with_another =
-        unheard.contains(&Place { broker, disk }) && unheard.iter().any(|it| it.broker != broker);
+    let is_lost_with_another = sim.is_lost_with_another_across_a_restart(Place { broker, disk });
     let is_waiting = |partition: &Partition| {
         let (here, others): (Vec<&_>, Vec<&_>) =
             partition.holders().partition(|it| it.disk == disk);
         let is_doubtful = |it: &&Replica| it.state == ReplicaState::Doubtful;
-        let may_have_gone_on = is_unheard_with_another && partition.min_isr > 1;
+        let may_have_gone_on = is_lost_with_another && partition.min_isr > 1;
         partition.leader.is_none()
             && !here.is_empty()
             && (others.iter().any(is_doubtful) || may_have_gone_on)
