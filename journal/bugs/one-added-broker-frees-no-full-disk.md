@@ -17,4 +17,4 @@ The disk that fills first has often been released, so its replica is no holder. 
 **Tests.** `a_move_off_a_full_disk_ends_although_the_disks_that_it_keeps_are_full_too` and `of_three_full_disks_the_one_whose_replica_is_behind_is_relieved_first` fail without the fix.
 `a_move_does_not_count_on_a_holder_on_a_full_disk_that_has_not_answered` guards the proof, and the model check ends moves by the same rule.
 
-**Review.** On real processes the first case now heals, and so does a disk added to each broker. In 26 runs the holders that a move keeps were killed, paused, hung or emptied around its end, with two disks lost in all, and no record was lost. Two stops were found. While one replica was behind on a full disk, the others were not moved even to a new disk of their own broker, which they had been before the fix. And in half the runs no move ended if the disks that it kept had no byte left. The model check allows more ends than a leader proposes and checks the same invariants, and no assertion of the controller's stories changed, so both are as strict.
+**Review.** On real processes the first case now heals, and so does a disk added to each broker. In 26 runs the holders that a move keeps were killed, paused, hung or emptied around its end, with two disks lost in all, and no record was lost. Two stops were found. While one replica was behind on a full disk, the others were not moved even to a new disk of their own broker, which they had been before the fix. And in half the runs [no move ended if the disks that it kept had no byte left](move-waits-behind-a-batch-that-does-not-fit.md). The model check allows more ends than a leader proposes and checks the same invariants, and no assertion of the controller's stories changed, so both are as strict.

@@ -15,6 +15,11 @@ use crate::unclean::elect_unclean;
 /// [`A`] acknowledges `first` at offset 1, alone and after the controllers' backup. Those are restored,
 /// and [`B`] and [`C`] skip from there.
 fn skipped_without_a(min_isr: &str) -> (Sim, PartitionId) {
+    skipped_without_a_after(min_isr, |_, _| {})
+}
+
+/// The same, but [`A`] goes on in this way before the restore.
+fn skipped_without_a_after(min_isr: &str, go_on: fn(&mut Sim, PartitionId)) -> (Sim, PartitionId) {
     let mut sim = Sim::with(setup());
     // With a minimum of 1 a third replica would be released and rejoin, which no salvage can allow for.
     let scans = match min_isr {
@@ -38,6 +43,7 @@ fn skipped_without_a(min_isr: &str) -> (Sim, PartitionId) {
         sim.run_for(seconds(5));
     }
     assert_eq!(sim.write(&first), 1);
+    go_on(&mut sim, scans);
     restore_without_a(&mut sim, scans, &backups);
     // It is committed a second time if that holder is elected.
     sim.checks.expect_again(scans, first.stamp());
@@ -177,4 +183,54 @@ fn the_record_of_a_late_holder_that_went_on_alone_is_served_though_clients_write
 
     let served = sim.leader(scans).map(|_| sim.consume(scans)).unwrap_or_default();
     assert!(served.contains(&"first".into()), "an acknowledged record is not served");
+}
+
+// A known bug: journal/bugs/late-holder-stops-a-partition-that-skipped.md
+#[test]
+#[should_panic(expected = "no disk is lost, but the status waits for a lost disk")]
+fn the_status_blames_no_disk_for_a_partition_that_its_late_holder_has_stopped() {
+    let (mut sim, scans) = skipped_without_a("2");
+    bring_back_a(&mut sim);
+    let replicas = &sim.partition(scans).replicas;
+    assert!(replicas.iter().all(|it| sim.cluster().is_healthy(it)));
+
+    let waits = status(&mut sim, A).under_replicated.into_iter().flat_map(|it| it.waiting_for);
+
+    for wait in waits {
+        assert!(!wait.contains("lost disk"), "no disk is lost, but the status waits for {wait}");
+    }
+}
+
+/// [`A`]'s last write is damaged, and it skips from offset 2.
+fn skip_on_a(sim: &mut Sim, scans: PartitionId) {
+    let disk = sim.disk_holding(scans, A);
+    sim.write(&Parcel::plain(scans, "damaged"));
+    sim.kill(A, PowerLoss);
+    sim.corrupt_within(disk, ".journal", b"damaged");
+    sim.checks.expect_loss_from(scans, Offset::new(2));
+    sim.start(A);
+    sim.run_for(seconds(15));
+    assert_eq!(sim.partition(scans).skips[0].from.end, Offset::new(2));
+}
+
+// A known bug: journal/bugs/other-branchs-skip-hides-lost-records.md
+#[test]
+#[should_panic(expected = "and 0 records between offsets 1 and 2 are lost")]
+fn a_lost_record_is_counted_although_another_branch_had_skipped_its_offset() {
+    let (mut sim, scans) = skipped_without_a_after("2", skip_on_a);
+    bring_back_a(&mut sim);
+    sim.checks.expect_loss_from(scans, Offset::new(1));
+    elect_unclean(&mut sim, scans);
+    sim.run_until_settled();
+    assert_eq!(sim.consume(scans), ["shared", "first"]);
+
+    sim.run_for(seconds(5));
+    sim.checks.expect_loss_before(scans, Offset::new(2));
+    for node in [A, B, C] {
+        sim.corrupt_within(sim.disk_holding(scans, node), ".segment", b"first");
+    }
+    sim.run_for(seconds(8));
+    let told = elect_unclean(&mut sim, scans);
+
+    assert!(told.contains("and 1 records between offsets 1 and 2 are lost"), "{told}");
 }

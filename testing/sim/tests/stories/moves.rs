@@ -476,3 +476,38 @@ fn a_move_does_not_count_on_a_holder_on_a_full_disk_that_has_not_answered() {
     sim.clear(silence);
     sim.run_until(|sim| sim.partition(scans).moving.is_none());
 }
+
+/// Another program takes every free byte of the disks of [`B`] and [`C`], whose emergency files are still
+/// small. They are fed one batch of another partition, and [`A`]'s disk fills too. Then [`D`] replaces [`A`].
+fn move_behind_a_batch_of(bytes: usize) {
+    let storage = hawser_storage::Options::default();
+    let mut sim = Sim::with(Setup { brokers: 4, disks_per_broker: 1, storage, ..Setup::default() });
+    let [scans, photos] = [(); 2].map(|()| sim.create_partition([A, B, C]));
+    sim.write(&Parcel::plain(scans, "first"));
+    sim.run_for(seconds(2));
+    for node in [B, C] {
+        let files = sim.drive(sim.disk_holding(scans, node)).files.clone();
+        files.set_capacity(Some(files.used_bytes()));
+    }
+    sim.send(A, &Parcel::plain(photos, &".".repeat(bytes)));
+    sim.run_for(millis(5));
+    fill_every_disk(&mut sim, scans);
+
+    reassign(&mut sim, scans, [D, B, C]);
+
+    sim.run_until(|sim| sim.leader(scans) == Some(D));
+    let has_ended = sim.run_at_most(seconds(60), |sim| sim.partition(scans).moving.is_none());
+    assert!(has_ended, "the move waits for space on the disks that it keeps");
+}
+
+#[test]
+fn a_move_ends_although_the_disks_that_it_keeps_have_no_byte_left() {
+    move_behind_a_batch_of(300);
+}
+
+// A known bug: journal/bugs/move-waits-behind-a-batch-that-does-not-fit.md
+#[test]
+#[should_panic(expected = "the move waits for space on the disks that it keeps")]
+fn a_move_ends_although_the_disks_that_it_keeps_have_no_space_for_a_batch_that_they_were_fed() {
+    move_behind_a_batch_of(200_000);
+}
