@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use hawser_model::metadata::DiskState;
 use hawser_model::{DiskId, NodeId};
 use hawser_protocol::kafka::messages::BrokerId;
-use hawser_protocol::peer::admin::{MoveStatus, Operation, Place, Plan, Status};
+use hawser_protocol::peer::admin::{DiskStatus, MoveStatus, Operation, Place, Plan, Status};
 
 use crate::remote::{Brokers, Target};
 use crate::show;
@@ -117,7 +117,7 @@ pub fn run(command: Command) -> Result<()> {
         }
         Command::RemoveDisk { broker, disk, options } => {
             let broker = NodeId::new(broker);
-            let disk = find_disk(&options.target, broker, &disk)?;
+            let disk = choose_disk_to_remove(&disks_of(&options.target, broker)?, broker, &disk)?;
             options.begin(Operation::RemoveDisk(Place { broker, disk }))
         }
         Command::ApplyTopicDefaults(options) => options.begin(Operation::ApplyTopicDefaults),
@@ -210,9 +210,25 @@ fn spare_controller_store(target: &Target, Place { broker, disk }: Place) -> Res
 }
 
 fn find_disk(target: &Target, broker: NodeId, path: &str) -> Result<DiskId> {
-    let status = target.status()?;
-    let found = status.brokers.iter().find(|it| it.id == broker);
-    let disks = &found.with_context(|| format!("there is no broker {broker}"))?.disks;
+    choose_disk(&disks_of(target, broker)?, broker, path)
+}
+
+fn disks_of(target: &Target, broker: NodeId) -> Result<Vec<DiskStatus>> {
+    let found = target.status()?.brokers.into_iter().find(|it| it.id == broker);
+    Ok(found.with_context(|| format!("there is no broker {broker}"))?.disks)
+}
+
+/// Recovered metadata can list a disk beside its successor, at the same path. The one in use cannot be
+/// meant. An ending that fits two different paths is still refused.
+fn choose_disk_to_remove(disks: &[DiskStatus], broker: NodeId, path: &str) -> Result<DiskId> {
+    let is_missing = |it: &&DiskStatus| matches!(it.state, DiskState::Absent | DiskState::Failed);
+    let is_successor = |disk: &DiskStatus| {
+        disk.state.is_in_use() && disks.iter().filter(is_missing).any(|it| it.path == disk.path)
+    };
+    choose_disk(&Vec::from_iter(disks.iter().filter(|it| !is_successor(it)).cloned()), broker, path)
+}
+
+fn choose_disk(disks: &[DiskStatus], broker: NodeId, path: &str) -> Result<DiskId> {
     let mut matching = disks
         .iter()
         .filter(|disk| disk.state != DiskState::Replaced && Path::new(&disk.path).ends_with(path));
@@ -286,5 +302,41 @@ fn describe(plan: &Plan, only_planned: bool) -> String {
         count => {
             format!("{verb} {}, {} in all.", show::count(count, "partition"), show::bytes(bytes))
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use DiskState::{Absent, Online};
+
+    use super::*;
+
+    /// The position of the disk that `remove-disk` would name.
+    fn removed(disks: &[(&str, DiskState)], path: &str) -> Option<usize> {
+        let disks =
+            Vec::from_iter(disks.iter().zip(100..).map(|(&(path, state), id)| DiskStatus {
+                id: DiskId::new(id),
+                path: path.to_owned(),
+                state,
+                draining: false,
+                replicas: 0,
+                log_bytes: 0,
+                total_bytes: 0,
+                free_bytes: 0,
+            }));
+        let chosen = choose_disk_to_remove(&disks, NodeId::new(4), path).ok()?;
+        disks.iter().position(|it| it.id == chosen)
+    }
+
+    #[test]
+    fn of_two_disks_at_one_path_the_one_that_is_not_in_use_is_removed() {
+        let disks = [("/a", Online), ("/a", Absent), ("/b", Absent), ("/b", Online)];
+        assert_eq!([removed(&disks, "/a"), removed(&disks, "b")], [Some(1), Some(2)]);
+    }
+
+    #[test]
+    fn no_disk_is_removed_on_a_guess() {
+        assert_eq!(removed(&[("/a/disk", Online), ("/b/disk", Absent)], "disk"), None);
+        assert_eq!(removed(&[("/a", Absent), ("/a", Absent), ("/a", Online)], "/a"), None);
     }
 }

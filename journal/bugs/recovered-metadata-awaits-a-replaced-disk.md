@@ -1,0 +1,14 @@
+# Recovered metadata makes a partition wait five minutes for a disk that has been replaced
+
+Open. A stall. Found by a tester of [the fix that waits for a late holder](skip-gives-up-a-late-holders-records.md), on real processes.
+
+**How it showed.** After the controllers' backup, a partition was moved to its leader and a fourth broker. Every node was killed, the controllers were restored, the fourth broker's disks were emptied, and the leader started 25 s late.
+The partition then served no reads or writes until `controller.repair_grace` had passed, which is five minutes by default. It healed with every record.
+
+**Cause.** The metadata that is recovered from the late leader lists the fourth broker's old disks as absent, beside the new ones at the same paths. A disk is marked as replaced only when its successor is attached,
+and that had happened before the recovery. So the replica on the old disk is given the grace of one that may come back.
+
+**What was tried.** Nothing in the controller yet. It could mark a recovered disk as replaced if another is in use at its path.
+`hawser remove-disk` with the old disk's path ends the wait. That command [used to refuse the path](remove-disk-cannot-name-a-shared-path.md).
+
+**Tests.** `the_late_holders_partition_does_not_wait_for_the_old_disk_of_its_emptied_follower` is expected to fail. `the_removal_of_that_disk_ends_the_wait` shows the way out.

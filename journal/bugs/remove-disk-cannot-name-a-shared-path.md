@@ -1,0 +1,13 @@
+# `hawser remove-disk` could not name a disk that shared its path with its successor
+
+Fixed. A stall that an operator could not end. Found by a tester of [the fix that waits for a late holder](skip-gives-up-a-late-holders-records.md), on real processes.
+
+**How it showed.** [Recovered metadata](recovered-metadata-awaits-a-replaced-disk.md) listed an emptied broker's old disks beside its new ones. `hawser remove-disk` asked for one of the broker's disks, and listed each path twice.
+
+**Cause.** The command took a path only if exactly one disk that had not been replaced was there.
+
+**Fix.** It passes over a disk in use if an absent or failed one has the same path. The controller would refuse to remove the one in use anyway. `drain --disk` and `move --disk` are unchanged, and refuse such a path while the old disk is listed.
+
+**Cost.** None.
+
+**Tests.** `of_two_disks_at_one_path_the_one_that_is_not_in_use_is_removed` fails without the fix. `no_disk_is_removed_on_a_guess` is the control.
