@@ -176,6 +176,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Once a disk had been retired, one dead broker at a restart of everything needed an operator](retired-disk-counts-as-absent.md)
 - [A controller whose disk hung was reported as healthy](hung-controller-looks-healthy.md)
 - [A late mount left a node with two stores, and its controller did not start again](late-mount-makes-a-second-store.md)
+- [A store that had two names was taken for its own rival, and renamed](linked-store-is-superseded.md)
 - [A broker that had not heard restored controllers put a healthy one in doubt about its users, again and again](stale-broker-raises-doubt-after-a-restore.md)
 - [A partition whose disks were full could not move to the brokers that were added for it](full-disks-keep-added-brokers-out.md)
 - [When all disks were full, the moves to one added broker never ended](one-added-broker-frees-no-full-disk.md)

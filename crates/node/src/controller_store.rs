@@ -18,6 +18,7 @@ use hawser_storage::{OpenError, Owner};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 
+use self::rivals::Sighting;
 use crate::config::Config;
 use crate::disks::folders::{CONTROLLER_FOLDER, Folders};
 use crate::mailbox::Mailbox;
@@ -159,7 +160,9 @@ impl ControllerStore {
                 let wait = |error: &std::io::Error| shortage::wait(ATTEMPT, error);
                 let names = if_found(RetryingFileSystem::new(folders.vetted(&folder), wait).list());
                 let has_store = names.map(|names| names.is_some_and(|it| Store::is_among(&it)));
-                let _ = sender.send((folder, has_store));
+                let sighting =
+                    has_store.and_then(|it| it.then(|| Sighting::of(&folder)).transpose());
+                let _ = sender.send((folder, sighting));
             });
         }
         drop(sender);
@@ -171,14 +174,14 @@ impl ControllerStore {
                 false => answers.recv_timeout(deadline.duration_since(Instant::now())).ok(),
             };
             match answer {
-                Some((folder, Ok(has_store))) => found.extend(has_store.then_some(folder)),
+                Some((_, Ok(sighting))) => found.extend(sighting),
                 Some((folder, Err(error))) => {
                     unreadable = Some(OpenError::Failed(format!(
                         "its store may be in {}, which cannot be read: {error}",
                         folder.display()
                     )));
                 }
-                None => return (found, unreadable),
+                None => return (rivals::distinct(found), unreadable),
             }
         }
     }

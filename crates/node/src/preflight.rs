@@ -17,7 +17,7 @@ use hawser_storage::{Owner, peek_at_owner};
 use crate::authenticator::Authenticator;
 use crate::config::{Config, Role};
 use crate::controller_store::misplaced;
-use crate::controller_store::rivals::{self, read_only};
+use crate::controller_store::rivals::{self, Sighting, read_only};
 use crate::disks::folders::{CONTROLLER_FOLDER, Verdict, judge_labels};
 use crate::socket::Port;
 use crate::tls::Tls;
@@ -42,7 +42,8 @@ fn check_rival_stores(config: &Config) -> Result<()> {
     let owner = Owner { cluster: config.cluster.clone(), node: config.id };
     threads::spawn_small("check".to_owned(), move || {
         let folders = disks.iter().flat_map(|it| [it.clone(), it.join(CONTROLLER_FOLDER)]);
-        let found = Vec::from_iter(folders.filter(|it| has_store(it)));
+        let sightings = folders.filter(|it| has_store(it)).filter_map(|it| Sighting::of(&it).ok());
+        let found = rivals::distinct(sightings.collect());
         if found.len() > 1 {
             let _ = sender.send(rivals::oldest_first(&found, &disks, &owner).map(drop));
         }

@@ -258,6 +258,26 @@ fn of_two_stores_the_later_is_used_and_the_other_is_kept() -> Result<()> {
 }
 
 #[test]
+fn a_store_that_is_also_seen_through_a_link_is_not_its_own_rival() -> Result<()> {
+    let (mut cluster, [first, second]) = with_the_store_on_its_second_disk()?;
+    let mut homes = [second.join("controller"), first.join("controller")];
+    for _ in 0..2 {
+        let [store, link] = &homes;
+        std::os::unix::fs::symlink(store, link)?;
+
+        start_standalone(&mut cluster, &[&first, &second])?;
+
+        client::expect(cluster.bootstrap(), &["before"])?;
+        assert!(homes.iter().all(|it| it.join("metadata.log").exists()));
+        cluster.terminate(1)?;
+        fs::remove_file(link)?;
+        fs::rename(store, link)?;
+        homes.reverse();
+    }
+    cluster.finish()
+}
+
+#[test]
 fn the_stores_of_two_clusters_are_left_to_the_operator_and_the_check_says_so() -> Result<()> {
     let (mut cluster, [_, second]) = with_the_store_on_its_second_disk()?;
     let new = cluster.dir().join("new");

@@ -10,12 +10,40 @@
 //! deleted, and nothing is chosen between the logs of two clusters.
 
 use std::collections::BTreeSet;
+use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use hawser_controller::{Extent, Store};
 use hawser_storage::Owner;
 use hawser_storage::fs::{OverlayFileSystem, RealFileSystem};
+
+/// One name of a folder that holds a store. A link or a second mount gives it another.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub struct Sighting {
+    device_and_inode: (u64, u64),
+    is_link: bool,
+    folder: PathBuf,
+}
+
+impl Sighting {
+    pub fn of(folder: &Path) -> io::Result<Self> {
+        let metadata = folder.metadata()?;
+        Ok(Self {
+            device_and_inode: (metadata.dev(), metadata.ino()),
+            is_link: folder.is_symlink(),
+            folder: folder.to_owned(),
+        })
+    }
+}
+
+/// One name for each store, and not a link if there is a choice.
+pub fn distinct(mut sightings: Vec<Sighting>) -> Vec<PathBuf> {
+    sightings.sort();
+    sightings.dedup_by_key(|it| it.device_and_inode);
+    sightings.into_iter().map(|it| it.folder).collect()
+}
 
 /// Returns the folder to use, after renaming the others so that no later start falls back on one.
 pub fn settle(folders: &[PathBuf], disks: &[PathBuf], owner: &Owner) -> Result<PathBuf, String> {

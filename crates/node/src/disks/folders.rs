@@ -10,7 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use hawser_model::DiskId;
 use hawser_storage::fs::{Fault, FaultyFileSystem, FileSystem, MemoryFileSystem};
 use hawser_storage::fs::{RealFileSystem, RetryingFileSystem, is_shortage};
-use hawser_storage::{OpenError, Owner, check_owner};
+use hawser_storage::{OpenError, Owner, check_owner, peek_at_owner};
 use parking_lot::Mutex;
 use rustix::fs::Access;
 use rustix::io::Errno;
@@ -119,12 +119,18 @@ impl Folders {
     /// of another. This runs before anything is written to any of them.
     pub fn vet(&self, owner: &Owner) -> Result<()> {
         let (sender, verdicts) = mpsc::channel();
-        for Folder { path, files, vetting, .. } in self.folders.lock().clone() {
+        let folders = self.folders.lock().clone();
+        for Folder { path, files, vetting, .. } in folders.clone() {
+            let is_for_store = folders.iter().any(|it| it.path.join(CONTROLLER_FOLDER) == path);
             let (sender, owner) = (sender.clone(), owner.clone());
             let vetting = vetting.try_lock_owned()?;
             threads::spawn_small("vet".to_owned(), move || {
                 let _vetting = vetting;
-                let verdict = process::contain_panic(|| check_owner(files, &owner));
+                // A linked store may be locked just now under its other name.
+                let verdict = process::contain_panic(|| match is_for_store && path.is_symlink() {
+                    true => peek_at_owner(&*files, &owner),
+                    false => check_owner(files, &owner),
+                });
                 let _ = sender.send((path, verdict.flatten()));
             })?;
         }

@@ -1,0 +1,15 @@
+# A store that had two names was taken for its own rival, and renamed
+
+Fixed. A stop. It came with [the fix for a second store](late-mount-makes-a-second-store.md). Found by a tester of that fix.
+
+**How it showed.** A node had its controller's store on its second disk, and a symbolic link to it on the first, which is the only place where `ab53891` looks. The start renamed the only store as superseded, advised deleting it,
+and failed on the dangling link. Three nodes that were upgraded so stayed down until the stores were renamed back.
+
+**Cause.** Stores were told apart by their paths.
+
+**Fix.** The start and `hawser node --check` tell them apart by device and inode, and prefer the name that is no link (`node/src/controller_store/rivals.rs`).
+The test showed that the check of labels could also lock both names at once, and refuse the store as in use. It no longer locks a linked store, which is locked when it is opened.
+
+**Cost.** None.
+
+**Test.** `a_store_that_is_also_seen_through_a_link_is_not_its_own_rival` fails without the fix.
