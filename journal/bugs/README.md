@@ -180,6 +180,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A broker that had not heard restored controllers put a healthy one in doubt about its users, again and again](stale-broker-raises-doubt-after-a-restore.md)
 - [A partition whose disks were full could not move to the brokers that were added for it](full-disks-keep-added-brokers-out.md)
 - [When all disks were full, the moves to one added broker never ended](one-added-broker-frees-no-full-disk.md)
+- [Disks that were added to filling brokers stayed empty](added-disks-stay-empty.md)
 - [An operator's command made restored controllers begin a second history, with one broker of three back](operator-command-begins-a-second-history.md)
 - [An `accept_loss` that was left in a file consented to another loss](consent-fits-another-loss.md)
 - [The reads of clients that had gone held up all others](abandoned-reads-hold-up-a-disk.md)

@@ -45,23 +45,25 @@ fn relieve(mover: &mut Mover, disk: Place, most_moves: usize) {
             return;
         }
         let partition = mover.pending.partition(id);
-        if partition.moving.is_none()
-            && partition.leader.is_some()
-            && !would_stall(mover, partition, disk)
-        {
+        if partition.moving.is_some() || partition.leader.is_none() {
+            continue;
+        }
+        let has_space = |place| mover.projected_percent(place, bytes) < COMFORTABLE_PERCENT;
+        let home = if must_stay_on_broker(mover, partition, disk) {
+            mover.find_disk(id, disk.broker, has_space)
+        } else {
             let staying = staying_brokers(&target_places(partition), disk);
-            let has_space = |place| mover.projected_percent(place, bytes) < COMFORTABLE_PERCENT;
-            match mover.find_target(id, &staying, Some(disk), has_space) {
-                Ok(home) => mover.move_replica(id, disk, home),
-                Err(_) => failures += 1,
-            }
+            mover.find_target(id, &staying, Some(disk), has_space).inspect_err(|_| failures += 1)
+        };
+        if let Ok(home) = home {
+            mover.move_replica(id, disk, home);
         }
     }
 }
 
-/// Whether the move would take a holder, and keep a replica that is behind on a full disk. It could
-/// not end until that disk had space, and would keep that replica from being moved meanwhile.
-fn would_stall(mover: &Mover, partition: &Partition, disk: Place) -> bool {
+/// Whether the move would take a holder, and keep a replica that is behind on a full disk. A move to
+/// another broker could stall until that disk had space, and keep that replica from being moved.
+fn must_stay_on_broker(mover: &Mover, partition: &Partition, disk: Place) -> bool {
     let is_stuck = |it: &Replica| {
         !it.state.is_holder() && mover.pending.disk_state(place(it)) == Some(DiskState::Full)
     };

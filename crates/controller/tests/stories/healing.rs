@@ -298,3 +298,23 @@ fn of_three_full_disks_the_one_whose_replica_is_behind_is_relieved_first() {
 
     assert_eq!(world.nodes(scans), [A, B, D]);
 }
+
+#[test]
+fn a_holder_moves_to_another_disk_of_its_broker_while_a_replica_is_behind_on_a_full_disk() {
+    let mut world = World::with_brokers(3);
+    let scans = world.create_partition(&[A, B, C]);
+    world.sizes.insert(scans, 10 * GIB);
+    for disk in &mut world.broker(C).disks {
+        (disk.state, disk.total_bytes) = (DiskState::Full, 10 * GIB);
+    }
+    world.run_for(seconds(2));
+    assert_eq!(world.replica_states(scans)[2], ReplicaState::Behind);
+
+    let filling = world.partition(scans).replicas[0].disk;
+    let disks = &mut world.broker(A).disks;
+    disks.iter_mut().find(|it| it.id == filling).unwrap().total_bytes = 11 * GIB;
+    world.run_for(seconds(200));
+
+    assert_eq!(world.nodes(scans), [A, B, C]);
+    assert_ne!(world.partition(scans).replicas[0].disk, filling);
+}
