@@ -67,6 +67,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A follower that woke from a suspension and died purged tombstones early](suspended-follower-purges-tombstones-early.md)
 - [One flipped bit in each checkpoint lost a whole disk](two-flipped-bits-lost-a-disk.md)
 - [An unclean election chose a log that corruption had cut short over one that had the acknowledged record](unclean-election-prefers-a-cut-log.md)
+- [`elect-unclean` gave up an acknowledged record for a later leader's unacknowledged ones](uncommitted-batches-outweigh-a-skip.md)
 - [One sector that could not be read failed its whole disk at every opening](unreadable-sector-failed-its-disk.md)
 - [Writes were acknowledged in a journal file that had been deleted](writes-to-a-deleted-journal-file.md)
 

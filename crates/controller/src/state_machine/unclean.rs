@@ -8,6 +8,8 @@
 //! or none could ever become complete, and they are exactly those that the operator is told of.
 
 use std::collections::BTreeSet;
+mod survivor;
+
 use std::ops::Range;
 
 use hawser_model::metadata::{
@@ -19,6 +21,7 @@ use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::admin::Place;
 use hawser_protocol::peer::control::{Candidate, ProducerStateCondition, ReplicaReport, Torn};
 
+use self::survivor::choose_survivor;
 use super::index::place;
 use super::mover::{Mover, Queue, staying_brokers, target_places};
 use super::outcome::{Outcome, reject};
@@ -295,29 +298,6 @@ fn home_for_empty_replica(pending: &mut PendingImage, id: PartitionId) -> Outcom
     places.iter().find_map(|place| home(place).ok()).map_or_else(nowhere, Ok)
 }
 
-/// The complete replica that has come furthest, unless another has more records in spite of its
-/// gaps. What a replica of an earlier epoch has beyond its high watermark may have been replaced
-/// since, and does not count.
-fn choose_survivor(
-    candidates: &[(Candidate, Replica)],
-    skips: &[OffsetSkip],
-) -> Option<(Candidate, Replica)> {
-    let weighed = Vec::from_iter(candidates.iter().map(|it| (before_bare_skips(&it.0, skips), it)));
-    let latest = weighed.iter().map(|(it, _)| it.position.epoch).max()?;
-    let held = |it: &Candidate| {
-        let end = if it.position.epoch == latest { it.position.end } else { it.committed.end };
-        let skips = &skips_in_log_of(it, skips);
-        count_records(&[Offset::ZERO..end], skips).saturating_sub(count_records(&it.gaps, skips))
-    };
-    let (complete, others): (Vec<&_>, Vec<&_>) = weighed.iter().partition(|(it, _)| it.complete);
-    // A log that corruption has cut short keeps its epoch, and may end before another's commits.
-    let committed = complete.iter().map(|(it, _)| it.committed.end).max();
-    let furthest = complete.into_iter().max_by_key(|(it, (reported, _))| {
-        (Some(it.position.end) >= committed, it.position, reported.position)
-    });
-    others.into_iter().chain(furthest).max_by_key(|(it, _)| held(it)).map(|it| it.1.clone())
-}
-
 fn describe_loss(
     survivor: &Candidate,
     truncation: Option<Truncation>,
@@ -452,20 +432,6 @@ fn with_earlier_hidden(torn: &[TornTransaction], partition: &Partition) -> Vec<T
 /// A replica that a skip has passed over may have records at the skipped offsets.
 fn skips_in_log_of(candidate: &Candidate, skips: &[OffsetSkip]) -> Vec<OffsetSkip> {
     skips.iter().copied().filter(|skip| skip.is_in_log_at(candidate.position)).collect()
-}
-
-/// The replica as it was before the skips at its end that no record follows, and no operator has accepted.
-/// It has no more than it had then, so those must not outweigh the records that they passed over.
-fn before_bare_skips(candidate: &Candidate, skips: &[OffsetSkip]) -> Candidate {
-    let mut it = candidate.clone();
-    for skip in skips.iter().rev().filter(|skip| !skip.is_written_off) {
-        let ends_in_skip = skip.from.end < it.position.end && it.position.end <= skip.to;
-        if ends_in_skip && skip.is_in_log_at(it.position) {
-            it.position = skip.from;
-            it.committed.end = it.committed.end.min(skip.from.end);
-        }
-    }
-    it
 }
 
 /// Counts the offsets in `ranges` that were not skipped.

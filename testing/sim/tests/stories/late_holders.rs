@@ -234,3 +234,35 @@ fn a_lost_record_is_counted_although_another_branch_had_skipped_its_offset() {
 
     assert!(told.contains("and 1 records between offsets 1 and 2 are lost"), "{told}");
 }
+
+#[test]
+fn a_batch_that_a_skip_has_committed_outweighs_a_later_leaders_uncommitted_ones() {
+    let mut sim = Sim::with_brokers(3);
+    let scans = sim.create_partition([B, C, A]);
+    sim.write(&Parcel::plain(scans, "shared"));
+    let retried = sim.sender(scans).pack("retried");
+    sim.run_for(seconds(1));
+    let withheld = sim.lose(is_feed);
+    sim.send(B, &retried);
+    sim.run_until(|sim| sim.on_disk(scans, B) == 2);
+    sim.stop(B);
+    assert_eq!(sim.run_until_led_by_another_than(scans, B), C);
+    sim.run_for(millis(50));
+    ["lost", "too"].into_iter().for_each(|value| _ = sim.send(C, &Parcel::plain(scans, value)));
+    sim.run_until(|sim| sim.on_disk(scans, C) == 3);
+    CONTROLLERS.into_iter().chain([C]).for_each(|node| sim.kill(node, Crash));
+    sim.stop(A);
+    sim.run_until(|sim| !sim.is_running(B) && !sim.is_running(A));
+    sim.clear(withheld);
+
+    start(&mut sim, &CONTROLLERS);
+    start(&mut sim, &[B, A]);
+    sim.run_for(seconds(30));
+    assert_eq!(sim.write(&retried), 1);
+    [B, A].into_iter().for_each(|node| sim.kill(node, Crash));
+    start(&mut sim, &[C, B]);
+    sim.run_for(seconds(10));
+
+    let told = elect_unclean(&mut sim, scans);
+    assert!(told.contains("goes to broker 2"), "{told}");
+}

@@ -112,6 +112,7 @@ fn is_skip(log: &Log, on_disks: &[&Log], gap: Range<i64>) -> bool {
     let covers = |log: &Log| log.skips.iter().fold(gap.start.max(log.start), follow) == gap.end;
     (log.skips.is_empty() || covers(log))
         && (on_disks.is_empty() || on_disks.iter().any(|it| covers(it) || it.start > gap.end))
+        && gap.end >= 5 * BILLION
         && (gap.start == log.start || gap.end - gap.start >= 5 * BILLION)
 }
 
