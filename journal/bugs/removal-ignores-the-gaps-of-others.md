@@ -19,3 +19,6 @@ But it succeeded in three of three runs when it was asked for right after the ac
 
 With the wait for reports it stayed refused after such a failover, also if the leader was paused, killed or restarted, and after a restart of everything. A harmless removal took under a second.
 But it succeeded in five of five runs while neither of the other replicas' brokers ran, since no running replica then lacks anything. The record came back when the removed broker was started again.
+
+The removal now goes by the other replicas' last reports while none runs (`last_reported_gaps`). To get past that refusal, start one of them and run `elect-unclean`.
+`nor_while_the_replicas_that_lack_it_are_down_until_the_operator_gives_it_up` fails without that. [After a failover there are no such reports](removal-misses-a-gap-while-no-replica-runs.md), which is open.

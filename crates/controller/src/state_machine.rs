@@ -22,6 +22,7 @@ mod controllers;
 mod disks;
 mod drain;
 mod features;
+mod gaps;
 mod index;
 mod leadership;
 mod limits;

@@ -9,13 +9,13 @@ use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::admin::{Place, Plan};
 
 use super::disks::Disks;
+use super::gaps::{gaps_of_all_running_replicas, last_reported_gaps};
 use super::index::place;
 use super::mover::{Mover, Queue, cancel_move, describe_move, plan_of};
 use super::outcome::{Outcome, reject, remark};
 use super::pending::PendingImage;
 use super::progress::ReplicaProgress;
 use super::repair::{evacuate, places_of};
-use super::unclean::gaps_of_all_running_replicas;
 use crate::notes::Note;
 use crate::rules::{Environment, Health};
 
@@ -120,7 +120,8 @@ pub fn remove_broker(
     Ok(plan)
 }
 
-/// Whether the broker may have records that every running replica is known to lack.
+/// Whether the broker may have records that every running replica is known to lack, or every other
+/// replica if none runs.
 fn may_fill_a_gap(
     pending: &PendingImage,
     progress: &ReplicaProgress,
@@ -129,7 +130,8 @@ fn may_fill_a_gap(
 ) -> bool {
     let mut own = pending.partition(id).replicas.iter().filter(|it| it.node == broker);
     own.any(|it| pending.health(place(it)) != Health::Gone)
-        && !gaps_of_all_running_replicas(pending, progress, id).is_empty()
+        && !(gaps_of_all_running_replicas(pending, progress, id).is_empty()
+            && last_reported_gaps(pending, progress, id, broker).is_empty())
 }
 
 /// Takes the operator's word that a disk will not come back, so that no election waits for it. If

@@ -10,9 +10,10 @@ use hawser_model::PartitionId;
 use hawser_model::metadata::{DiskState, Replica, ReplicaState, count_brokers};
 
 use super::arrivals::awaited_replicas;
+use super::gaps::gaps_of_all_running_replicas;
 use super::pending::{PendingImage, View};
 use super::progress::ReplicaProgress;
-use super::unclean::{gaps_of_all_running_replicas, running_candidates, unclean_election_command};
+use super::unclean::{running_candidates, unclean_election_command};
 use crate::rules::{self, Comparison, Environment, Health, Report};
 
 /// How things would be if the operator removed every broker and disk that is away.

@@ -22,6 +22,7 @@ use hawser_protocol::peer::admin::Place;
 use hawser_protocol::peer::control::{Candidate, ProducerStateCondition, ReplicaReport, Torn};
 
 use self::survivor::choose_survivor;
+use super::gaps::{intersection, unless_written_off};
 use super::index::place;
 use super::mover::{Mover, Queue, staying_brokers, target_places};
 use super::outcome::{Outcome, reject};
@@ -180,36 +181,6 @@ pub fn gaps_that_no_replica_can_fill(
     let gaps = running.map(|it| progress.report(it.id).map_or(&[][..], |it| &it.gaps));
     let common = gaps.fold(report.gaps.clone(), |common, gaps| intersection(&common, gaps));
     unless_written_off(partition, common)
-}
-
-/// The committed offsets that no running replica has, whether or not the partition has a leader.
-pub fn gaps_of_all_running_replicas(
-    pending: &PendingImage,
-    progress: &ReplicaProgress,
-    id: PartitionId,
-) -> Vec<Range<Offset>> {
-    let (partition, view) = (pending.partition(id), pending.view(id));
-    let never = Offset::new(u64::MAX);
-    let running = partition.replicas.iter().filter(|replica| pending.is_running(replica));
-    let lacking = running.filter_map(|replica| {
-        if partition.leader.is_some() {
-            // A replica that is no holder, and is not being filled, may have nothing yet.
-            let gaps = progress.report(replica.id).map(|it| it.gaps.clone());
-            return gaps.or_else(|| replica.state.is_holder().then(Vec::new));
-        }
-        let Candidate { gaps, position, .. } = view.candidate(replica)?;
-        Some(Vec::from_iter(gaps.iter().cloned().chain(Some(position.end..never))))
-    });
-    let mut common =
-        lacking.reduce(|common, gaps| intersection(&common, &gaps)).unwrap_or_default();
-    common.retain(|gap| gap.end != never);
-    unless_written_off(partition, common)
-}
-
-fn unless_written_off(partition: &Partition, common: Vec<Range<Offset>>) -> Vec<Range<Offset>> {
-    // Reports trail a write-off by a second or so.
-    let given_up = partition.written_off.as_ref().map_or(&[][..], |it| &it.gaps);
-    if intersection(&common, given_up) == common { Vec::new() } else { common }
 }
 
 /// Gives up the gaps that no replica can fill, in a partition that has a leader. The leader
@@ -439,15 +410,6 @@ fn count_records(ranges: &[Range<Offset>], skips: &[OffsetSkip]) -> u64 {
     let count = |ranges: &[Range<Offset>]| ranges.iter().map(|it| it.end - it.start).sum::<u64>();
     let skipped = merged(skips.iter().map(|skip| skip.from.end..skip.to).collect());
     count(ranges) - count(&intersection(ranges, &skipped))
-}
-
-fn intersection(these: &[Range<Offset>], those: &[Range<Offset>]) -> Vec<Range<Offset>> {
-    let overlaps = these.iter().flat_map(|this| {
-        let later = &those[those.partition_point(|that| that.end <= this.start)..];
-        let overlapping = later.iter().take_while(|that| that.start < this.end);
-        overlapping.map(|that| this.start.max(that.start)..this.end.min(that.end))
-    });
-    overlaps.collect()
 }
 
 /// Merges new gaps with those given up earlier, except from `end` on, where new records will take

@@ -6,6 +6,7 @@ use hawser_model::Offset;
 use hawser_protocol::peer::admin::Request;
 use hawser_storage::fs::Damage;
 
+use crate::absent_holders::stop;
 use crate::stage::*;
 use crate::unclean::elect_unclean;
 use crate::write_offs::{PARCELS, corrupt, corrupt_in_journal, crash_with_a_corrupt_tail, find};
@@ -148,6 +149,59 @@ fn a_broker_is_not_removed_while_it_may_have_a_batch_that_every_running_replica_
         sim.run_until_settled();
         assert_eq!(sim.consume(scans), PARCELS);
     }
+}
+
+/// Only [`A`] has all of [`PARCELS`]. The others have reported their gap, and all three are down.
+fn all_down_after_a_gap_was_reported() -> (Sim, PartitionId) {
+    let (mut sim, scans, mut truck) = three_replicas_in(Setup { brokers: 4, ..Setup::default() });
+    stop(&mut sim, D);
+    PARCELS.iter().for_each(|value| _ = sim.write(&truck.pack(value)));
+    sim.run_for(seconds(5));
+    let (batch, lost) = (sim.consume_batches(scans).remove(2), sim.disk_holding(scans, C));
+    [A, C, B].into_iter().for_each(|node| stop(&mut sim, node));
+    sim.wipe(lost);
+    corrupt(&mut sim, scans, B, &batch, &[0]);
+    [B, C].into_iter().for_each(|node| sim.start(node));
+    sim.run_for(seconds(20));
+    [C, B].into_iter().for_each(|node| stop(&mut sim, node));
+    sim.start(D);
+    sim.run_for(seconds(5));
+    (sim, scans)
+}
+
+fn is_a_removed(sim: &mut Sim) -> bool {
+    let operations = vec![Operation::RemoveBroker(A)];
+    sim.ask(D, Request::Operate { operations, dry_run: false });
+    sim.run_for(seconds(2));
+    sim.cluster().broker(A).is_none()
+}
+
+#[test]
+fn nor_while_the_replicas_that_lack_it_are_down_until_the_operator_gives_it_up() {
+    let (mut sim, scans) = all_down_after_a_gap_was_reported();
+
+    assert!(!is_a_removed(&mut sim), "the only complete replica was removed");
+
+    [B, C].into_iter().for_each(|node| sim.start(node));
+    sim.run_for(seconds(20));
+    sim.checks.expect_loss_before(scans, Offset::new(3));
+    elect_unclean(&mut sim, scans);
+    sim.run_for(seconds(5));
+    [C, B].into_iter().for_each(|node| stop(&mut sim, node));
+    assert!(is_a_removed(&mut sim));
+}
+
+// A known bug: journal/bugs/removal-misses-a-gap-while-no-replica-runs.md
+#[test]
+#[should_panic(expected = "the only complete replica was removed")]
+fn nor_if_the_active_controller_has_changed_since_they_went_down() {
+    let (mut sim, _) = all_down_after_a_gap_was_reported();
+    let former = sim.active_controller();
+    sim.kill(former.unwrap(), Crash);
+    sim.run_until(|sim| sim.active_controller().is_some_and(|it| Some(it) != former));
+    sim.run_for(seconds(5));
+
+    assert!(!is_a_removed(&mut sim), "the only complete replica was removed");
 }
 
 fn advice(sim: &mut Sim, node: NodeId) -> String {

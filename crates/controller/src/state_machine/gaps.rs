@@ -1,0 +1,76 @@
+//! Which committed offsets a partition would be left without if it gave up on an absent replica.
+
+use std::ops::Range;
+
+use hawser_model::metadata::{Partition, Replica};
+use hawser_model::{NodeId, Offset, PartitionId};
+use hawser_protocol::peer::control::Candidate;
+
+use super::index::place;
+use super::pending::PendingImage;
+use super::progress::ReplicaProgress;
+use crate::rules::Health;
+
+/// The committed offsets that no running replica has, whether or not the partition has a leader.
+pub fn gaps_of_all_running_replicas(
+    pending: &PendingImage,
+    progress: &ReplicaProgress,
+    id: PartitionId,
+) -> Vec<Range<Offset>> {
+    let (partition, view) = (pending.partition(id), pending.view(id));
+    let never = Offset::new(u64::MAX);
+    let running = partition.replicas.iter().filter(|replica| pending.is_running(replica));
+    let lacking = running.filter_map(|replica| {
+        if partition.leader.is_some() {
+            return reported_gaps(progress, replica);
+        }
+        let Candidate { gaps, position, .. } = view.candidate(replica)?;
+        Some(Vec::from_iter(gaps.iter().cloned().chain(Some(position.end..never))))
+    });
+    let mut common =
+        lacking.reduce(|common, gaps| intersection(&common, &gaps)).unwrap_or_default();
+    common.retain(|gap| gap.end != never);
+    unless_written_off(partition, common)
+}
+
+/// While no running replica has said what it holds: the offsets that the replicas on other brokers
+/// than this one all lacked when they last reported to this controller.
+pub fn last_reported_gaps(
+    pending: &PendingImage,
+    progress: &ReplicaProgress,
+    id: PartitionId,
+    except: NodeId,
+) -> Vec<Range<Offset>> {
+    let (partition, view) = (pending.partition(id), pending.view(id));
+    let mut running = partition.replicas.iter().filter(|it| pending.is_running(it));
+    if running.any(|it| partition.leader.is_some() || view.candidate(it).is_some()) {
+        return Vec::new();
+    }
+    let can_stand_in =
+        |it: &&Replica| it.node != except && pending.health(place(it)) != Health::Gone;
+    let lacking = partition.replicas.iter().filter(can_stand_in);
+    let lacking = lacking.filter_map(|it| reported_gaps(progress, it));
+    let common = lacking.reduce(|common, gaps| intersection(&common, &gaps));
+    unless_written_off(partition, common.unwrap_or_default())
+}
+
+/// A replica that is no holder, and is not being filled, may have nothing yet.
+fn reported_gaps(progress: &ReplicaProgress, replica: &Replica) -> Option<Vec<Range<Offset>>> {
+    let gaps = progress.report(replica.id).map(|it| it.gaps.clone());
+    gaps.or_else(|| replica.state.is_holder().then(Vec::new))
+}
+
+pub fn unless_written_off(partition: &Partition, common: Vec<Range<Offset>>) -> Vec<Range<Offset>> {
+    // Reports trail a write-off by a second or so.
+    let given_up = partition.written_off.as_ref().map_or(&[][..], |it| &it.gaps);
+    if intersection(&common, given_up) == common { Vec::new() } else { common }
+}
+
+pub fn intersection(these: &[Range<Offset>], those: &[Range<Offset>]) -> Vec<Range<Offset>> {
+    let overlaps = these.iter().flat_map(|this| {
+        let later = &those[those.partition_point(|that| that.end <= this.start)..];
+        let overlapping = later.iter().take_while(|that| that.start < this.end);
+        overlapping.map(|that| this.start.max(that.start)..this.end.min(that.end))
+    });
+    overlaps.collect()
+}
