@@ -11,3 +11,5 @@ Fixed. A stop, which broke promise P68. It came with [the fix for one added brok
 **Cost.** None.
 
 **Test.** `a_holder_moves_to_another_disk_of_its_broker_while_a_replica_is_behind_on_a_full_disk` fails without the fix.
+
+**Review.** The tester's script passed on real processes with small file systems. Replicas moved to both added disks, and no write was refused in 90 s beside the full broker. Nothing else was tried.

@@ -13,3 +13,6 @@ The test showed that the check of labels could also lock both names at once, and
 **Cost.** None.
 
 **Test.** `a_store_that_is_also_seen_through_a_link_is_not_its_own_rival` fails without the fix.
+
+**Review.** Three real nodes were upgraded from `ab53891` with such a link, and twice with a bind mount in its place. No store was renamed, and the cluster was healthy after the second name was taken away.
+By reading, the check of labels still locks both names of a bind mount. That refused none of the six starts.

@@ -14,3 +14,6 @@ A disk that is lost in the restart itself still counts, until it has no replicas
 [leaves its partition to a skip](absent-holder-went-on-with-less-than-the-backup-requires.md). No format has changed.
 
 **Tests.** `a_disk_that_was_out_of_service_before_a_restart_does_not_make_one_dead_broker_two` fails without the fix. The stories of the earlier fix are unchanged.
+
+**Review.** On real processes, one dead broker at a restart of everything healed unaided in about 10 s, after a disk had been retired and after one had failed. A dead broker beside a disk that died in the restart still waited for the operator.
+Restored controllers still waited for a late holder whose new follower was emptied or absent, and served its record. So they did when the emptied follower and the controllers were restarted once more meanwhile. The cost was not tried.

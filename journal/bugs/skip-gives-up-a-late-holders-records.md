@@ -28,3 +28,5 @@ Seed 2784 met the cost, with a dead disk on one broker and an emptied one on ano
 One dead broker, dead disk or emptied broker beside a clean restart healed unaided. So did a dead broker after an earlier change of a disk or removal of a broker. After two failures, the commands that the status named ended the wait in five of five cases.
 But a disk that was drained and retired long before counts as unheard after every restart, so one dead broker or disk then needed an operator. Before the fix a dead broker did not.
 The five stories are as strict about offsets as before. The simulator's operator goes by the controller's own list of unheard disks, so it would excuse that regression.
+A second reader checked the operator that goes by the simulator's own disks. It no longer trusts the controller, but it is not as strict. Any start of one controller counts, and so does a disk that was shown afterwards and died later,
+or that had failed and been rebuilt long before. So it helps in more runs with two lost disks, and would still excuse [that regression](retired-disk-counts-as-absent.md) for a failed disk, which only its story guards. With one lost disk it helps no more than before.

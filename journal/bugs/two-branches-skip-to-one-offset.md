@@ -38,3 +38,4 @@ The torture checker had taken a gap for a skip if it was ten billion offsets wid
 **Review.** On real processes, a tester had both branches skip from one offset in five restores, and no offset was used twice. Three clusters were each restarted four times without one broker, under librdkafka's idempotent producer and
 a consumer, and then had a disk wiped. The consumer and every replica had each record once, in a compacted topic too. By reading, the nine stories are as strict as before, and so is the torture checker for a gap within a log.
 As first changed, it was looser for a gap at a log's start: one of any width passed if a replica's disk began at or after its end, or the topic had been deleted. Such a gap must now also end beyond five billion, so only a partition that has skipped is still checked less strictly there.
+A second reader agrees: that change only adds a condition, and no real skip ends before five billion.

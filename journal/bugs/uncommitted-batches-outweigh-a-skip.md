@@ -12,3 +12,7 @@ other, unacknowledged batches of a later epoch at that offset, although a holder
 **Cost.** A late holder of another epoch that crashed before it noted any commit beyond the skip's start is not preferred. The command names those offsets as lost.
 
 **Tests.** `a_batch_that_a_skip_has_committed_outweighs_a_later_leaders_uncommitted_ones` failed before the fix.
+
+**Review.** On real processes the tester's script passed, and so did four restores of eight partitions in which one branch or both had skipped. But the first form of this fix had a new bug. After two skips with no record, only the first counted as
+having passed over records, so the election deleted a running late holder's five acknowledged records, and named their offsets. That happened in three runs of three, and in neither of two before the fix.
+The cost is real too. A late holder that was killed 0.1 or 0.7 s after it acknowledged its only record of a later epoch lost that record, which it had kept before the fix. After 5 s it kept it.
