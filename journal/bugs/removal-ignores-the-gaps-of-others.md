@@ -24,3 +24,6 @@ The removal now goes by the other replicas' last reports while none runs (`last_
 `nor_while_the_replicas_that_lack_it_are_down_until_the_operator_gives_it_up` fails without that. [After a failover there are no such reports](removal-misses-a-gap-while-no-replica-runs.md), which is open.
 On real processes that refusal held with the other two brokers stopped or killed, and with either restarted and stopped again. A harmless removal still took under a second.
 But the removal succeeded in two runs of two when the replica with the gap was down, and a third ran that had been released before the corrupt batch was written. The last reports were then ignored.
+
+That is fixed: a running replica's report and a stopped one's last report are now taken together.
+`nor_while_only_a_replica_runs_that_was_released_before_that_batch` failed before, and the script passes. Nobody has tried to break that last change.

@@ -1,6 +1,6 @@
 # Restored controllers skip the records of a late holder that went on alone
 
-Open. Lost data. What is left of [a late holder's skipped records](skip-gives-up-a-late-holders-records.md). Noted by its fixer, as a limit of that fix.
+Open. Lost data. What is left of [a late holder's skipped records](skip-gives-up-a-late-holders-records.md). Found by its fixer, as a limit of that fix.
 
 **How it shows.** A partition has a `min.insync.replicas` of 1. After the controllers' backup one holder acknowledges a record alone. Every node stops, the controllers are restored, and that holder starts over 10 s after the rest, with intact disks.
 By then another replica has skipped offsets, and has taken writes beyond them. The record lies in the skip and is not served. Once the holder is back, the partition [goes offline](late-holder-stops-a-partition-that-skipped.md), and `hawser elect-unclean` keeps only one branch's records.

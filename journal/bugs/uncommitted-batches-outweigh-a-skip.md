@@ -7,12 +7,15 @@ other, unacknowledged batches of a later epoch at that offset, although a holder
 
 **Cause.** A replica that ended in a skip was weighed as it had been before the skip. But the skip had committed what lay before it.
 
-**Fix.** That is done only if another running replica has records that the skip passed over: committed ones, or ones of the same epoch (`controller/src/state_machine/unclean/survivor.rs`).
+**Fix.** That is done only if another running replica has records that the skip passed over, and either is of the same epoch or has committed all that lies before the skip (`controller/src/state_machine/unclean/survivor.rs`).
+A skip that follows such a skip with no record between them counts as a part of it.
 
-**Cost.** A late holder of another epoch that crashed before it noted any commit beyond the skip's start is not preferred. The command names those offsets as lost.
+**Cost.** A late holder of another epoch that crashed before it noted the commits up to the skip's start is not preferred, since its report is that of the released replica above. The command names its offsets as lost.
 
-**Tests.** `a_batch_that_a_skip_has_committed_outweighs_a_later_leaders_uncommitted_ones` failed before the fix.
+**Tests.** `a_batch_that_a_skip_has_committed_outweighs_a_later_leaders_uncommitted_ones` failed before the fix. `two_skips_with_no_record_do_not_outweigh_the_records_that_the_first_passed_over` and
+`nor_does_a_skip_outweigh_a_later_leader_that_has_all_that_lies_before_it` failed with its first form.
 
 **Review.** On real processes the tester's script passed, and so did four restores of eight partitions in which one branch or both had skipped. But the first form of this fix had a new bug. After two skips with no record, only the first counted as
 having passed over records, so the election deleted a running late holder's five acknowledged records, and named their offsets. That happened in three runs of three, and in neither of two before the fix.
-The cost is real too. A late holder that was killed 0.1 or 0.7 s after it acknowledged its only record of a later epoch lost that record, which it had kept before the fix. After 5 s it kept it.
+Also, a late holder that was killed 0.1 or 0.7 s after it acknowledged its only record of a later epoch lost that record, which it had kept before the fix. After 5 s it kept it.
+Both are fixed, and the tester's scripts pass. Nobody has tried to break that last change.

@@ -11,6 +11,8 @@ use super::pending::PendingImage;
 use super::progress::ReplicaProgress;
 use crate::rules::Health;
 
+const NEVER: Offset = Offset::new(u64::MAX);
+
 /// The committed offsets that no running replica has, whether or not the partition has a leader.
 pub fn gaps_of_all_running_replicas(
     pending: &PendingImage,
@@ -18,23 +20,18 @@ pub fn gaps_of_all_running_replicas(
     id: PartitionId,
 ) -> Vec<Range<Offset>> {
     let (partition, view) = (pending.partition(id), pending.view(id));
-    let never = Offset::new(u64::MAX);
     let running = partition.replicas.iter().filter(|replica| pending.is_running(replica));
     let lacking = running.filter_map(|replica| {
         if partition.leader.is_some() {
             return reported_gaps(progress, replica);
         }
-        let Candidate { gaps, position, .. } = view.candidate(replica)?;
-        Some(Vec::from_iter(gaps.iter().cloned().chain(Some(position.end..never))))
+        view.candidate(replica).map(lacked_by)
     });
-    let mut common =
-        lacking.reduce(|common, gaps| intersection(&common, &gaps)).unwrap_or_default();
-    common.retain(|gap| gap.end != never);
-    unless_written_off(partition, common)
+    lacked_by_all(partition, lacking)
 }
 
-/// While no running replica has said what it holds: the offsets that the replicas on other brokers
-/// than this one all lacked when they last reported to this controller.
+/// While no replica leads: the offsets that the replicas on other brokers than this one all lacked
+/// when they last reported to this controller.
 pub fn last_reported_gaps(
     pending: &PendingImage,
     progress: &ReplicaProgress,
@@ -43,15 +40,31 @@ pub fn last_reported_gaps(
 ) -> Vec<Range<Offset>> {
     let (partition, view) = (pending.partition(id), pending.view(id));
     let mut running = partition.replicas.iter().filter(|it| pending.is_running(it));
-    if running.any(|it| partition.leader.is_some() || view.candidate(it).is_some()) {
+    if partition.leader.is_some() && running.next().is_some() {
         return Vec::new();
     }
     let can_stand_in =
         |it: &&Replica| it.node != except && pending.health(place(it)) != Health::Gone;
     let lacking = partition.replicas.iter().filter(can_stand_in);
-    let lacking = lacking.filter_map(|it| reported_gaps(progress, it));
-    let common = lacking.reduce(|common, gaps| intersection(&common, &gaps));
-    unless_written_off(partition, common.unwrap_or_default())
+    let lacking = lacking.filter_map(|it| {
+        let candidate = view.candidate(it).filter(|_| pending.is_running(it));
+        candidate.map(lacked_by).or_else(|| reported_gaps(progress, it))
+    });
+    lacked_by_all(partition, lacking)
+}
+
+fn lacked_by(Candidate { gaps, position, .. }: &Candidate) -> Vec<Range<Offset>> {
+    gaps.iter().cloned().chain(Some(position.end..NEVER)).collect()
+}
+
+fn lacked_by_all(
+    partition: &Partition,
+    lacking: impl Iterator<Item = Vec<Range<Offset>>>,
+) -> Vec<Range<Offset>> {
+    let mut common =
+        lacking.reduce(|common, gaps| intersection(&common, &gaps)).unwrap_or_default();
+    common.retain(|gap| gap.end != NEVER);
+    unless_written_off(partition, common)
 }
 
 /// A replica that is no holder, and is not being filled, may have nothing yet.

@@ -520,4 +520,33 @@ mod tests {
 
         assert_eq!(choose_survivor(&candidates, &[]).unwrap().1.node, NodeId::new(2));
     }
+
+    fn skip(epoch: u32, from: LogPosition, to: u64) -> OffsetSkip {
+        let (epoch, to) = (LeaderEpoch::new(epoch), Offset::new(to));
+        OffsetSkip { epoch, from, to, is_written_off: false }
+    }
+
+    fn complete(
+        number: u32,
+        position: LogPosition,
+        committed: LogPosition,
+    ) -> (Candidate, Replica) {
+        let (candidate, replica) = lacking(number, 0..0, position);
+        (Candidate { complete: true, gaps: Vec::new(), committed, ..candidate }, replica)
+    }
+
+    #[test]
+    fn two_skips_with_no_record_do_not_outweigh_the_records_that_the_first_passed_over() {
+        let (between, end) = (position(2, RESUMED_AT), position(3, 2 * RESUMED_AT));
+        let skips = [skip(2, position(1, 2), RESUMED_AT), skip(3, between, 2 * RESUMED_AT)];
+        let candidates = [complete(1, position(1, 7), position(1, 7)), complete(2, end, end)];
+        assert_eq!(choose_survivor(&candidates, &skips).unwrap().1.node, NodeId::new(1));
+    }
+
+    #[test]
+    fn nor_does_a_skip_outweigh_a_later_leader_that_has_all_that_lies_before_it() {
+        let (skips, end) = ([skip(3, position(1, 2), RESUMED_AT)], position(3, RESUMED_AT));
+        let candidates = [complete(1, position(2, 3), position(1, 2)), complete(2, end, end)];
+        assert_eq!(choose_survivor(&candidates, &skips).unwrap().1.node, NodeId::new(1));
+    }
 }

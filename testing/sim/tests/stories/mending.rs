@@ -191,6 +191,24 @@ fn nor_while_the_replicas_that_lack_it_are_down_until_the_operator_gives_it_up()
     assert!(is_a_removed(&mut sim));
 }
 
+#[test]
+fn nor_while_only_a_replica_runs_that_was_released_before_that_batch() {
+    let (mut sim, scans, mut truck) = three_replicas_in(Setup { brokers: 4, ..Setup::default() });
+    [D, C].into_iter().for_each(|node| stop(&mut sim, node));
+    PARCELS.iter().for_each(|value| _ = sim.write(&truck.pack(value)));
+    sim.run_for(seconds(5));
+    let batch = sim.consume_batches(scans).remove(2);
+    [A, B].into_iter().for_each(|node| stop(&mut sim, node));
+    corrupt(&mut sim, scans, B, &batch, &[0]);
+    sim.start(B);
+    sim.run_for(seconds(20));
+    stop(&mut sim, B);
+    [C, D].into_iter().for_each(|node| sim.start(node));
+    sim.run_for(seconds(5));
+
+    assert!(!is_a_removed(&mut sim), "the only complete replica was removed");
+}
+
 // A known bug: journal/bugs/removal-misses-a-gap-while-no-replica-runs.md
 #[test]
 #[should_panic(expected = "the only complete replica was removed")]

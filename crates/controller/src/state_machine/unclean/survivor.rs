@@ -13,8 +13,13 @@ pub fn choose_survivor(
     candidates: &[(Candidate, Replica)],
     skips: &[OffsetSkip],
 ) -> Option<(Candidate, Replica)> {
-    let rivalled =
-        Vec::from_iter(skips.iter().filter(|it| has_passed_over_records(it, candidates)).copied());
+    let mut rivalled: Vec<OffsetSkip> = Vec::new();
+    for skip in skips {
+        let continues_one = rivalled.last().is_some_and(|earlier| skip.from.end <= earlier.to);
+        if continues_one || has_passed_over_records(skip, candidates) {
+            rivalled.push(*skip);
+        }
+    }
     let weighed =
         Vec::from_iter(candidates.iter().map(|it| (before_bare_skips(&it.0, &rivalled), it)));
     let latest = weighed.iter().map(|(it, _)| it.position.epoch).max()?;
@@ -32,13 +37,13 @@ pub fn choose_survivor(
     others.into_iter().chain(furthest).max_by_key(|(it, _)| held(it)).map(|it| it.1.clone())
 }
 
-/// A skip commits the batches before it. So the batches of another epoch that are not known to be
-/// committed do not count, since they would replace those.
+/// A skip commits the batches before it. So a replica of another epoch counts only if it has committed
+/// as far, since its own uncommitted batches would otherwise replace those.
 fn has_passed_over_records(skip: &OffsetSkip, candidates: &[(Candidate, Replica)]) -> bool {
     let mut others = candidates.iter().map(|it| &it.0).filter(|it| !skip.is_in_log_at(it.position));
     others.any(|it| {
-        let reach = if it.position.epoch == skip.from.epoch { it.position } else { it.committed };
-        reach.end > skip.from.end
+        it.position.end > skip.from.end
+            && (it.position.epoch == skip.from.epoch || it.committed.end >= skip.from.end)
     })
 }
 
