@@ -409,3 +409,4 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A committed transaction is aborted in a partition that has lost its marker and five later aborts](skipped-commit-takes-a-later-abort.md)
 - [A transactional producer of aiokafka is refused for good if the leader changes right after a batch that was too large](transactional-aiokafka-refused-after-change-of-leader.md)
 - [A controller on a full file system stops once it has used up the space that it set aside](controller-outgrows-its-ballast.md)
+- [`hawser verify` can come to no conclusion while retention deletes quickly](verify-loses-a-race-with-retention.md)
