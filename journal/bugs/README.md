@@ -351,6 +351,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A test read a transaction before its marker was written](test-reads-before-the-marker.md)
 - [A coordinator that met a record which it could not read stopped for good](unreadable-record-stopped-a-coordinator.md)
 - [The end of a second process passed for the end of the paused broker whose id it wanted](second-process-end-frees-an-id.md)
+- [`hawser verify` came to no conclusion while retention deleted quickly](verify-loses-a-race-with-retention.md)
 - [A second process that was kept waiting still made the paused broker exit](waiting-process-ends-a-paused-broker.md)
 - [`hawser remove-disk` could not name a disk that shared its path with its successor](remove-disk-cannot-name-a-shared-path.md)
 
@@ -409,4 +410,3 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A committed transaction is aborted in a partition that has lost its marker and five later aborts](skipped-commit-takes-a-later-abort.md)
 - [A transactional producer of aiokafka is refused for good if the leader changes right after a batch that was too large](transactional-aiokafka-refused-after-change-of-leader.md)
 - [A controller on a full file system stops once it has used up the space that it set aside](controller-outgrows-its-ballast.md)
-- [`hawser verify` can come to no conclusion while retention deletes quickly](verify-loses-a-race-with-retention.md)

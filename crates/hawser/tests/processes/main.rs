@@ -23,6 +23,7 @@ mod shell;
 mod shortages;
 mod tls;
 mod two_clusters;
+mod verify;
 mod watching;
 
 use std::collections::BTreeMap;

@@ -35,17 +35,36 @@ struct Cursor {
     batches: VecDeque<Batch>,
 }
 
+/// Records that are deleted before they have been read are left out.
 pub fn compare(
     brokers: &mut Brokers,
     topic: &str,
     partition: &MetadataResponsePartition,
+) -> Result<Finding> {
+    let mut range = brokers.bounds(topic, partition.partition_index)?;
+    loop {
+        let error = match compare_from(brokers, topic, partition, range.clone()) {
+            Err(error) => error,
+            finding => return finding,
+        };
+        match brokers.bounds(topic, partition.partition_index).map(|it| it.start.min(range.end)) {
+            Ok(start) if start > range.start => range.start = start,
+            _ => return Err(error),
+        }
+    }
+}
+
+fn compare_from(
+    brokers: &mut Brokers,
+    topic: &str,
+    partition: &MetadataResponsePartition,
+    range: Range<Offset>,
 ) -> Result<Finding> {
     let (index, replicas) = (partition.partition_index, &partition.isr_nodes);
     let leader = brokers.connection(partition.leader_id)?;
     let ever_compacted = leader.setting(Resource::Topic, topic, "hawser.ever.compacted")?;
     let is_compacted = ever_compacted.as_deref() == Some("true");
     let mut latest = is_compacted.then(|| LatestRecords::new(replicas.len()));
-    let range = brokers.bounds(topic, index)?;
     let finding = compare_range(brokers, topic, partition, range.clone(), latest.as_mut())?;
     let (Finding::Agree { .. }, Some(mut latest)) = (&finding, latest) else { return Ok(finding) };
     for (marker, replica, record) in latest.unmarked() {
