@@ -26,4 +26,5 @@ On real processes that refusal held with the other two brokers stopped or killed
 But the removal succeeded in two runs of two when the replica with the gap was down, and a third ran that had been released before the corrupt batch was written. The last reports were then ignored.
 
 That is fixed: a running replica's report and a stopped one's last report are now taken together.
-`nor_while_only_a_replica_runs_that_was_released_before_that_batch` failed before, and the script passes. Nobody has tried to break that last change.
+`nor_while_only_a_replica_runs_that_was_released_before_that_batch` failed before, and the script passes. Another tester read that last change, and tried it on real processes, once each:
+with the released replica running, restarted, and stopped again. The removal was refused each time. That a harmless removal still succeeds was not tried again.

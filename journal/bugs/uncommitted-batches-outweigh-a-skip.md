@@ -18,4 +18,5 @@ A skip that follows such a skip with no record between them counts as a part of 
 **Review.** On real processes the tester's script passed, and so did four restores of eight partitions in which one branch or both had skipped. But the first form of this fix had a new bug. After two skips with no record, only the first counted as
 having passed over records, so the election deleted a running late holder's five acknowledged records, and named their offsets. That happened in three runs of three, and in neither of two before the fix.
 Also, a late holder that was killed 0.1 or 0.7 s after it acknowledged its only record of a later epoch lost that record, which it had kept before the fix. After 5 s it kept it.
-Both are fixed, and the tester's scripts pass. Nobody has tried to break that last change.
+Both are fixed, and the tester's scripts pass. Another tester read that last change, and tried it on real processes, once each: two skips with no record, three such skips, and a late holder of a later epoch
+that was killed 0.1 s after its write, against one skip and against two. Every acknowledged record was kept. The 11 earlier reproductions of bugs in elections held too. A record between two skips was only considered by reading.

@@ -12,3 +12,10 @@ One more run of the same scenario and seed, on a quieter machine, passed.
 **Cost.** None.
 
 **Tests.** `verify_goes_on_from_the_new_start_if_records_are_deleted_before_it_reads_them` failed before the fix.
+
+**Review.** On real processes the scenario that first showed the bug passed with its seed, in one run. But the first form of this fix had a new bug, which its tester found. It went on after any error, also a timeout,
+if the log's start had moved, and kept the old connections and the old list of in-sync replicas. That showed in three ways:
+
+- A follower's answers were held up for 11 s while records were deleted. The late answer was taken for that of the next fetch, and equal replicas were called different, in three runs of three. That happened in neither of two runs before the fix, nor in one with no deletion.
+- A follower was paused while a record was deleted about every second. The command had not ended after 70 s, in two runs of two. Before the fix it took 12 s.
+- A follower was paused, and all records were deleted. The command said that three replicas agreed, though one had never answered, in two runs of two. Before the fix it said two.
