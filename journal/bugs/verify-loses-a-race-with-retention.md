@@ -7,7 +7,7 @@ One more run of the same scenario and seed, on a quieter machine, passed.
 
 **Cause.** Each of its five tries began at the earliest offset, which retention can delete before it is read (`hawser/src/commands/verify/compare.rs`). The test gives one of that run's two errors this way.
 
-**Fix.** A comparison that fails goes on from the log's new start, as long as that has moved. Its end stays where it was, so it does end.
+**Fix.** A comparison whose fetch is refused goes on from the log's new start, as long as that has moved. Its end stays where it was, so it does end.
 
 **Cost.** None.
 
@@ -19,3 +19,6 @@ if the log's start had moved, and kept the old connections and the old list of i
 - A follower's answers were held up for 11 s while records were deleted. The late answer was taken for that of the next fetch, and equal replicas were called different, in three runs of three. That happened in neither of two runs before the fix, nor in one with no deletion.
 - A follower was paused while a record was deleted about every second. The command had not ended after 70 s, in two runs of two. Before the fix it took 12 s.
 - A follower was paused, and all records were deleted. The command said that three replicas agreed, though one had never answered, in two runs of two. Before the fix it said two.
+
+It now goes on only after an error that a broker has answered, and only while some of the range is left. The tester's three scripts then gave the answers from before the fix.
+That narrowing has no test in the repository, and nobody else has tried to break it.

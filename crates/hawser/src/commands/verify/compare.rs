@@ -9,6 +9,7 @@ use std::ops::Range;
 use anyhow::{Context, Result};
 use hawser_model::Offset;
 use hawser_protocol::batch::Batch;
+use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::messages::fetch_request::{FetchPartition, FetchTopic};
 use hawser_protocol::kafka::messages::metadata_response::MetadataResponsePartition;
 use hawser_protocol::kafka::messages::{BrokerId, FetchRequest, TopicName};
@@ -44,11 +45,12 @@ pub fn compare(
     let mut range = brokers.bounds(topic, partition.partition_index)?;
     loop {
         let error = match compare_from(brokers, topic, partition, range.clone()) {
-            Err(error) => error,
-            finding => return finding,
+            // After any other error, a connection may still owe an answer.
+            Err(error) if error.is::<ErrorCode>() => error,
+            outcome => return outcome,
         };
-        match brokers.bounds(topic, partition.partition_index).map(|it| it.start.min(range.end)) {
-            Ok(start) if start > range.start => range.start = start,
+        match brokers.bounds(topic, partition.partition_index) {
+            Ok(now) if range.start < now.start && now.start < range.end => range.start = now.start,
             _ => return Err(error),
         }
     }
