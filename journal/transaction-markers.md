@@ -56,6 +56,7 @@ It remembers only so many partitions' markers, and names [a stand-in](bugs/lost-
 If the coordinator's own log has skipped, it cannot know what it has forgotten. The next transaction's number leaps by 65,536 for each skip, and follows an abort marker with the number before.
 The stand-in is [sealed](bugs/commit-counts-as-aborted-after-two-skips.md) there, and goes before that marker. A former producer id's markers get [a record of their own](bugs/former-ids-commit-counts-as-aborted.md).
 The coordinator also [asks the leaders for their open transactions](bugs/commit-is-granted-for-a-forgotten-transaction.md), and refuses the commit of one that it would not end.
+A commit [waits for all their answers](bugs/survey-misses-a-forgotten-transaction.md), and is also refused if one knows a later epoch. A v2 commit whose marker one of them has is [decided again](bugs/forgotten-commit-ends-in-two-ways.md).
 
 Only reasoned about: aborting all that is open at a skip, which hides committed records although mostly nothing was lost; and putting the number in each batch's header,
 which is exact, but changes the one layout that every write uses.

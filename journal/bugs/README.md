@@ -169,6 +169,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Two processes shared a range of producer ids after the controllers had forgotten a broker's start](two-processes-share-a-range-of-producer-ids.md)
 - [`hawser verify` overlooked a lost marker, or another producer or leader epoch, on a compacted topic](verify-misses-a-lost-marker.md)
 - [kafka-python 3 reported the commit of a transaction that had been aborted](kafka-python-3-reports-a-commit-that-it-never-sent.md)
+- [A commit was acknowledged and aborted, if its coordinator had lost a part of its transaction and no leader showed that in time](survey-misses-a-forgotten-transaction.md)
 
 ## Fixed: stalls, crashes and other broken promises
 
@@ -384,7 +385,6 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Equal records are acknowledged and dropped if a client of Produce version 7 restarts its sequence after one batch](equal-first-batch-dropped-in-old-versions.md)
 - [A transaction of which a batch was given up is still shown in its other partitions](torn-transaction-shows-in-other-partitions.md)
 - [A transaction of which a batch was given up is shown if it was still open, or if lost headers leave doubt](torn-transaction-is-not-always-hidden.md)
-- [A commit is acknowledged and aborted, if its coordinator has lost a part of its transaction and no leader shows that in time](survey-misses-a-forgotten-transaction.md)
 - [A late EndTxn of transactions v1 can end the next transaction, if it is its connection's first request](late-end-passes-for-a-timely-one.md)
 - [An aborted transaction's offsets join the next one if a KafkaJS application sent them twice and both copies are late](late-copies-far-apart-pass-for-a-repeat.md)
 - [In data of feature level 2, a record can pass for the frames behind its own corrupt header](record-of-level-2-passes-for-frames-behind-damage.md)
@@ -406,7 +406,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Brokers whose links each work in only one direction take no writes](ring-of-one-way-links.md)
 - [A broker that is left behind together with most others keeps its clients](brokers-left-behind-with-most-others.md)
 - [After a restart of the controllers, two running replicas can wait for a dead one until an operator removes it](restarted-quorum-waits-for-a-dead-holder.md)
-- [A commit that its coordinator has lost is aborted in the partitions that its markers had not reached](forgotten-commit-ends-in-two-ways.md)
+- [A commit that its coordinator has lost is aborted in the partitions that its markers had not reached, under transactions v1 or beside a silent partition](forgotten-commit-ends-in-two-ways.md)
 - [A committed transaction is aborted in a partition that has lost its marker and five later aborts](skipped-commit-takes-a-later-abort.md)
 - [A transactional producer of aiokafka is refused for good if the leader changes right after a batch that was too large](transactional-aiokafka-refused-after-change-of-leader.md)
 - [A controller on a full file system stops once it has used up the space that it set aside](controller-outgrows-its-ballast.md)

@@ -1,6 +1,6 @@
 # A commit was acknowledged and then aborted, if its coordinator had lost a part of its transaction
 
-Fixed in part. A wrong answer (P21). Found by following the orders of events around a skip. [A transaction that no leader shows in time](survey-misses-a-forgotten-transaction.md) is an open bug.
+Fixed. A wrong answer (P21). Found by following the orders of events around a skip. [A transaction that no leader showed in time](survey-misses-a-forgotten-transaction.md) was fixed later.
 
 **How it showed.** Every copy of the tail of `__transaction_state` was lost, and its leader skipped offsets. A producer then asked to commit, and was told that it had. Its records were intact, but were aborted later. There were four orders:
 
@@ -19,12 +19,12 @@ The error is `INVALID_TXN_STATE`, which is fatal and names no outcome. The reque
 Two earlier attempts refused commits after any skip, without asking. Both were undone: most skips lose nothing, and every running producer then lost a whole transaction.
 Committing what the survey finds was rejected. In v1 it may belong to an earlier transaction, whose abort was lost.
 
-**Cost.** A producer's first commit after a skip gets `COORDINATOR_LOAD_IN_PROGRESS` until all partitions have answered, for at most five seconds from the load. Later coordinators ask again while an id has stayed idle since the skip.
+**Cost.** A producer's first commit after a skip gets `COORDINATOR_LOAD_IN_PROGRESS` until all partitions have answered. That wait was at first limited to five seconds. Later coordinators ask again while an id has stayed idle since the skip.
 In v1, what an earlier lost transaction has left open cannot be told from a part of the current one, so that producer is refused too.
 There are two new messages, and a new field in the record of a transactional id, at feature level 3.
 
 **Tests.** `a_commit_is_not_taken_for_a_repeat_by_a_coordinator_that_has_lost_its_transaction`, `a_commit_is_not_taken_for_that_of_the_transaction_before_whose_end_was_skipped` and `a_commit_holds_in_a_partition_whose_addition_the_coordinator_skipped`
-failed until the fix. `a_commit_is_not_granted_for_only_what_its_transaction_wrote_after_a_skip` has the fourth order. `a_transaction_that_is_known_in_full_commits_whether_or_not_its_leaders_answer`
+failed until the fix. `a_commit_is_not_granted_for_only_what_its_transaction_wrote_after_a_skip` has the fourth order. `a_transaction_that_is_known_in_full_commits_once_the_leaders_have_answered`
 and `a_repeated_commit_completes_one_whose_decision_was_skipped` are the controls.
 
 **Review.** On real processes, twenty producers of seven stock libraries ran while `__transaction_state` lost its tail. Before the fix, one run had two acknowledged commits that were aborted in whole or in part. After it, six runs had none.

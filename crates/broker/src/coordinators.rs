@@ -317,6 +317,17 @@ impl Coordinators {
                 };
                 _ = self.call(env, replicas, (surveyor.index, Intent::Write), None, note);
             }
+            Message::FindTraces(surveyor, question) => {
+                surveys::answer_with_traces(env, replicas, from, surveyor, &question)
+            }
+            Message::TracesFound(surveyor, traces) => {
+                let note = |it: &mut Transactions, context: &mut Context| {
+                    if context.epoch == surveyor.epoch {
+                        it.note_traces(context, &traces);
+                    }
+                };
+                _ = self.call(env, replicas, (surveyor.index, Intent::Write), None, note);
+            }
             Message::MarkerWritten(receipt) => {
                 // If this broker no longer coordinates the transaction, its successor starts over.
                 let partition =

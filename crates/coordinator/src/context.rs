@@ -1,12 +1,14 @@
 //! The inputs that a coordinator gets with each request, and the outputs that it produces.
 
+use std::collections::BTreeMap;
+
 use hawser_model::metadata::Cluster;
 use hawser_model::{
     ClusterNow, LeaderEpoch, PartitionId, ProducerId, ProducerIdentity, TransactionSerial,
 };
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::messages::{JoinGroupResponse, SyncGroupResponse};
-use hawser_protocol::peer::transaction::{Delivery, EarlierMarker};
+use hawser_protocol::peer::transaction::{Delivery, EarlierMarker, Sought};
 
 use crate::{Entry, Name, Settings, Workload};
 
@@ -43,6 +45,9 @@ pub struct Output {
     pub deliveries: Vec<Delivery>,
     /// The partitions whose leaders are to be asked for their open transactions. That need not wait.
     pub surveyed: Vec<PartitionId>,
+    /// The producers whose traces are sought, and the partitions to ask, each with the number of those
+    /// producers that it has answered for. That need not wait either.
+    pub inquiry: (Vec<Sought>, BTreeMap<PartitionId, u32>),
 }
 
 /// Identifies a request that may have to wait for others. It gets exactly one [`Reply`], unless the

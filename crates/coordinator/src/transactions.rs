@@ -9,6 +9,7 @@
 //! has committed it.
 
 mod admin;
+mod inquiry;
 mod late_calls;
 mod marker_history;
 mod marker_window;
@@ -26,10 +27,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_model::{Instant, PartitionId, ProducerId};
 use hawser_protocol::kafka::ErrorCode;
-use hawser_protocol::peer::transaction::{Delivery, OpenTransaction};
+use hawser_protocol::peer::transaction::{Delivery, OpenTransaction, Trace};
 
 use self::late_calls::LateCalls;
-use self::state::State;
+use self::state::{Phase, State};
 use self::survey::{Knowledge, Survey};
 use self::transaction::{Caller, Shared, Transaction, memory_size};
 use crate::memory_budget::{Charge, of_listed};
@@ -106,7 +107,10 @@ impl Transactions {
         asked: &BTreeMap<ProducerId, Vec<PartitionId>>,
     ) {
         let states = self.ids.values().map(Transaction::state);
-        let unfinished = states.filter(|state| state.unfinished().is_some());
+        let now = context.now.instant;
+        let unfinished = states.filter(|it| {
+            it.unfinished().is_some() || it.may_have_committed(&self.shared.survey, now)
+        });
         let producers = unfinished.map(|it| it.marker().map_or(it.producer, |it| it.producer).id);
         let found = producers.filter(|id| asked.contains_key(id)).collect();
         let mut markers = Vec::new();
@@ -139,7 +143,32 @@ impl Transactions {
                 }
             }
         }
+        self.go_on_with_survey(context);
         self.send_markers(context);
+    }
+
+    /// Takes a leader's answer to this coordinator's question for traces.
+    pub fn note_traces(
+        &mut self,
+        context: &mut Context,
+        answers: &BTreeMap<PartitionId, (u32, Vec<Trace>)>,
+    ) {
+        for (id, trace) in self.shared.survey.take_traces(answers) {
+            if let Some(transaction) = self.ids.get_mut(&id) {
+                transaction.note_trace(context, &mut self.shared, trace);
+            }
+        }
+        self.go_on_with_survey(context);
+        self.send_markers(context);
+    }
+
+    fn go_on_with_survey(&mut self, context: &mut Context) {
+        self.shared.survey.ask_if_due(context);
+        for id in self.shared.survey.take_gathered(context.now.instant) {
+            if let Some(transaction) = self.ids.get_mut(&id) {
+                transaction.go_on(context, &mut self.shared);
+            }
+        }
     }
 
     /// Ends each event: sends as many markers as the window has room for.
@@ -201,14 +230,21 @@ impl Machine for Transactions {
                 false => transaction.resume(context, &mut self.shared),
             }
         }
-        let unchecked = self.ids.iter().filter(|it| it.1.state().knowledge == Knowledge::Unchecked);
-        let unchecked = unchecked.map(|(id, it)| (it.state().producer.id, id.clone()));
-        self.shared.survey = Survey::begin(context, unchecked.collect());
+        let states = self.ids.iter().map(|(id, it)| (id, it.state()));
+        let doubted = states.filter(|it| it.1.knowledge != Knowledge::Whole);
+        let ids = doubted.clone().map(|(id, it)| (it.producer.id, id.clone()));
+        self.shared.survey = Survey::begin(context, ids.collect());
+        for (_, state) in doubted.filter(|it| matches!(it.1.phase, Phase::Open { .. })) {
+            self.shared.survey.inquire(state.sought(), context.now.instant);
+        }
+        self.shared.survey.ask_if_due(context);
         self.send_markers(context);
     }
 
     fn wake(&mut self, context: &mut Context) {
-        self.shared.survey.ask_if_due(context);
+        if self.shared.survey.next_wake().is_some_and(|due| due <= context.now.instant) {
+            self.go_on_with_survey(context);
+        }
         while context.workload.admits_timer()
             && let Some(id) = self.shared.alarms.pop_due(context.now.instant)
         {

@@ -244,8 +244,10 @@ impl<M: Kind> Shard<M> {
         host.work.end(workload);
         self.set_wake_timer(env, PAUSE_BETWEEN_WAKES);
 
-        let Output { entries, replies, deliveries, surveyed } = out;
-        surveys::ask(env, Surveyor { index: self.id.index, epoch: self.id.epoch }, surveyed);
+        let Output { entries, replies, deliveries, surveyed, inquiry } = out;
+        let surveyor = Surveyor { index: self.id.index, epoch: self.id.epoch };
+        surveys::ask(env, surveyor, surveyed);
+        surveys::ask_for_traces(env, surveyor, inquiry);
         for entry in &entries {
             end = append(view, host.replicas, replica_id, entry);
             self.uncommitted.add(end, entry.bytes());

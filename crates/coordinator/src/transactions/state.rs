@@ -10,13 +10,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use hawser_model::metadata::{Cluster, Truncation};
-use hawser_model::{PartitionId, ProducerEpoch, ProducerIdentity, Timestamp, TransactionSerial};
+use hawser_model::{
+    Instant, PartitionId, ProducerEpoch, ProducerIdentity, Timestamp, TransactionSerial,
+};
 use hawser_protocol::batch::Outcome;
 use hawser_protocol::kafka::ErrorCode;
-use hawser_protocol::peer::transaction::{Marker, OpenTransaction, Protocol};
+use hawser_protocol::peer::transaction::{Marker, OpenTransaction, Protocol, Sought};
 
+use super::inquiry::FoundCommit;
 use super::marker_history::MarkerHistory;
-use super::survey::Knowledge;
+use super::survey::{Knowledge, Survey};
 use crate::{Context, Granted, Name};
 
 /// No producer is given this epoch, so that there is always one left for a marker to fence with.
@@ -325,6 +328,47 @@ impl State {
         open.producer.id == self.producer.id
             && open.producer.epoch >= self.producer.epoch
             && !known.iter().any(|serial| serial.follows(open.last_marker))
+    }
+
+    pub fn sought(&self) -> Sought {
+        Sought { producer: self.producer, serial: self.serial }
+    }
+
+    /// Whether the partitions may yet show a commit that was lost here.
+    pub fn may_have_committed(&self, survey: &Survey, now: Instant) -> bool {
+        self.knowledge != Knowledge::Whole && survey.is_gathering(self.producer.id, now)
+    }
+
+    /// Decides a lost v2 commit again, unless it is known here. Returns whether it did.
+    ///
+    /// Unless the survey `is_complete`, a silent partition may have more of that transaction, or the
+    /// next one. A repeat of the commit is then not granted.
+    pub fn adopt(&mut self, context: &mut Context, found: FoundCommit, is_complete: bool) -> bool {
+        let FoundCommit { producer, serial, mut partitions } = found;
+        if self.marker().is_some() || producer.epoch < self.producer.epoch {
+            return false;
+        }
+        match self.unfinished() {
+            Some((_, known)) if (producer, serial) == (self.producer, self.serial) => {
+                partitions.extend(known);
+            }
+            _ if serial.is_after(self.serial) => {}
+            _ => return false,
+        }
+        (self.producer, self.serial) = (producer, serial);
+        self.phase = Phase::Open { since: context.now.latest, partitions };
+        self.close_and_bump_epoch(context, Outcome::Commit, is_complete.then_some(producer));
+        if !is_complete && self.producer.id == producer.id {
+            self.knowledge = Knowledge::Unchecked;
+        }
+        true
+    }
+
+    /// Decides the open v1 transaction's lost commit again. What is known of it stays in doubt.
+    pub fn commit_again(&mut self) {
+        let knowledge = self.knowledge;
+        self.close(Outcome::Commit, self.producer);
+        self.knowledge = knowledge;
     }
 
     /// Aborts the open transaction. The producer has not been replaced, so it may claim the new

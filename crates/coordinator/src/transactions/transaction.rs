@@ -7,12 +7,12 @@ use hawser_model::metadata::Topic;
 use hawser_model::{Instant, PartitionId, Timestamp};
 use hawser_protocol::batch::Outcome;
 use hawser_protocol::kafka::ErrorCode;
-use hawser_protocol::peer::transaction::{Delivery, OpenTransaction, Protocol};
+use hawser_protocol::peer::transaction::{Delivery, OpenTransaction, Protocol, Sought, Trace};
 
 use super::late_calls::{LateCalls, Source};
 use super::marker_window::{Flight, MarkerWindow};
 use super::state::{Call, Phase, State, Verdict};
-use super::survey::{Knowledge, Survey};
+use super::survey::{ASK_INTERVAL, Knowledge, Survey};
 use super::{marker_history, record, retired};
 use crate::alarms::Alarms;
 use crate::memory_budget::{
@@ -57,7 +57,7 @@ pub struct Transaction {
     /// and then left to the monotonic clock, so that uncertainty about the cluster time cannot keep
     /// extending it.
     timed_since: Option<Timestamp>,
-    /// Calls that came while markers were on their way, each with its deadline.
+    /// Calls that came while markers were on their way or the survey was unanswered, each with its deadline.
     waiting: Vec<(Instant, Caller, Call)>,
     /// The replies to v1 aborts whose markers are on their way, each with its deadline. Were the abort
     /// known only here, a skip could lose it, and the producer's next transaction would take over the
@@ -108,9 +108,79 @@ impl Transaction {
         partition: PartitionId,
         open: OpenTransaction,
     ) {
-        if self.state.knowledge == Knowledge::Unchecked && self.state.has_lost(partition, open) {
+        if self.state.knowledge != Knowledge::Whole && self.state.has_lost(partition, open) {
+            let findings = shared.survey.inquire(self.state.sought(), context.now.instant);
+            findings.open.insert(partition, open.producer.epoch);
+            self.note_loss(context, shared);
+        }
+    }
+
+    /// A later epoch shows that the producer has been fenced, or that its transaction has ended.
+    pub fn note_trace(&mut self, context: &mut Context, shared: &mut Shared, trace: Trace) {
+        let (shown, known) = (trace.producer, self.state.producer);
+        if shown.id == known.id && shown.epoch > known.epoch {
+            self.note_loss(context, shared);
+        }
+    }
+
+    fn note_loss(&mut self, context: &mut Context, shared: &mut Shared) {
+        if self.state.knowledge == Knowledge::Unchecked {
             self.state.knowledge = Knowledge::Partial;
             self.save(context, shared);
+        }
+    }
+
+    /// Acts on the survey's findings, and tries the waiting calls again.
+    pub fn go_on(&mut self, context: &mut Context, shared: &mut Shared) {
+        self.adopt_lost_commit(context, shared);
+        if self.state.marker().is_none() {
+            for (_, caller, call) in std::mem::take(&mut self.waiting) {
+                self.call(context, shared, caller, call);
+            }
+        }
+    }
+
+    fn adopt_lost_commit(&mut self, context: &mut Context, shared: &mut Shared) {
+        let (id, survey) = (self.state.producer.id, &shared.survey);
+        if self.state.knowledge == Knowledge::Partial
+            && !survey.is_gathering(id, context.now.instant)
+            && let Some(found) = survey.findings(id).and_then(|it| it.last_commit())
+            && self.state.adopt(context, found, survey.is_complete(id))
+        {
+            self.offset_adds.clear();
+            self.save(context, shared);
+        }
+    }
+
+    /// Whether the call must wait for the survey, or, as the error, be made again by its client.
+    fn awaits_survey(
+        &mut self,
+        context: &mut Context,
+        shared: &mut Shared,
+        call: &Call,
+    ) -> Result<bool, ErrorCode> {
+        self.adopt_lost_commit(context, shared);
+        let (now, Sought { producer, serial }) = (context.now.instant, self.state.sought());
+        let commits = matches!(call, Call::End { producer: it, outcome: Outcome::Commit, .. } if *it == producer);
+        if commits && self.state.knowledge == Knowledge::Unchecked {
+            // Were it left to time out while a partition is silent, it would end in two ways.
+            if shared.survey.inquire(self.state.sought(), now).has_commit(producer, serial)
+                && !shared.survey.is_complete(producer.id)
+                && matches!(call, Call::End { protocol: Protocol::V1, .. })
+                && matches!(self.state.phase, Phase::Open { .. })
+            {
+                self.state.commit_again();
+                self.save(context, shared);
+            }
+            return match shared.survey.has_all_listed() {
+                true => Ok(!shared.survey.is_complete(producer.id)),
+                false => Err(ErrorCode::CoordinatorLoadInProgress),
+            };
+        }
+        let may_end = commits || matches!(call, Call::Init { .. });
+        match may_end && self.state.may_have_committed(&shared.survey, now) {
+            true => Err(ErrorCode::CoordinatorLoadInProgress),
+            false => Ok(false),
         }
     }
 
@@ -166,13 +236,8 @@ impl Transaction {
         {
             return Ok(Verdict::Unchanged);
         }
-        if matches!(call, Call::End { outcome: Outcome::Commit, .. })
-            && self.state.knowledge == Knowledge::Unchecked
-            && shared
-                .survey
-                .holds_commit(context.now.instant, self.timed_since.map(|_| self.due_at))
-        {
-            return Err(ErrorCode::CoordinatorLoadInProgress);
+        if self.awaits_survey(context, shared, call)? {
+            return Ok(Verdict::Busy);
         }
         let bytes = self.state.partitions_added_by(call) * TRANSACTION_PARTITION_BYTES;
         let written =
@@ -252,9 +317,7 @@ impl Transaction {
             self.offset_adds.clear();
             self.save(context, shared);
             context.out.replies.extend(self.held_aborts.drain(..).map(|it| (it.1, it.2)));
-            for (_, caller, call) in std::mem::take(&mut self.waiting) {
-                self.call(context, shared, caller, call);
-            }
+            self.go_on(context, shared);
         }
         is_finished
     }
@@ -340,9 +403,14 @@ impl Transaction {
         for deadline in deadlines.into_iter().flatten() {
             shared.alarms.ring_by(&self.id, deadline);
         }
+        self.adopt_lost_commit(context, shared);
+        let may_have_committed = self.state.may_have_committed(&shared.survey, now);
         match &mut self.state.phase {
             _ if self.flight.is_queued() => {}
             _ if self.due_at > now => shared.alarms.ring_by(&self.id, self.due_at),
+            Phase::Open { .. } if may_have_committed => {
+                shared.alarms.ring_by(&self.id, now + ASK_INTERVAL);
+            }
             Phase::Open { .. } => {
                 self.state.time_out(context);
                 self.save(context, shared);
@@ -353,8 +421,8 @@ impl Transaction {
                     self.schedule(context, shared);
                 }
             }
+            Phase::Idle { .. } if !self.waiting.is_empty() => {}
             Phase::Idle { .. } => {
-                assert!(self.waiting.is_empty(), "a call waits although no marker is on its way");
                 self.release(shared);
                 context.write(Entry::Records(vec![record::tombstone(&self.id)]));
                 return true;

@@ -37,6 +37,37 @@ pub enum Message {
     ListOpen(Surveyor, Vec<PartitionId>),
     /// The answer, for those of the partitions that it can answer for.
     OpenListed(Surveyor, BTreeMap<PartitionId, Vec<OpenTransaction>>),
+    /// From the same coordinator: asks a leader for the traces of some producers.
+    FindTraces(Surveyor, TraceQuestion),
+    /// The answer. Each partition comes with the number of producers that it has now answered for.
+    TracesFound(Surveyor, BTreeMap<PartitionId, (u32, Vec<Trace>)>),
+}
+
+/// A stretch of a coordinator's list of the producers whose traces it seeks.
+#[derive(Clone, Debug)]
+pub struct TraceQuestion {
+    /// The place of the first of `sought` in that list.
+    pub first: u32,
+    pub sought: Vec<Sought>,
+    /// Each with the place from which it is to answer.
+    pub partitions: BTreeMap<PartitionId, u32>,
+}
+
+/// A producer's epoch and its open or latest transaction, as its coordinator knows them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Sought {
+    pub producer: ProducerIdentity,
+    pub serial: TransactionSerial,
+}
+
+/// A sought producer's state in a partition that has a later epoch, or ends with that transaction's commit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Trace {
+    pub producer: ProducerIdentity,
+    /// The serial number in the producer's last batch, if that is a commit marker.
+    pub commit: Option<TransactionSerial>,
+    /// Whether the partition has records of this epoch.
+    pub has_records: bool,
 }
 
 /// The coordinator that asks: its partition of `__transaction_state`, and its leader epoch.
@@ -135,6 +166,17 @@ hawser_format::schema! {
         8 OpenListed(
             surveyor: Surveyor, open: BTreeMap<PartitionId, Vec<OpenTransaction>>
         ) [since 3],
+        9 FindTraces(surveyor: Surveyor, question: TraceQuestion) [since 3],
+        10 TracesFound(
+            surveyor: Surveyor, traces: BTreeMap<PartitionId, (u32, Vec<Trace>)>
+        ) [since 3],
+    }
+    struct TraceQuestion {
+        0 first: u32, 1 sought: Vec<Sought>, 2 partitions: BTreeMap<PartitionId, u32>,
+    }
+    struct Sought { 0 producer: ProducerIdentity, 1 serial: TransactionSerial }
+    struct Trace {
+        0 producer: ProducerIdentity, 1 commit: Option<TransactionSerial>, 2 has_records: bool,
     }
     struct Surveyor { 0 index: u32, 1 epoch: LeaderEpoch }
     struct OpenTransaction { 0 producer: ProducerIdentity, 1 last_marker: TransactionSerial }

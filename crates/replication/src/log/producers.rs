@@ -134,6 +134,16 @@ impl Log {
         self.producer(id).copied().or_else(earlier)
     }
 
+    /// The same, or the page of the archive that must be read to know it.
+    pub fn newest_state(&self, id: ProducerId) -> Result<Option<Producer>, u32> {
+        let found = self.states(id).find_map(|state| match state {
+            Archived::State(producer) => Some(Ok(producer)),
+            Archived::Unread(page) => Some(Err(page)),
+            Archived::Lost | Archived::Absent => None,
+        });
+        found.or_else(|| self.producer_state.expired.recall(id).map(Ok)).transpose()
+    }
+
     /// The producer's archived states, newest first, as far as they have been read.
     fn archived_states(&self, id: ProducerId) -> impl Iterator<Item = Producer> {
         self.archived(id).map_while(|it| if let Archived::State(it) = it { Some(it) } else { None })

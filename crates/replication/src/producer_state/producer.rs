@@ -10,7 +10,7 @@
 use std::cmp::Ordering;
 
 use hawser_model::{Offset, ProducerEpoch, ProducerId, Sequence, Timestamp, TransactionSerial};
-use hawser_protocol::batch::{BatchHeader, Fingerprint, Fingerprints, Kind, Stamp};
+use hawser_protocol::batch::{BatchHeader, Fingerprint, Fingerprints, Kind, Outcome, Stamp};
 
 /// As many batches as a client may have in flight on one connection.
 const REMEMBERED: usize = 5;
@@ -34,7 +34,8 @@ pub struct Producer {
     /// How many consecutive sequences before `next_sequence` are in the log with no marker among
     /// them.
     unbroken: u32,
-    /// The base offsets of the last five batches, newest first.
+    /// The base offsets of the last five batches, newest first. Right after a commit marker, when no
+    /// batch is remembered, the first is that marker's end.
     bases: [Offset; REMEMBERED],
     /// The fingerprints of the same batches. An unused entry has the default value.
     fingerprints: [Fingerprint; REMEMBERED],
@@ -112,6 +113,11 @@ impl Producer {
         Some(self.last_marker).filter(|serial| serial.get() > 0)
     }
 
+    /// The transaction that the producer's last batch has committed, if that is a commit marker.
+    pub fn commit(&self) -> Option<TransactionSerial> {
+        self.last_marker().filter(|_| self.unbroken == 0 && self.bases[0] != Offset::ZERO)
+    }
+
     pub fn latest_batch(&self) -> Option<Offset> {
         self.bases.into_iter().max().filter(|_| self.unbroken > 0)
     }
@@ -176,8 +182,12 @@ impl Producer {
             return None;
         }
         let is_marker = matches!(batch.contents.kind, Kind::Marker { .. });
-        if is_marker || stamp.sequence.is_some_and(|sequence| sequence != self.next_sequence) {
+        let skips = stamp.sequence.is_some_and(|sequence| sequence != self.next_sequence);
+        if is_marker || skips || self.unbroken == 0 {
             (self.bases, self.fingerprints, self.unbroken) = Default::default();
+        }
+        if let Kind::Marker { outcome: Outcome::Commit, .. } = batch.contents.kind {
+            self.bases[0] = batch.end();
         }
         self.next_sequence = stamp.sequence?.plus(batch.contents.span);
         self.is_sequence_known = true;

@@ -1,6 +1,7 @@
 //! A lone survivor of a blackout leads unaided, but has lost records that decide a transaction.
 
 mod granted_commits;
+mod lost_commits;
 mod needless_skips;
 mod several_markers;
 

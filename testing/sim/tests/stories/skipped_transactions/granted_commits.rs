@@ -103,18 +103,20 @@ fn a_commit_stays_refused_once_its_partition_has_aborted_it() {
 }
 
 #[test]
-fn a_transaction_that_is_known_in_full_commits_whether_or_not_its_leaders_answer() {
+fn a_transaction_that_is_known_in_full_commits_once_the_leaders_have_answered() {
     for protocol in [Protocol::V1, Protocol::V2] {
-        for is_answered in [true, false] {
+        for is_late in [false, true] {
             let (mut sim, mut truck) = truck_on(HARMED, SPARED);
             truck.protocol = protocol;
             transact(&mut sim, &mut truck, "first", Abort);
             begin_with(&mut sim, &mut truck, "open");
             lose_tail_unsurveyed(&mut sim, truck.log, |_| {});
-            if is_answered {
-                sim.clear_all();
+            if is_late {
+                sim.run_for(seconds(4));
+                assert_eq!(truck.end(&mut sim, Commit), Err(ErrorCode::CoordinatorLoadInProgress));
             }
-            sim.run_for(if is_answered { millis(300) } else { seconds(4) });
+            sim.clear_all();
+            sim.run_for(millis(300));
 
             truck.end(&mut sim, Commit).unwrap();
             transact(&mut sim, &mut truck, "next", Commit);
@@ -122,6 +124,21 @@ fn a_transaction_that_is_known_in_full_commits_whether_or_not_its_leaders_answer
             assert_eq!(outcomes(&mut sim, &truck), [Abort, Commit, Commit].map(Some));
         }
     }
+}
+
+#[test]
+fn a_silent_partition_costs_a_producer_only_its_first_transaction() {
+    let (mut sim, mut truck) = truck_on(HARMED, SPARED);
+    begin_with(&mut sim, &mut truck, "open");
+    lose_tail_unsurveyed(&mut sim, truck.log, |_| {});
+    assert_eq!(truck.end(&mut sim, Commit), Err(ErrorCode::CoordinatorLoadInProgress));
+    sim.run_for(seconds(20));
+    assert_eq!(truck.end(&mut sim, Commit), Err(ErrorCode::ProducerFenced));
+
+    let mut truck = Truck::new(&mut sim, "truck", Protocol::V1, truck.scans);
+    transact(&mut sim, &mut truck, "next", Commit);
+
+    assert_eq!(outcomes(&mut sim, &truck), [Abort, Commit].map(Some));
 }
 
 #[test]
@@ -144,25 +161,55 @@ fn a_repeated_commit_completes_one_whose_decision_was_skipped() {
     }
 }
 
-// A known bug: journal/bugs/survey-misses-a-forgotten-transaction.md
 #[test]
-#[should_panic(expected = "the commit was granted, but got Some(Abort)")]
 fn a_commit_is_not_granted_for_a_forgotten_transaction_in_a_silent_partition() {
     let (mut sim, mut truck) = truck_on(HARMED, SPARED);
     transact(&mut sim, &mut truck, "first", Commit);
     lose_tail_unsurveyed(&mut sim, truck.log, |sim| begin_with(sim, &mut truck, "forgotten"));
     sim.run_for(seconds(5));
 
+    assert_eq!(truck.end(&mut sim, Commit), Err(ErrorCode::CoordinatorLoadInProgress));
+    sim.clear_all();
     a_granted_commit_holds(sim, truck);
 }
 
-// A known bug: journal/bugs/survey-misses-a-forgotten-transaction.md
 #[test]
-#[should_panic(expected = "the commit was granted, but got Some(Abort)")]
 fn a_commit_is_not_granted_to_a_producer_whose_fencing_was_skipped() {
+    for protocol in [Protocol::V1, Protocol::V2] {
+        let (mut sim, mut truck) = truck_on(HARMED, SPARED);
+        truck.protocol = protocol;
+        begin_with(&mut sim, &mut truck, "fenced");
+        lose_tail(&mut sim, truck.log, |sim| _ = Truck::new(sim, "truck", protocol, truck.scans));
+
+        a_granted_commit_holds(sim, truck);
+    }
+}
+
+#[test]
+fn nor_is_it_if_its_whole_transaction_was_skipped_too_and_its_partition_has_archived_it() {
     let (mut sim, mut truck) = truck_on(HARMED, SPARED);
-    begin_with(&mut sim, &mut truck, "fenced");
-    lose_tail(&mut sim, truck.log, |sim| _ = Truck::new(sim, "truck", Protocol::V1, truck.scans));
+    transact(&mut sim, &mut truck, "first", Commit);
+    (truck.scans, truck.sequence) = (sim.create_partition(SPARED), Default::default());
+    lose_tail(&mut sim, truck.log, |sim| {
+        begin_with(sim, &mut truck, "fenced");
+        Truck::new(sim, "truck", Protocol::V1, truck.scans);
+    });
+    crowd_out(&mut sim, &truck, "other");
 
     a_granted_commit_holds(sim, truck);
+}
+
+#[test]
+fn a_commit_that_was_not_lost_is_granted_again_after_a_skip() {
+    for protocol in [Protocol::V1, Protocol::V2] {
+        let (mut sim, mut truck) = truck_on(HARMED, SPARED);
+        truck.protocol = protocol;
+        let unanswered = truck.identity;
+        transact(&mut sim, &mut truck, "committed", Commit);
+        lose_tail(&mut sim, truck.log, |_| {});
+        crowd_out(&mut sim, &truck, "other");
+
+        truck.identity = unanswered;
+        assert_eq!(truck.end(&mut sim, Commit), Ok(()));
+    }
 }
