@@ -384,7 +384,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A full disk can pass for damaged if its file system copies on write](full-copy-on-write-disk-passes-for-damaged.md)
 - [Equal records are acknowledged and dropped if a client of Produce version 7 restarts its sequence after one batch](equal-first-batch-dropped-in-old-versions.md)
 - [A transaction of which a batch was given up is still shown in its other partitions](torn-transaction-shows-in-other-partitions.md)
-- [A transaction of which a batch was given up is shown if it was still open, or if lost headers leave doubt](torn-transaction-is-not-always-hidden.md)
+- [A transaction of which a batch was given up is shown if its commit had no marker yet, or if lost headers leave doubt](torn-transaction-is-not-always-hidden.md)
 - [A late EndTxn of transactions v1 can end the next transaction, if it is its connection's first request](late-end-passes-for-a-timely-one.md)
 - [An aborted transaction's offsets join the next one if a KafkaJS application sent them twice and both copies are late](late-copies-far-apart-pass-for-a-repeat.md)
 - [In data of feature level 2, a record can pass for the frames behind its own corrupt header](record-of-level-2-passes-for-frames-behind-damage.md)

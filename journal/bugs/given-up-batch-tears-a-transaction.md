@@ -1,6 +1,6 @@
 # A reader saw the rest of a committed transaction of which a batch was given up
 
-Fixed in part. A wrong answer. What was left of the review's K9. [Its other partitions](torn-transaction-shows-in-other-partitions.md) are an open bug, and so is [a transaction that is open, or whose loss is in doubt](torn-transaction-is-not-always-hidden.md).
+Fixed in part. A wrong answer. What was left of the review's K9. [Its other partitions](torn-transaction-shows-in-other-partitions.md) are an open bug, and so is [a commit that has no marker yet, or whose loss is in doubt](torn-transaction-is-not-always-hidden.md).
 
 **How it showed.** Two disks were lost, and a batch of a committed transaction was damaged in more than one bit on the third. Once an operator had given it up,
 a `read_committed` consumer got the transaction's other records.
@@ -19,7 +19,7 @@ that those are hidden and still stored, and that all else is shown. `a_corrupt_b
 
 **Review.** The fix hid too much, and so lost data in three ways. It aborted an open transaction in this partition while its producer was told that it had committed, even one that had sent the lost batch again.
 It hid a whole transaction that was open where another producer's header, or its own marker's, was lost. And a key vanished if its topic was compacted later. By reading, a failover could also put a later transaction into an open one's range.
-Now a range ends with the last batch of a transaction whose commit marker is in the log, and no marker is changed. `a_transaction_that_sends_its_lost_batch_again_and_commits_is_shown`, `a_lost_header_hides_no_transaction_that_is_whole`
+Now a range ends with the last batch of a transaction whose commit marker is in the log, and no marker is changed. A story of a batch that is sent again, [since replaced](torn-transaction-is-not-always-hidden.md), `a_lost_header_hides_no_transaction_that_is_whole`
 and `a_key_does_not_vanish_behind_a_hidden_record_if_the_topic_is_compacted_later` failed until then.
 
 The changed stories had excused the hiding of whole transactions at a lost header, and no longer do. The stock clients' test only gained a batch. The removed script's case, a corrupt last batch, is among the stories.

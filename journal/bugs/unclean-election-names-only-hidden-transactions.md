@@ -2,7 +2,7 @@
 
 Fixed. A misleading answer. Found by a review of [the hiding of torn transactions](given-up-batch-tears-a-transaction.md).
 
-**How it showed.** An operator gave up a batch of a transaction that was open, or that may have been whole. The rest [is shown](torn-transaction-is-not-always-hidden.md), and the command did not say whose it was.
+**How it showed.** An operator gave up a batch of a transaction that was open, or that may have been whole. The rest [was shown](torn-transaction-is-not-always-hidden.md), and the command did not say whose it was.
 So the application's owner could not make up for it. Before hiding was built, the command had named such a producer.
 
 **Cause.** One list served both for hiding and for naming, and it was narrowed to what is certainly torn and committed.

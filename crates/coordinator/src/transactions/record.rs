@@ -32,6 +32,7 @@ struct TransactionExtras {
     owner: Option<Name>,
     markers: MarkerHistory,
     knowledge: Knowledge,
+    earlier_gaps: BTreeMap<PartitionId, u64>,
 }
 
 hawser_format::schema! {
@@ -44,6 +45,7 @@ hawser_format::schema! {
         5 owner: Option<Name> [since 3],
         6 markers: MarkerHistory [since 3],
         7 knowledge: Knowledge [since 3],
+        8 earlier_gaps: BTreeMap<PartitionId, u64> [since 3],
     }
 }
 
@@ -61,9 +63,11 @@ pub fn write(id: &str, state: &State, cluster: &Cluster, now: ClusterNow) -> Rec
         owner: state.owner.clone().filter(|_| cluster.feature_level() >= OWNER_LEVEL),
         markers: state.markers.clone(),
         knowledge: state.knowledge,
+        earlier_gaps: state.earlier_gaps.clone(),
     };
     let is_extended = extras.owner.is_some()
         || extras.markers != MarkerHistory::default()
+        || !extras.earlier_gaps.is_empty()
         || extras.knowledge != Knowledge::Whole;
     let level = if is_extended { OWNER_LEVEL } else { FeatureLevel::OLDEST };
     let key = tombstone(id).written_at(now);
@@ -109,6 +113,7 @@ fn read_value(from: &mut Reader, record: &Record, extras: TransactionExtras) -> 
         owner,
         markers,
         knowledge,
+        earlier_gaps,
     } = extras;
     let producer = ProducerIdentity::from_wire(from.i64()?, from.i16()?)?;
     let (timeout, status) = (milliseconds(from.i32()?)?, from.i8()?);
@@ -132,6 +137,7 @@ fn read_value(from: &mut Reader, record: &Record, extras: TransactionExtras) -> 
         timeout,
         serial,
         earlier_truncations,
+        earlier_gaps,
         markers,
         knowledge,
         phase,

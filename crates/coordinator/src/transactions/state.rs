@@ -11,7 +11,8 @@ use std::time::Duration;
 
 use hawser_model::metadata::{Cluster, Truncation};
 use hawser_model::{
-    Instant, PartitionId, ProducerEpoch, ProducerIdentity, Timestamp, TransactionSerial,
+    FeatureLevel, Instant, PartitionId, ProducerEpoch, ProducerIdentity, Timestamp,
+    TransactionSerial,
 };
 use hawser_protocol::batch::Outcome;
 use hawser_protocol::kafka::ErrorCode;
@@ -24,6 +25,8 @@ use crate::{Context, Granted, Name};
 
 /// No producer is given this epoch, so that there is always one left for a marker to fence with.
 const LAST_EPOCH: ProducerEpoch = ProducerEpoch::new(i16::MAX as u16);
+
+const GAPS_SINCE: FeatureLevel = FeatureLevel::new(3);
 
 /// Every state that Kafka has a name for. Hawser never reports the last two.
 pub const STATUS_NAMES: [&str; 8] = [
@@ -74,6 +77,8 @@ pub struct State {
     /// For each of the transaction's partitions, the latest truncation by an unclean election
     /// before the partition was added.
     pub earlier_truncations: BTreeMap<PartitionId, Truncation>,
+    /// For each of them, how many offsets in gaps had been given up by then, if any.
+    pub earlier_gaps: BTreeMap<PartitionId, u64>,
     pub markers: MarkerHistory,
     pub knowledge: Knowledge,
     pub phase: Phase,
@@ -108,6 +113,7 @@ impl State {
             timeout,
             serial: TransactionSerial::default(),
             earlier_truncations: BTreeMap::new(),
+            earlier_gaps: BTreeMap::new(),
             markers: MarkerHistory::default(),
             knowledge: Knowledge::Whole,
             phase: Phase::Idle { last: None },
@@ -216,6 +222,7 @@ impl State {
             Phase::Open { partitions, .. } => {
                 let before = partitions.len();
                 let new = more.iter().filter(|id| !partitions.contains(id));
+                self.earlier_gaps.extend(given_up(context.cluster, new.clone()));
                 self.earlier_truncations.extend(truncations(context.cluster, new));
                 partitions.extend(more);
                 Ok(if partitions.len() > before { Verdict::Changed } else { Verdict::Unchanged })
@@ -224,6 +231,7 @@ impl State {
                 self.former = None;
                 self.serial = self.markers.begin(producer, self.serial);
                 self.earlier_truncations = truncations(context.cluster, more).collect();
+                self.earlier_gaps = given_up(context.cluster, more).collect();
                 let partitions = more.iter().copied().collect();
                 self.phase = Phase::Open { since: context.now.latest, partitions };
                 Ok(Verdict::Changed)
@@ -290,11 +298,13 @@ impl State {
     }
 
     /// Whether an unclean election has truncated one of the open transaction's partitions since it
-    /// was added. The new leader has then aborted what was left of the transaction there.
+    /// was added, or given up a gap there. After the first, the new leader has aborted what was left
+    /// of the transaction. A gap may have had one of its batches, and only its header could tell.
     fn may_have_lost_writes(&self, cluster: &Cluster) -> bool {
         let Phase::Open { partitions, .. } = &self.phase else { return false };
         truncations(cluster, partitions)
             .any(|(id, it)| self.earlier_truncations.get(&id) != Some(&it))
+            || given_up(cluster, partitions).any(|(id, it)| self.earlier_gaps.get(&id) != Some(&it))
     }
 
     /// Gives a new producer id to a transactional id whose latest states were lost in an unclean
@@ -439,6 +449,18 @@ fn truncations<'a>(
     partitions: impl IntoIterator<Item = &'a PartitionId>,
 ) -> impl Iterator<Item = (PartitionId, Truncation)> {
     partitions.into_iter().filter_map(|&id| Some((id, cluster.partition(id)?.truncation()?)))
+}
+
+/// How many offsets each partition has given up in gaps. Below level 3 no record could keep that.
+fn given_up<'a>(
+    cluster: &Cluster,
+    partitions: impl IntoIterator<Item = &'a PartitionId>,
+) -> impl Iterator<Item = (PartitionId, u64)> {
+    partitions.into_iter().filter(|_| cluster.feature_level() >= GAPS_SINCE).filter_map(|&id| {
+        let gaps = &cluster.partition(id)?.written_off.as_ref()?.gaps;
+        let count = gaps.iter().map(|gap| gap.end.get() - gap.start.get()).sum();
+        (count > 0).then_some((id, count))
+    })
 }
 
 fn next_epoch(producer: ProducerIdentity) -> ProducerIdentity {

@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 use hawser_model::{ProducerIdentity, Sequence};
 use hawser_protocol::batch::Outcome::Commit;
 use hawser_protocol::batch::Stamp;
+use hawser_protocol::peer::transaction::Message::WriteMarker;
 use hawser_protocol::peer::transaction::Protocol;
 
 use crate::compaction::EAGER;
@@ -130,7 +131,7 @@ fn the_operator_is_told_of_an_open_transaction_that_loses_a_batch() {
 fn the_operator_is_told_of_a_transaction_that_loses_a_batch_and_may_be_whole() {
     let (mut sim, mut truck) = truck(Protocol::V2);
     let [first, ..] = write_with_a_batch_sent_again(&mut sim, &mut truck);
-    truck.end(&mut sim, Commit).unwrap();
+    let_the_marker_through(&mut sim);
 
     let told = give_up_at(&mut sim, &truck, first, CORRUPT_BODY);
 
@@ -138,38 +139,64 @@ fn the_operator_is_told_of_a_transaction_that_loses_a_batch_and_may_be_whole() {
     assert!(told.ends_with(&name), "{told}");
 }
 
-/// Gives up the first batch of an open transaction, which then writes again and commits. Returns
-/// whether that later record is shown.
-fn shows_the_rest_of_an_open_transaction(protocol: Protocol, is_sent_again: bool) -> bool {
-    let (mut sim, mut truck) = truck(protocol);
-    truck.begin(&mut sim);
-    let leader = sim.leader(truck.scans).unwrap();
-    let version = if protocol == Protocol::V1 { 9 } else { 12 };
-    let debit = truck.write_request(&sim, "debit");
-    sim.request(leader, &debit, version).unwrap();
-    let stamp = sim.consume_batches(truck.scans)[0].header.contents.producer.unwrap();
+#[test]
+fn a_transaction_that_is_torn_while_it_is_open_does_not_commit_the_rest() {
+    for protocol in PROTOCOLS {
+        for damage in [CORRUPT_BODY, LOST_HEADER] {
+            let (mut sim, mut truck) = truck(protocol);
+            let [_, lost, _] = write_three(&mut sim, &mut truck);
 
-    give_up_at(&mut sim, &truck, 0, CORRUPT_BODY);
-    if is_sent_again {
-        sim.checks.expect_again(truck.scans, stamp);
-        sim.request(leader, &debit, version).unwrap();
+            give_up_at(&mut sim, &truck, lost, damage);
+
+            assert_eq!(truck.end(&mut sim, Commit), Err(ErrorCode::ProducerFenced));
+            let mut truck = Truck::new(&mut sim, "truck", protocol, truck.scans);
+            let next = write_three(&mut sim, &mut truck);
+            lead_elsewhere(&mut sim, truck.log, |_| {});
+            truck.end(&mut sim, Commit).unwrap();
+            sim.run_for(millis(50));
+            assert_shows(&mut sim, &truck, &next);
+        }
     }
-    let credit = truck.write(&mut sim, "credit").unwrap();
-    truck.end(&mut sim, Commit).unwrap();
-    sim.run_for(millis(50));
-
-    read_committed(&mut sim, &truck, 1 << 20).contains(&credit)
 }
 
+/// Gives up the first batch of an open transaction, which sends it again and goes on.
 #[test]
-fn a_transaction_that_sends_its_lost_batch_again_and_commits_is_shown() {
+fn a_transaction_that_sends_its_lost_batch_again_is_refused_its_commit_and_not_shown() {
     for protocol in PROTOCOLS {
-        assert!(shows_the_rest_of_an_open_transaction(protocol, true), "a whole one is hidden");
+        let (mut sim, mut truck) = truck(protocol);
+        truck.begin(&mut sim);
+        let leader = sim.leader(truck.scans).unwrap();
+        let version = if protocol == Protocol::V1 { 9 } else { 12 };
+        let debit = truck.write_request(&sim, "debit");
+        sim.request(leader, &debit, version).unwrap();
+        let stamp = sim.consume_batches(truck.scans)[0].header.contents.producer.unwrap();
+
+        give_up_at(&mut sim, &truck, 0, CORRUPT_BODY);
+        sim.checks.expect_again(truck.scans, stamp);
+        sim.request(leader, &debit, version).unwrap();
+        truck.write(&mut sim, "credit").unwrap();
+
+        assert_eq!(truck.end(&mut sim, Commit), Err(ErrorCode::ProducerFenced));
+        assert_eq!(truck.bounds(&mut sim), [4, 4]);
+        assert_shows(&mut sim, &truck, &[]);
     }
+}
+
+/// The coordinator decides to commit, but the transaction stays open in its partition.
+fn commit_without_a_marker(sim: &mut Sim, truck: &mut Truck) {
+    sim.lose(|it| matches!(it.message, Some(Message::Transaction(WriteMarker(_)))));
+    let unanswered = (truck.identity, truck.sequence);
+    truck.end(sim, Commit).unwrap();
+    (truck.identity, truck.sequence) = unanswered;
+}
+
+fn let_the_marker_through(sim: &mut Sim) {
+    sim.clear_all();
+    sim.run_for(millis(500));
 }
 
 /// Begins a transaction whose second batch is given up, and sent again behind its third. Offset 2 is
-/// another producer's.
+/// another producer's. Its commit is decided before the election, and its marker is kept back.
 fn write_with_a_batch_sent_again(sim: &mut Sim, truck: &mut Truck) -> [u64; 3] {
     truck.begin(sim);
     let first = truck.write(sim, "first").unwrap();
@@ -180,6 +207,7 @@ fn write_with_a_batch_sent_again(sim: &mut Sim, truck: &mut Truck) -> [u64; 3] {
     sim.write(&Parcel::plain(truck.scans, "between the debit and the credit"));
     let credit = truck.write(sim, "credit").unwrap();
     let stamp = sim.consume_batches(truck.scans)[1].header.contents.producer.unwrap();
+    commit_without_a_marker(sim, truck);
     give_up_at(sim, truck, 1, CORRUPT_BODY);
     sim.checks.expect_again(truck.scans, stamp);
     let again = sim.begin(leader, &debit, version);
@@ -194,7 +222,7 @@ fn a_transaction_that_has_sent_a_batch_again_is_not_hidden_by_a_later_loss_of_an
             let whole = write_with_a_batch_sent_again(&mut sim, &mut truck);
             sim.write(&Parcel::plain(truck.scans, "behind the debit's copy"));
             let last = truck.write(&mut sim, "last").unwrap();
-            truck.end(&mut sim, Commit).unwrap();
+            let_the_marker_through(&mut sim);
 
             give_up_at(&mut sim, &truck, lost, damage);
 
@@ -207,8 +235,7 @@ fn a_transaction_that_has_sent_a_batch_again_is_not_hidden_by_a_later_loss_of_an
 fn nor_is_its_producers_next_transaction() {
     let (mut sim, mut truck) = truck(Protocol::V1);
     let whole = write_with_a_batch_sent_again(&mut sim, &mut truck);
-    truck.end(&mut sim, Commit).unwrap();
-    sim.run_for(millis(50));
+    let_the_marker_through(&mut sim);
     let lost = sim.write(&Parcel::plain(truck.scans, "behind the marker"));
     let next = commit_three(&mut sim, &mut truck);
 
@@ -290,8 +317,15 @@ fn a_hidden_transaction_stays_hidden_through_restarts_and_the_loss_of_a_disk() {
 // A known bug: journal/bugs/torn-transaction-is-not-always-hidden.md
 #[test]
 #[should_panic(expected = "the rest is shown")]
-fn a_transaction_that_is_torn_while_it_is_open_does_not_commit_the_rest() {
-    assert!(!shows_the_rest_of_an_open_transaction(Protocol::V2, false), "the rest is shown");
+fn a_transaction_that_is_torn_between_its_commit_and_its_marker_is_hidden() {
+    let (mut sim, mut truck) = truck(Protocol::V2);
+    let [_, lost, _] = write_three(&mut sim, &mut truck);
+    commit_without_a_marker(&mut sim, &mut truck);
+
+    give_up_at(&mut sim, &truck, lost, CORRUPT_BODY);
+    let_the_marker_through(&mut sim);
+
+    assert!(read_committed(&mut sim, &truck, 1 << 20).is_empty(), "the rest is shown");
 }
 
 // A known bug: journal/bugs/torn-transaction-is-not-always-hidden.md
