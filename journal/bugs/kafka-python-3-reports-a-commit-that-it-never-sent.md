@@ -15,7 +15,8 @@ so every later transaction would be refused too. Other clients, and kafka-python
 **Cost.** The application must create a new producer, as it already had to if a commit or offsets were the first to meet the timeout. Before, it could have begun another
 transaction, though its `abort_transaction()` raised an error in that state. An abort that waits for such a write now fails too.
 
-**Tests.** `kafka_python_3_is_stopped_by_a_write_to_a_transaction_that_has_timed_out` and `kafka_python_3_is_stopped_by_a_gap_in_its_sequence_only_in_a_transaction`.
+**Tests.** `kafka_python_3_is_stopped_by_a_write_to_a_transaction_that_has_timed_out`, `kafka_python_3_is_stopped_by_a_gap_in_its_sequence_only_in_a_transaction`
+and `kafka_python_3_is_stopped_by_a_partition_that_has_forgotten_its_producer`, one for each error.
 By hand, the real client raised an error in each of eight orders of calls after a timeout. Its abort after a record that is too large works as before.
 
 **Review.** Six real producers were paused past their timeouts for 70 s, and five ran through kills, pauses and moves for 120 s. All of their 3,229 reported commits were whole, and no fault of a broker brought one of the new errors.

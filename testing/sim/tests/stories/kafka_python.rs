@@ -4,16 +4,21 @@
 
 use std::collections::BTreeMap;
 
+use hawser_model::ProducerIdentity;
 use hawser_model::metadata::Topic;
 use hawser_protocol::batch::Outcome::{self, Abort, Commit};
+use hawser_protocol::batch::{Builder, Stamp};
 use hawser_protocol::kafka::client::Call;
 use hawser_protocol::kafka::messages::{FindCoordinatorRequest, ProduceRequest};
+use hawser_protocol::peer::transaction::Protocol;
 use hawser_sim::clients::requests::{self, LIBRDKAFKA};
 use hawser_sim::story::Connection;
 
 use crate::absent_holders::stop;
 use crate::groups::{coordinate, fetch_offset};
 use crate::late_requests::{lead_elsewhere, under_way};
+use crate::lost_pages::expire_and_lose_pages;
+use crate::retries::quick_expiry;
 use crate::stage::*;
 use crate::transactions::{Truck, result};
 
@@ -210,4 +215,27 @@ fn kafka_python_3_is_stopped_by_a_gap_in_its_sequence_only_in_a_transaction() {
     let gap = ErrorCode::OutOfOrderSequenceNumber;
     assert_eq!(answers(&mut sim, truck.scans, &transactional), [gap, ErrorCode::InvalidTxnState]);
     assert_eq!(answers(&mut sim, truck.scans, &idempotent), [gap, gap]);
+}
+
+#[test]
+fn kafka_python_3_is_stopped_by_a_partition_that_has_forgotten_its_producer() {
+    let (mut sim, scans, _) = three_replicas_in(quick_expiry(50));
+    let mut truck = Truck::new(&mut sim, "truck", Protocol::V1, scans);
+    // Outside a transaction, since a marker would be sent again and bring the producer back.
+    let ProducerIdentity { id, epoch } = truck.identity;
+    let builder = Builder::new().producer(Stamp { id, epoch, sequence: Some(truck.sequence) });
+    let batch = builder.record(sim.true_wall_time(), None, Some(b"first")).finish();
+    sim.write(&Parcel { batch, ..Parcel::plain(scans, "") });
+    truck.sequence = truck.sequence.plus(1);
+    expire_and_lose_pages(&mut sim, scans);
+    let write = truck.write_request(&sim, "second");
+
+    let last = (0..60).find_map(|_| {
+        sim.run_for(millis(500));
+        truck.begin(&mut sim);
+        sim.leader(scans)?;
+        Some(answers(&mut sim, scans, &write)).filter(|it| !it.iter().any(|it| it.is_retriable()))
+    });
+
+    assert_eq!(last, Some([ErrorCode::UnknownProducerId, ErrorCode::InvalidTxnState]));
 }

@@ -25,7 +25,7 @@ fn lose_page_of(truck: fn(Sender) -> Sender) -> (Sim, Sender, Parcel) {
     (sim, first_self, first)
 }
 
-fn expire_and_lose_pages(sim: &mut Sim, scans: PartitionId) {
+pub fn expire_and_lose_pages(sim: &mut Sim, scans: PartitionId) {
     for number in 0..200 {
         let scan = sim.sender(scans).pack(&format!("other {number}"));
         sim.write(&scan);
