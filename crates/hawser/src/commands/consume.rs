@@ -71,6 +71,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         reader.next.extend(committed);
     }
     while !reader.unfinished().is_empty() {
+        reader.take_up_new_partitions(&mut brokers)?;
         let (before, mut text) = (reader.next.clone(), Vec::new());
         let outcome = brokers.retry(|brokers| reader.read(brokers, &mut text));
         crate::output::write_data(&text)?;
@@ -84,23 +85,26 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     Ok(())
 }
 
-/// Says where an open transaction keeps a reader from records that lie before `until`.
-fn report_open_transactions(
-    brokers: &mut Brokers,
-    topic: &str,
-    partitions: &[i32],
+/// Where a `read_committed` reader stops, and the open transactions that keep it from records before
+/// `until`. Those are looked for first, so that one which ends meanwhile is passed, or named.
+fn find_ends(
     until: Position,
-) -> Result<()> {
-    let ends = brokers.locate(topic, partitions, until, Isolation::Everything)?;
-    let stable = brokers.locate(topic, partitions, Position::END, Isolation::Committed)?;
+    mut locate: impl FnMut(Position, Isolation) -> Result<Offsets>,
+) -> Result<(Offsets, Offsets)> {
+    let wanted = locate(until, Isolation::Everything)?;
+    let mut open = locate(Position::END, Isolation::Committed)?;
+    open.retain(|index, offset| *offset < wanted[index]);
+    Ok((locate(until, Isolation::Committed)?, open))
+}
+
+fn report_open_transactions(topic: &str, until: Position, open: &Offsets) {
     let outcome = match until {
         Position::Last(_) => "which counts as the end unless --uncommitted is given",
         _ => "so what follows is shown once it has ended",
     };
-    for (index, offset) in stable.into_iter().filter(|(index, offset)| *offset < ends[index]) {
+    for (index, offset) in open {
         eprintln!("{topic}-{index} has an open transaction at offset {offset}, {outcome}");
     }
-    Ok(())
 }
 
 impl<'a> Reader<'a> {
@@ -108,16 +112,33 @@ impl<'a> Reader<'a> {
         let isolation =
             if arguments.uncommitted { Isolation::Everything } else { Isolation::Committed };
         let partitions = brokers.choose(&arguments.topic, &arguments.partitions)?;
-        let mut locate = |position| {
+        let mut locate = |position, isolation| {
             brokers.retry(|it| it.locate(&arguments.topic, &partitions, position, isolation))
         };
-        let (next, ends) = (locate(arguments.from)?, arguments.until.map(locate).transpose()?);
-        if let Some(until) = arguments.until.filter(|_| !arguments.uncommitted) {
-            brokers
-                .retry(|it| report_open_transactions(it, &arguments.topic, &partitions, until))?;
-        }
+        let next = locate(arguments.from, isolation)?;
+        let ends = match arguments.until {
+            None => Offsets::new(),
+            Some(until) if arguments.uncommitted => locate(until, isolation)?,
+            Some(until) => {
+                let (ends, open) = find_ends(until, locate)?;
+                report_open_transactions(&arguments.topic, until, &open);
+                ends
+            }
+        };
         let records_left = arguments.count.unwrap_or(u64::MAX);
-        Ok(Self { arguments, isolation, next, ends: ends.unwrap_or_default(), records_left })
+        Ok(Self { arguments, isolation, next, ends, records_left })
+    }
+
+    /// A partition that was added since the command began is read from its start.
+    fn take_up_new_partitions(&mut self, brokers: &mut Brokers) -> Result<()> {
+        let Arguments { topic, partitions, until: None, .. } = self.arguments else {
+            return Ok(());
+        };
+        let mut added = brokers.choose_anew(topic, partitions)?;
+        added.retain(|index| !self.next.contains_key(index));
+        let starts = brokers.retry(|it| it.locate(topic, &added, Position::Start, self.isolation));
+        self.next.extend(starts?);
+        Ok(())
     }
 
     fn unfinished(&self) -> Vec<i32> {
@@ -183,5 +204,23 @@ impl<'a> Reader<'a> {
             self.next.insert(index, record.offset.to_wire() + 1);
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_transaction_that_ends_as_the_reader_starts_is_passed_or_named() {
+        for questions_while_open in 0..=3 {
+            let mut is_open = (0..).map(|it| it < questions_while_open);
+            let locate = |_, isolation| {
+                let is_held = is_open.next() == Some(true) && isolation == Isolation::Committed;
+                Ok(Offsets::from([(0, if is_held { 5 } else { 9 })]))
+            };
+            let (ends, open) = find_ends(Position::END, locate).unwrap();
+            assert!(ends[&0] == 9 || open.contains_key(&0), "{questions_while_open}");
+        }
     }
 }

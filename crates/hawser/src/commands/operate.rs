@@ -2,10 +2,11 @@
 
 mod progress;
 
+use std::collections::BTreeSet;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
-use hawser_model::metadata::DiskState;
+use hawser_model::metadata::{BrokerState, DiskState};
 use hawser_model::{DiskId, NodeId};
 use hawser_protocol::kafka::messages::BrokerId;
 use hawser_protocol::peer::admin::{DiskStatus, MoveStatus, Operation, Place, Plan, Status};
@@ -249,9 +250,13 @@ fn choose_disk(disks: &[DiskStatus], broker: NodeId, path: &str) -> Result<DiskI
 
 impl OperationOptions {
     fn begin(&self, operation: Operation) -> Result<()> {
+        self.submit(operation).map(drop)
+    }
+
+    fn submit(&self, operation: Operation) -> Result<Plan> {
         let plan = self.target.operate(operation, self.plan)?;
         self.target.print(&plan, |plan| describe(plan, self.plan));
-        Ok(())
+        Ok(plan)
     }
 
     fn carry_out(
@@ -260,19 +265,22 @@ impl OperationOptions {
         is_ours: impl Fn(&MoveStatus) -> bool,
         have_ended: impl Fn(&Status) -> bool,
     ) -> Result<()> {
-        self.begin(operation.clone())?;
+        let plan = self.submit(operation.clone())?;
         if self.plan || self.no_wait {
             return Ok(());
         }
-        progress::follow(&self.target, is_ours, have_ended, || self.confirm_arrival(operation))
+        progress::follow(&self.target, is_ours, have_ended, || match operation {
+            Operation::Reassign { .. } | Operation::MoveToDisk { .. } => {
+                self.confirm_arrival(operation)
+            }
+            Operation::Rebalance => confirm_targets(&plan, &self.target.status()?),
+            _ => Ok(()),
+        })
     }
 
     /// A move also ends when it is cancelled, or when a repair replaces its target. It has arrived
     /// only if asking for it again would move nothing.
     fn confirm_arrival(&self, operation: Operation) -> Result<()> {
-        if !matches!(operation, Operation::Reassign { .. } | Operation::MoveToDisk { .. }) {
-            return Ok(());
-        }
         let plan = self.target.operate(operation, true);
         let plan = plan.context("the move has ended, and may not have reached its target")?;
         ensure!(
@@ -281,6 +289,22 @@ impl OperationOptions {
              `hawser topic describe` shows where the replicas are"
         );
         Ok(())
+    }
+}
+
+/// A rebalance goes on until the disks that are in service are even. So it has done what it planned,
+/// or as well, unless one of its targets has left service.
+fn confirm_targets(plan: &Plan, status: &Status) -> Result<()> {
+    let live = status.brokers.iter().filter(|it| it.state == BrokerState::Live && !it.draining);
+    let disks = live.flat_map(|it| &it.disks).filter(|it| it.state.is_in_use() && !it.draining);
+    let in_service = BTreeSet::from_iter(disks.map(|it| it.id));
+    let mut targets = plan.moves.iter().flat_map(|it| &it.joining);
+    match targets.find(|it| !in_service.contains(&it.disk)) {
+        Some(Place { broker, .. }) => bail!(
+            "broker {broker} or one of its disks has left service, so the moves to it may not have \
+             arrived; see `hawser status`, and rebalance again once it is back"
+        ),
+        None => Ok(()),
     }
 }
 

@@ -117,6 +117,7 @@ impl Arguments {
 impl Partitioner<'_> {
     /// Writes the lines, in smaller batches from now on if the topic refuses one for its size.
     fn write(&mut self, producer: &mut Producer, lines: &[Vec<u8>]) -> Result<Vec<Receipt>> {
+        self.partitions = producer.choose_anew(self.arguments.partition.as_slice())?;
         let (mut unsent, mut receipts) = (self.sort(lines), Vec::new());
         while !unsent.is_empty() {
             let batches = unsent.iter().map(|(&index, lines)| Ok((index, self.batch(lines)?)));

@@ -31,13 +31,21 @@ pub struct Brokers<'a> {
     target: &'a Target,
     addresses: BTreeMap<BrokerId, String>,
     leaders: BTreeMap<String, Vec<BrokerId>>,
+    /// When it last looked for new partitions.
+    refreshed_at: Instant,
     open: BTreeMap<BrokerId, Connection>,
 }
 
 impl<'a> Brokers<'a> {
     pub fn of(target: &'a Target) -> Result<Self> {
         let (leaders, open) = Default::default();
-        Ok(Self { target, addresses: target.addresses()?, leaders, open })
+        Ok(Self {
+            target,
+            addresses: target.addresses()?,
+            leaders,
+            refreshed_at: Instant::now(),
+            open,
+        })
     }
 
     /// The brokers that are up.

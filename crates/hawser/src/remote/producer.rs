@@ -48,6 +48,11 @@ impl<'a> Producer<'a> {
         Ok(Self { brokers, topic, identity, sequences: BTreeMap::new() })
     }
 
+    /// See [`Brokers::choose_anew`].
+    pub fn choose_anew(&mut self, arguments: &[u32]) -> Result<Vec<i32>> {
+        self.brokers.choose_anew(self.topic, arguments)
+    }
+
     /// Writes one batch to each of some partitions. A batch of several records that is too large for
     /// the topic is not written, and gets no receipt.
     pub fn write(

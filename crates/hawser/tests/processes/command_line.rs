@@ -240,3 +240,31 @@ fn a_list_of_groups_that_may_be_incomplete_says_so() -> Result<()> {
     assert!(complaint.contains("groups may be missing from this list"), "{complaint}");
     cluster.finish()
 }
+
+#[test]
+fn running_commands_take_up_the_partitions_that_a_topic_gains() -> Result<()> {
+    let cluster = one_broker().start()?;
+    say(&cluster, "topic create scans --partitions 1")?;
+    let printed = cluster.dir().join("printed");
+    let mut consume = command(&cluster, "consume scans --format %p");
+    let mut consumer = consume.stdout(std::fs::File::create(&printed)?).spawn()?;
+    let mut producer = command(&cluster, "produce scans").stdin(Stdio::piped()).spawn()?;
+    let mut input = producer.stdin.take().unwrap();
+    let mut write_until_printed = |partition| {
+        wait_until("a record of the newest partition", || {
+            writeln!(input, "scan").is_ok()
+                && std::fs::read_to_string(&printed).is_ok_and(|it| it.contains(partition))
+        })
+    };
+
+    let outcome = write_until_printed('0')
+        .and_then(|()| say(&cluster, "topic grow scans --partitions 2"))
+        .and_then(|_| write_until_printed('1'));
+
+    for child in [&mut producer, &mut consumer] {
+        child.kill()?;
+        child.wait()?;
+    }
+    outcome?;
+    cluster.finish()
+}

@@ -131,3 +131,24 @@ fn a_move_that_is_given_up_is_not_called_done() -> Result<()> {
     cluster.kill(4)?;
     cluster.finish()
 }
+
+#[test]
+fn nor_is_a_rebalance_whose_target_is_removed() -> Result<()> {
+    let cluster = with_records()?;
+    say(&cluster, "drain 4")?;
+    say(&cluster, "drain 4 --undo")?;
+    cluster.pause(4)?;
+    let mut mover = command(&cluster, "rebalance");
+    let complaint = std::thread::scope(|scope| {
+        let mover = scope.spawn(|| complaint_of(&mut mover));
+        let status = || command(&cluster, "status").output().map(|it| it.stdout);
+        wait_until("the moves to begin", || {
+            status().is_ok_and(|it| String::from_utf8_lossy(&it).contains("moving"))
+        })?;
+        cluster.kill(4)?;
+        wait_until("the broker to be removed", || say(&cluster, "remove-broker 4").is_ok())?;
+        anyhow::Ok(mover.join().expect("the command must fail"))
+    })?;
+    assert!(complaint.contains("broker 4 or one of its disks has left service"), "{complaint}");
+    cluster.finish()
+}

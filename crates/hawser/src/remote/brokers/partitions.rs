@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::str::FromStr;
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use hawser_model::Offset;
@@ -18,6 +18,7 @@ use crate::remote::check;
 const LIST_OFFSETS_VERSION: i16 = 7;
 const EARLIEST: i64 = -2;
 const LATEST: i64 = -1;
+const REFRESH_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Offsets in one topic, by partition index.
 pub type Offsets = BTreeMap<i32, i64>;
@@ -43,6 +44,22 @@ impl Position {
     pub const END: Self = Self::Last(0);
     pub const HELP: &str = "start, end, an offset, -10 (ten before the end), 90m (that long ago) \
                             or 2027-01-31T12:00:00Z";
+
+    /// `list` does a ListOffsets. A time is looked up last, so that the end which stands in for it
+    /// is beyond no record that the search has missed.
+    fn resolve(
+        self,
+        partitions: &[i32],
+        mut list: impl FnMut(i64) -> Result<Offsets>,
+    ) -> Result<Offsets> {
+        let (starts, ends) = (list(EARLIEST)?, list(LATEST)?);
+        let found = if let Self::Time(time) = self { list(time)? } else { Offsets::new() };
+        let place = |index: &i32| {
+            let (start, end) = starts.get(index).zip(ends.get(index)).context("no offset")?;
+            Ok((*index, self.within(*start, *end, found.get(index).copied())))
+        };
+        partitions.iter().map(place).collect()
+    }
 
     /// `found` is the offset for a [`Self::Time`], if any record is that late.
     fn within(self, start: i64, end: i64, found: Option<i64>) -> i64 {
@@ -86,6 +103,15 @@ impl Brokers<'_> {
         Ok(chosen.map(|index| index as i32).collect())
     }
 
+    /// [`Self::choose`] for a command that keeps running, since a topic can grow.
+    pub fn choose_anew(&mut self, topic: &str, arguments: &[u32]) -> Result<Vec<i32>> {
+        if self.refreshed_at.elapsed() >= REFRESH_INTERVAL {
+            self.refreshed_at = Instant::now();
+            self.leaders.remove(topic);
+        }
+        self.retry(|it| it.choose(topic, arguments))
+    }
+
     /// Where a position lies in each partition. One that is out of range gives the nearer end.
     /// `isolation` says only where the end is: an offset or a time means the same to every reader.
     pub fn locate(
@@ -97,15 +123,7 @@ impl Brokers<'_> {
     ) -> Result<Offsets> {
         let isolation =
             if let Position::Last(_) = position { isolation } else { Isolation::Everything };
-        let mut list = |what| self.list_offsets(topic, partitions, what, isolation);
-        let starts = list(EARLIEST)?;
-        let found = if let Position::Time(time) = position { list(time)? } else { Offsets::new() };
-        let ends = list(LATEST)?;
-        let place = |index: &i32| {
-            let (start, end) = starts.get(index).zip(ends.get(index)).context("no offset")?;
-            Ok((*index, position.within(*start, *end, found.get(index).copied())))
-        };
-        partitions.iter().map(place).collect()
+        position.resolve(partitions, |what| self.list_offsets(topic, partitions, what, isolation))
     }
 
     /// [`Self::locate`] for a report, which is wanted most when something is down: it asks once,
@@ -166,5 +184,19 @@ mod tests {
         assert_eq!(["0", "99", "-99", "5m"].map(within), [10, 20, 10, 20]);
         assert_eq!("1970-01-01T00:00:07Z".parse(), Ok(Position::Time(7000)));
         assert!("yesterday".parse::<Position>().unwrap_err().contains("start, end"));
+    }
+
+    #[test]
+    fn a_time_is_not_beyond_a_record_that_is_written_just_after_the_search() {
+        let mut end = 5;
+        let list = |what| match what {
+            EARLIEST => Ok(Offsets::from([(0, 0)])),
+            LATEST => Ok(Offsets::from([(0, end)])),
+            _ => {
+                end += 1;
+                Ok(Offsets::new())
+            }
+        };
+        assert_eq!(Position::Time(7000).resolve(&[0], list).unwrap()[&0], 5);
     }
 }

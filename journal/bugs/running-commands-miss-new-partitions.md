@@ -1,0 +1,13 @@
+# A running `hawser consume` or `hawser produce` never learned that its topic had grown
+
+Found by a tester of the operator's tools.
+
+**How it showed.** A topic grew from one partition to four. A running consumer then printed 27 of 40 records without a warning, and a running producer went on hashing keys by the old count.
+
+**Cause.** Each command listed the partitions only once.
+
+**Fix.** Both look again every 5 s, and the consumer reads a new partition from its start. One with `--until` keeps to the partitions that it began with.
+
+**Cost.** One Metadata request in 5 s.
+
+**Test.** `running_commands_take_up_the_partitions_that_a_topic_gains`.
