@@ -39,6 +39,8 @@ so it does not trust the connections that were open before.
 KafkaJS keeps a connection to every broker and never repeats an EndTxn, so that would fail its commit at each change of coordinator. We first trusted its connections, which [let a late EndTxn in](bugs/late-end-of-an-old-version-is-trusted.md).
 Now a coordinator closes them when it has loaded (`coordinators/callers.rs`), and KafkaJS has a new one by the time that it calls.
 
+KafkaJS's retries can also [lose records](bugs/kafkajs-loses-records-after-an-abort.md), so a leader closes its connection as soon as it appends an abort marker.
+
 kafka-python 2 repeats a request after a closure only if its coordinator has a node id that it has not used. So it is [given a new one at each lookup](bugs/kafka-python-2-hangs-at-a-new-coordinator.md).
 
 ## What is left

@@ -25,6 +25,8 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A group's deletion whose last batch was given up erased the offsets that were committed later](given-up-deletion-erased-later-offsets.md)
 - [A bad sector lost the rest of the journal, if the disk's new key was in no checkpoint yet](journal-not-mended-just-after-an-upgrade.md)
 - [A bad sector cost the rest of a journal that had no outline](journal-without-an-outline-is-not-mended.md)
+- [After an abort, KafkaJS lost and doubled records that had no key](kafkajs-loses-records-after-an-abort.md)
+- [A KafkaJS producer that came back from the archive lost and doubled records that had no key](kafkajs-loses-records-after-idling.md)
 - [A bad sector that held a disk's new key passed for a torn write, if the power failed just after the rise to level 3](lost-key-passes-for-a-torn-write.md)
 - [A disk that was mounted after its broker had started was erased](late-mount-erased-the-disk.md)
 - [A late request of transactions v1 acted on the producer's next transaction](late-request-acts-on-next-transaction.md)
@@ -91,7 +93,11 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Fixed: wrong answers
 
+- [`hawser consume --until end` left out records without a warning, if a transaction ended as it started](consume-stops-short-in-silence.md)
 - [Restored controllers used offsets again if a broker that was back showed them only empty disks](empty-disk-passes-for-a-heard-broker.md)
+- [`hawser rebalance` said "Done" although none of its moves had arrived](given-up-rebalance-called-done.md)
+- [`hawser group reset --to TIME` could pass a record that was dated after that time](reset-to-a-time-passes-a-record.md)
+- [A running `hawser consume` or `hawser produce` never learned that its topic had grown](running-commands-miss-new-partitions.md)
 - [Restored controllers skipped the records of a late holder whose new follower was emptied or absent](skip-gives-up-a-late-holders-records.md)
 - [A follower that jumped forgot what only its leader had archived of a producer](jump-overwrites-an-unarchived-producer.md)
 - [On a compacted topic, KafkaJS was shown aborted records and missed committed ones](kafkajs-sees-aborted-records.md)
@@ -173,7 +179,9 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Fixed: stalls, crashes and other broken promises
 
+- [After a coordinator had moved, sarama and aiokafka could not read their offsets](offset-fetch-hides-a-moved-coordinator.md)
 - [After a move of a compacted partition, KafkaJS stalled and kafka-go read the log again and again](removed-offsets-stop-kafkajs.md)
+- [On a slow disk, a retry in a topic with `LogAppendTime` was never answered](retry-never-gets-its-append-time.md)
 - [Skipped offsets crashed kafka-go, and could stall KafkaJS](skip-stops-consumers.md)
 - [Once a disk had been retired, one dead broker at a restart of everything needed an operator](retired-disk-counts-as-absent.md)
 - [A controller whose disk hung was reported as healthy](hung-controller-looks-healthy.md)

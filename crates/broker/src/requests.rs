@@ -228,11 +228,10 @@ fn handle(
         // It asks a random broker each time, and dies if a lookup gets no answer.
         cx.out().push(Effect::Close(ConnectionId(source.connection)));
     }
+    let is_librdkafka = matches!(source.software, Software::Librdkafka | Software::OldLibrdkafka);
     match request.body {
         Produce(_) | Fetch(_) => unreachable!("these two have handlers with state of their own"),
         Metadata(it) => {
-            let is_librdkafka =
-                matches!(source.software, Software::Librdkafka | Software::OldLibrdkafka);
             metadata.handle(cx, rights, is_librdkafka, version, it).map(Waiting::Metadata)
         }
         FindCoordinator(it) => find_coordinator::handle(cx, rights, source.software, version, it)
@@ -257,7 +256,9 @@ fn handle(
         OffsetCommit(it) => {
             offset_commit::handle(cx, source, &rights, version, it).map(Waiting::OffsetCommit)
         }
-        OffsetFetch(it) => offset_fetch::handle(cx, &rights, version, it).map(Waiting::OffsetFetch),
+        OffsetFetch(it) => {
+            offset_fetch::handle(cx, &rights, is_librdkafka, version, it).map(Waiting::OffsetFetch)
+        }
         OffsetDelete(it) => respond(group_admin::delete_offsets(cx, &rights, it)),
         ListGroups(it) => listing::groups(cx, rights, version, it).map(Waiting::Listing),
         DescribeGroups(it) => respond(group_admin::describe(cx, &rights, version, it)),

@@ -20,6 +20,9 @@
 //! offsets were stored and answered once for each of the transaction's AddOffsetsToTxn. kafka-python 2
 //! needs that under a client id of its application's, where it survives neither a refusal nor a closure.
 //!
+//! KafkaJS can lose records when it retries. So its connection is closed at the abort, and not only at
+//! its next write.
+//!
 //! Nothing here is written to the log. A new leader takes its election for everybody's barrier.
 
 use std::collections::BTreeMap;
@@ -33,6 +36,8 @@ use hawser_protocol::batch::Outcome;
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::transaction::Marker;
 
+use crate::event::{ConnectionId, Effect};
+use crate::outbox::Outbox;
 use crate::replicas::Leading;
 
 /// With this many barriers, all are replaced by one for everybody.
@@ -60,7 +65,7 @@ pub struct LateWrites {
 /// What a write contains, enough to recognise its repeat.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Contents {
-    Records(Option<Sequence>),
+    Records { sequence: Option<Sequence>, is_kafkajs: bool },
     Offsets { hash: u64 },
 }
 
@@ -71,6 +76,8 @@ struct Barrier {
     at: Option<Instant>,
     /// What has happened since the barrier was set.
     since: Since,
+    /// The connection of the last admitted write, if that had records of KafkaJS.
+    kafkajs: Option<ConnectionId>,
 }
 
 enum Since {
@@ -105,7 +112,7 @@ fn proof(software: Software, connection_age: Duration, contents: Contents) -> Pr
     match (software, contents) {
         // It is made to take a new epoch after each abort, so none of its epoch's records were aborted.
         // And it waits longer before each reconnection, up to 10 s, unless its last was long ago.
-        (Software::Librdkafka, Contents::Records(_)) if connection_age < SETTLED_AGE => {
+        (Software::Librdkafka, Contents::Records { .. }) if connection_age < SETTLED_AGE => {
             Proof::Repeat
         }
         // KafkaJS sends its offsets again only once they are refused, and never after a closure.
@@ -114,7 +121,7 @@ fn proof(software: Software, connection_age: Duration, contents: Contents) -> Pr
         // It closes a connection before it repeats a request that got no answer. And a closure is
         // fatal to it if it has sent a FindCoordinator behind the write.
         (Software::Aiokafka, _) => Proof::Repeat,
-        (Software::LikeAiokafka, Contents::Records(_)) => Proof::LaterReconnection,
+        (Software::LikeAiokafka, Contents::Records { .. }) => Proof::LaterReconnection,
         _ => Proof::Reconnection,
     }
 }
@@ -123,6 +130,7 @@ impl LateWrites {
     /// `offset_adds` counts the transaction's AddOffsetsToTxn for this partition.
     pub fn note_marker(
         &mut self,
+        out: &mut Outbox,
         leading: Leading,
         Marker { producer, outcome, .. }: Marker,
         offset_adds: Option<u32>,
@@ -133,6 +141,7 @@ impl LateWrites {
             let complete = offset_adds.map(|answered| Tally { answered, is_pending: false });
             let barrier = self.barrier(leading, producer, now);
             barrier.at = Some(now);
+            barrier.kafkajs.take().into_iter().for_each(|it| out.push(Effect::Close(it)));
             if complete.is_none() || tally != complete {
                 barrier.since = Since::Nothing;
             }
@@ -197,8 +206,11 @@ impl LateWrites {
             _ => 0,
         };
         barrier.since = Since::Admitted(connection, Tally { answered, is_pending: true });
-        if let Contents::Offsets { .. } = contents {
-            barrier.at = Some(now);
+        match contents {
+            Contents::Offsets { .. } => barrier.at = Some(now),
+            Contents::Records { is_kafkajs, .. } => {
+                barrier.kafkajs = is_kafkajs.then_some(ConnectionId(connection))
+            }
         }
         Ok(())
     }
@@ -213,7 +225,8 @@ impl LateWrites {
             *self = Self { barriers: BTreeMap::new(), forgotten_at: Some(now) };
         }
         let (leader_epoch, producer_epoch) = (leading.leader.epoch(), producer.epoch);
-        let new = |at| Barrier { leader_epoch, producer_epoch, at, since: Since::Nothing };
+        let new =
+            |at| Barrier { leader_epoch, producer_epoch, at, since: Since::Nothing, kafkajs: None };
         let unknown = leading.elected_at().max(self.forgotten_at);
         let barrier =
             self.barriers.entry((leading.replica_id, producer.id)).or_insert(new(unknown));

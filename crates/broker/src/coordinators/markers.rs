@@ -190,7 +190,7 @@ impl Markers {
                 Err(_) => return env.out.wake(waiter, failure),
             }
         }
-        self.late_writes.note_marker(leading, marker, offset_adds, view.now());
+        self.late_writes.note_marker(env.out, leading, marker, offset_adds, view.now());
         let end = shard::append(view, replicas, replica_id, &entry);
         replicas.await_commit(env, replica_id, last(end), COMMIT_TIMEOUT, waiter);
     }

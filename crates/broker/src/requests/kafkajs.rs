@@ -16,6 +16,15 @@ use crate::event::ConnectionId;
 /// The newest that it sends, and the first that has a rack.
 const FETCH_VERSION: i16 = 11;
 
+/// The newest that it sends.
+const PRODUCE_VERSION: i16 = 7;
+
+/// KafkaJS spreads records that have no key anew when it retries a `send`, and leaves out those that
+/// then fall to a broker which has answered. So it is spared the retries that can be avoided.
+pub fn is_producer(software: Software, version: i16) -> bool {
+    (software, version) == (Software::Unnamed, PRODUCE_VERSION)
+}
+
 /// Once KafkaJS has been sent to a follower, it asks no other broker for five minutes, even if that
 /// one refuses it or has died. Another client that is taken for it only reads from further away.
 pub fn ignore_rack(software: Software, version: i16, request: &mut FetchRequest) {

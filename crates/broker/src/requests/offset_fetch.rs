@@ -36,15 +36,19 @@ const TOPIC_ID_VERSION: i16 = 10;
 #[derive(Debug)]
 pub struct OffsetFetch {
     version: i16,
+    may_be_librdkafka: bool,
     groups: Vec<(AskedGroup, Result<Group, ErrorCode>)>,
 }
 
 pub fn handle(
     cx: &mut Context,
     rights: &Rights,
+    is_librdkafka: bool,
     version: i16,
     request: OffsetFetchRequest,
 ) -> Progress<OffsetFetch> {
+    // Under a name of its application's, it still asks for stable offsets by default.
+    let may_be_librdkafka = is_librdkafka || request.require_stable;
     let reader = Reader { rights, version, stable_only: request.require_stable };
     let groups = if version >= BATCH_VERSION { request.groups } else { vec![as_group(request)] };
     let groups = distinct(groups, |group| group.group_id.clone()).into_iter().enumerate();
@@ -61,7 +65,7 @@ pub fn handle(
         (asked, read)
     });
     let groups = groups.collect();
-    cx.complete(OffsetFetch { version, groups }, OffsetFetch::into_response)
+    cx.complete(OffsetFetch { version, may_be_librdkafka, groups }, OffsetFetch::into_response)
 }
 
 impl OffsetFetch {
@@ -75,7 +79,7 @@ impl OffsetFetch {
     fn into_response(self) -> OffsetFetchResponse {
         let groups = self.groups.into_iter().map(|(asked, read)| {
             read.unwrap_or_else(|code| {
-                let each = partition_error(self.version, code);
+                let each = partition_error(self.may_be_librdkafka, self.version, code);
                 let topics = asked.topics.iter().flatten();
                 let topics = topics.filter_map(|it| each.map(|code| answer(it, |_| failed(code))));
                 let topics = topics.collect();
@@ -94,7 +98,7 @@ impl OffsetFetch {
 }
 
 /// What each partition says when its whole group is refused with `code`.
-fn partition_error(version: i16, code: ErrorCode) -> Option<ErrorCode> {
+fn partition_error(may_be_librdkafka: bool, version: i16, code: ErrorCode) -> Option<ErrorCode> {
     use ErrorCode::*;
     match code {
         // The oldest version has error codes only on its partitions.
@@ -102,7 +106,8 @@ fn partition_error(version: i16, code: ErrorCode) -> Option<ErrorCode> {
         // The group's error makes librdkafka look for the coordinator, but only this error on a
         // partition makes it ask again. Without it, a consumer keeps its assignment and never reads.
         NotCoordinator | CoordinatorNotAvailable | CoordinatorLoadInProgress => {
-            Some(UnstableOffsetCommit)
+            // sarama and aiokafka go by the partition's error alone.
+            Some(if may_be_librdkafka { UnstableOffsetCommit } else { code })
         }
         _ => None,
     }

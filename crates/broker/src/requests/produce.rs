@@ -29,6 +29,7 @@ use self::decision::{Decision, decide, refuse_internal};
 use self::failed_sends::Attempt;
 use self::refusals::{Origin, Refusals};
 use super::context::{Context, Progress};
+use super::kafkajs;
 use crate::coordinators::{Contents, REPEAT_PAUSE, Writer};
 use crate::disks::Query;
 use crate::event::{ConnectionId, Effect};
@@ -37,6 +38,9 @@ use crate::waiter::Outcome;
 
 /// Some clients send a timeout of zero with `acks=0` or `acks=1`, expecting no wait at all.
 const MIN_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// How often a batch that waits for a page of the archive is judged again.
+const PAGE_PAUSE: Duration = Duration::from_millis(10);
 
 /// The first version that knows TRANSACTION_ABORTABLE, and the first that leaves it to the leader
 /// to add its partition to the transaction.
@@ -71,6 +75,8 @@ enum Stage {
     Joining(Submitted),
     /// Waits for the leader to be confirmed, in order to return this final error.
     Rejecting(ErrorCode, Option<Attempt>),
+    /// Waits for its producer's state to be read from the archive.
+    Paging(Submitted),
     /// May be a retry, and waits for the disk to read batch headers.
     Searching(Submitted, Box<RetrySearch>),
     /// Is in the log, and waits for the high watermark to pass it.
@@ -106,6 +112,7 @@ impl Producers {
     ) -> Progress<Produce> {
         let produce::Request { acks, timeout, partitions, transactional_id } = request;
         let (connection, timeout) = (ConnectionId(source.connection), timeout.max(MIN_TIMEOUT));
+        let is_kafkajs = kafkajs::is_producer(source.software, version);
         let begin = |(place, PartitionData { topic, index, mut batch })| {
             let stamp_of = |it: &Result<Submitted, _>| it.as_ref().ok()?.contents.producer;
             let sent_id = stamp_of(&batch).map(|stamp| stamp.id);
@@ -113,8 +120,17 @@ impl Producers {
             let bound_id = sealed.ok().flatten();
             let stamp = stamp_of(&batch);
             let keyless = batch.as_ref().map(|it| it.keyless.clone()).unwrap_or_default();
-            let origin =
-                Origin { connection, topic, index, stamp, sent_id, bound_id, version, keyless };
+            let origin = Origin {
+                connection,
+                topic,
+                index,
+                stamp,
+                sent_id,
+                bound_id,
+                version,
+                is_kafkajs,
+                keyless,
+            };
             let permitted = (transactional_id.iter())
                 .try_for_each(|it| rights.check(Write, Resource::TransactionalId(it)))
                 .and_then(|()| cx.view.check_topic(rights, Write, &origin.topic));
@@ -166,6 +182,10 @@ impl Producers {
                 .and_then(|()| refuse_if_late(cx, place, request.source, origin, request.version))
                 .map_err(|code| fit_for_producer(code, request.version))
                 .and_then(|()| self.write(cx, place, origin, batch, None, request.timeout)),
+            (Stage::Paging(batch), Outcome::Due) if cx.view.now() <= request.deadline => {
+                self.write(cx, place, origin, batch, None, request.timeout)
+            }
+            (Stage::Paging(_), Outcome::Due) => Err(ErrorCode::NotLeaderOrFollower),
             (Stage::Searching(batch, mut search), Outcome::ReadHeaders(read)) => {
                 search.take(read.headers.iter(), read.end);
                 if cx.view.now() <= request.deadline {
@@ -239,6 +259,10 @@ impl Producers {
                 self.counters.batches_duplicate += 1;
                 (base, log_append_time)
             }
+            Decision::AwaitPage => {
+                cx.sleep(place, PAGE_PAUSE);
+                return Ok(Stage::Paging(batch));
+            }
             Decision::Read(range, search) => {
                 cx.read(place, replica_id, range, Query::Headers);
                 return Ok(Stage::Searching(batch, search));
@@ -310,7 +334,7 @@ fn refuse_if_late(
     let stamp = origin.stamp.filter(|_| version < TRANSACTIONS_V2_VERSION);
     let Some(Stamp { id, epoch, sequence }) = stamp else { return Ok(()) };
     let partition = cx.view.find(&origin.topic, origin.index)?.id;
-    let write = (source, Contents::Records(sequence));
+    let write = (source, Contents::Records { sequence, is_kafkajs: origin.is_kafkajs });
     let admission = cx.refuse_if_late(partition, ProducerIdentity { id, epoch }, write);
     if admission.is_err_and(|code| code != MAY_BE_LATE) {
         cx.sleep(place, REPEAT_PAUSE);

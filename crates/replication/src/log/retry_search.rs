@@ -54,6 +54,11 @@ impl RetrySearch {
         self.stamp
     }
 
+    /// Whether only the header at this offset is wanted.
+    pub fn is_for(&self, base: Offset) -> bool {
+        self.floor == base && self.window.end == base + 1
+    }
+
     /// The offsets whose headers are wanted next. `None` once the search is over.
     pub fn advance(&mut self, log: &Log) -> Option<Range<Offset>> {
         let floor = self.floor.max(log.start());

@@ -429,6 +429,18 @@ fn a_broker_that_is_not_the_coordinator_tells_librdkafka_to_ask_for_the_offsets_
 }
 
 #[test]
+fn it_tells_other_clients_on_each_partition_that_it_is_not_the_coordinator() {
+    let (mut sim, scans, offsets, _) = billing();
+    let other = brokers_of(&sim, offsets)[1];
+
+    let fetch = requests::offset_fetch(&GROUP, &sim.target(scans)).with_require_stable(false);
+    let response = sim.request(other, &fetch, 7).unwrap();
+
+    let each = response.topics.iter().flat_map(|it| &it.partitions).map(|it| it.error_code);
+    assert!(each.eq([ErrorCode::NotCoordinator.code()]));
+}
+
+#[test]
 fn librdkafkas_readers_and_writers_are_told_of_a_dead_broker_at_its_own_address_for_a_while() {
     let (mut sim, _, offsets, dead) = billing();
     cut_off(&mut sim, dead);

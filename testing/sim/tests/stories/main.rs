@@ -17,6 +17,7 @@ mod forgery;
 mod groups;
 mod in_sync;
 mod kafka_python;
+mod kafkajs;
 mod last_holder;
 mod last_replica;
 mod late_holders;

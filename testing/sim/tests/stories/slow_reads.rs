@@ -99,3 +99,26 @@ fn the_reads_of_clients_that_have_gone_do_not_hold_up_the_next() {
     let reads = sim.coverage().times("disk: history read");
     assert!((50..200).contains(&reads), "{reads} reads");
 }
+
+#[test]
+fn a_retry_that_needs_its_append_time_is_answered_although_each_read_outlasts_its_request() {
+    let mut sim = Sim::with(short_memory(3));
+    let stamped = [("message.timestamp.type", "LogAppendTime")];
+    let scans = sim.create_partition_with([A, B, C], &stamped);
+    let scan = sim.sender(scans).pack("scan");
+    sim.write(&scan);
+    let mut other = sim.sender(scans);
+    write_history(&mut sim, &mut other, 10);
+    let (disk, target) = (sim.disk_holding(scans, A), sim.target(scans));
+    let request = requests::produce(&[(&target, &scan.batch)], seconds(1));
+    let retry = |()| {
+        let hung = Pace::WorkQueueHung(WorkQueue::Reads);
+        let pace = std::mem::replace(&mut sim.drive(disk).pace, hung);
+        let pending = sim.begin(A, &request, 9);
+        sim.run_for(millis(1500));
+        sim.drive(disk).pace = pace;
+        sim.receipt(&pending)
+    };
+
+    assert_eq!([(); 2].map(retry), [Err(ErrorCode::RequestTimedOut), Ok(0)]);
+}

@@ -34,6 +34,8 @@ pub enum Decision {
     },
     /// The batch's connection has added too many producers to partitions, and must retry later.
     SlowDown,
+    /// The decision waits for a page of the archive.
+    AwaitPage,
     /// The decision waits for the headers of this range.
     Read(Range<Offset>, Box<RetrySearch>),
     /// A final error, which is returned only if this replica is confirmed as the leader. It comes
@@ -64,10 +66,15 @@ pub fn decide(
         Verdict::UnknownProducer | Verdict::Forgotten if may_have_lost_state(cx, origin, named) => {
             Verdict::Unverifiable
         }
-        // Waiting for the page would let the producer's later batches overtake this one.
+        // Waiting for the page would let the producer's later batches overtake this one, and be
+        // refused. But KafkaJS has no other in flight, and can lose records when it retries.
         Verdict::Unread(page) => {
             cx.want_archived(replica_id, page, stamp.id);
-            return Err(ErrorCode::NotLeaderOrFollower);
+            if !origin.is_kafkajs || batch.contents.kind != Kind::Plain {
+                return Err(ErrorCode::NotLeaderOrFollower);
+            }
+            refusals.record(origin, None, ErrorCode::NotLeaderOrFollower, cx.view.now());
+            return Ok((replica_id, Decision::AwaitPage));
         }
         verdict => verdict,
     };
@@ -102,8 +109,10 @@ pub fn decide(
     } else if base.is_some() || verdict == Verdict::SequenceUsed {
         // An archived state does not show whether a given-up batch has been appended again.
         let base = base.filter(|_| given_up.is_none());
-        let unfinished = || refusals.unfinished_searches.take(named.id, stamp);
-        let search = if base.is_none() { search.or_else(unfinished) } else { search };
+        let search = search.or_else(|| {
+            let unfinished = refusals.unfinished_searches.take(named.id, stamp);
+            unfinished.filter(|it| base.is_none_or(|base| it.is_for(base)))
+        });
         match find_original(log, named, (batch, stamp), base, search)? {
             Original::Unread(range, it) => return Ok((replica_id, Decision::Read(range, it))),
             Original::At { base, log_append_time } if !named.partition.has_written_off(base) => {

@@ -25,6 +25,7 @@ pub struct Origin {
     /// The id under which the batch is appended, if that is not the one in `stamp`.
     pub bound_id: Option<ProducerId>,
     pub version: i16,
+    pub is_kafkajs: bool,
     pub keyless: Keyless,
 }
 

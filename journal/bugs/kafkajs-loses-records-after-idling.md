@@ -1,0 +1,13 @@
+# A KafkaJS producer that came back from the archive lost and doubled records that had no key
+
+Found by a tester of the clients.
+
+**How it showed.** With no fault, an idempotent KafkaJS producer idled until it had expired, and was archived with 9,000 others. Its next `send` of four records without keys succeeded, but the topic had `[0, 1, 1, 3]`. That happened to 5 of 6 producers.
+
+**Cause.** The leader answered `NOT_LEADER_OR_FOLLOWER` while it read the producer's page. [KafkaJS's retries are unsafe](kafkajs-loses-records-after-an-abort.md).
+
+**Fix.** A batch of KafkaJS waits for the page, up to its request's timeout. A batch that is pipelined behind it inherits a retriable error, as behind a search of the log. Other clients retry safely, and are answered as before.
+
+**Cost.** The batch is judged again every 10 ms while it waits.
+
+**Test.** `so_is_its_first_write_after_its_producer_was_archived`.

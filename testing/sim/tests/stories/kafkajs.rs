@@ -1,0 +1,40 @@
+//! KafkaJS can lose and double records when it retries a `send`, so a sound broker does not make it.
+
+use hawser_protocol::batch::Outcome::Abort;
+use hawser_protocol::peer::transaction::Protocol;
+
+use crate::retries::{outlast_expiry, producers_in_memory, quick_expiry};
+use crate::stage::*;
+use crate::transactions::truck;
+
+const PRODUCE_VERSION: i16 = 7;
+
+#[test]
+fn its_first_write_after_an_abort_is_taken() {
+    let (mut sim, mut truck) = truck(Protocol::V1);
+    let kept = sim.open(sim.leader(truck.scans).unwrap());
+    let write_and_abort = |value| {
+        truck.begin(&mut sim);
+        let request = truck.write_request(&sim, value);
+        // Like a stock client, the story opens a connection again if it has been closed meanwhile.
+        let pending = sim.begin_on(&kept, &request, PRODUCE_VERSION);
+        let offset = sim.receipt(&pending);
+        truck.end(&mut sim, Abort).unwrap();
+        sim.run_for(millis(100));
+        offset
+    };
+
+    assert_eq!(["first", "second"].map(write_and_abort), [Ok(0), Ok(2)]);
+}
+
+#[test]
+fn so_is_its_first_write_after_its_producer_was_archived() {
+    let (mut sim, scans, _) = three_replicas_in(quick_expiry(1));
+    let mut trucks = [(); 5].map(|()| sim.sender(scans));
+    trucks.iter_mut().for_each(|it| _ = sim.write(&it.pack("first")));
+    outlast_expiry(&mut sim, scans);
+    let second = trucks[0].pack("second").in_version(PRODUCE_VERSION);
+    assert!(!producers_in_memory(&mut sim, scans).contains(&second.stamp().id.to_wire()));
+
+    assert_eq!([(); 2].map(|()| sim.write_at(A, &second)), [Ok(25); 2]);
+}
