@@ -10,6 +10,9 @@ One abort is still enough if, before the partition asks, the coordinator forgets
 **Fix.** In part: the coordinator used to keep only the last marker and the last abort. It now also keeps the last four runs of commits that an abort has ended, and names the last marker of each among the earlier markers.
 
 No bound is exact, since a lost tail can hold any number of runs. To keep them all, the coordinator would have to learn when a marker can no longer be lost, and nothing tells it that.
+Keeping every run was built, and dropped. The expected failure below then passed, but the id's record grew without end: after 1,000 aborts in one partition, with commits between them, its batch had 6,886 bytes instead of 192.
+That record is written three times in each transaction, and every run is also named in each message to the partition's leader. So a cluster that has lost nothing would pay, until the record outgrew a batch or the coordinator's memory budget.
+A record of its own for each run would not be written again, but would pile up in the same way. That was not built.
 The transaction's number in each batch's header would not be enough either: its outcome would still have to be looked up.
 
 **Cost.** A producer that both commits and aborts has up to four more markers for each partition, in its record, in the coordinator's memory budget and in the messages to leaders. The record has a new field at feature level 3.
