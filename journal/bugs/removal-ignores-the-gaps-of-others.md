@@ -21,7 +21,7 @@ With the wait for reports it stayed refused after such a failover, also if the l
 But it succeeded in five of five runs while neither of the other replicas' brokers ran, since no running replica then lacks anything. The record came back when the removed broker was started again.
 
 The removal now goes by the other replicas' last reports while none runs (`last_reported_gaps`). To get past that refusal, start one of them and run `elect-unclean`.
-`nor_while_the_replicas_that_lack_it_are_down_until_the_operator_gives_it_up` fails without that. [After a failover there are no such reports](removal-misses-a-gap-while-no-replica-runs.md), which is open.
+`nor_while_the_replicas_that_lack_it_are_down_until_the_operator_gives_it_up` fails without that. [After a failover there are no such reports](removal-misses-a-gap-while-no-replica-runs.md), which has a fix of its own.
 On real processes that refusal held with the other two brokers stopped or killed, and with either restarted and stopped again. A harmless removal still took under a second.
 But the removal succeeded in two runs of two when the replica with the gap was down, and a third ran that had been released before the corrupt batch was written. The last reports were then ignored.
 

@@ -1,15 +1,18 @@
-# `remove-broker` removes the only complete replica if no other replica runs, and the active controller has no report of their gap
+# `remove-broker` removed the only complete replica if no other replica ran, and the active controller had no report of their gap
 
-Open. Lost data (P39). What is left of [a removal that ignored gaps](removal-ignores-the-gaps-of-others.md). Found by a tester of that fix.
+Fixed. Lost data (P39). What was left of [a removal that ignored gaps](removal-ignores-the-gaps-of-others.md). Found by a tester of that fix.
 
-**How it shows.** Broker 1 is down with an intact replica, broker 2 has a corrupt batch, and broker 3 had an empty disk. Brokers 2 and 3 go down too, and the active controller changes.
-Until one of them has said again what it holds, `hawser remove-broker 1` succeeds without a word. The record comes back if broker 1 is started again with its disk.
+**How it showed.** Broker 1 was down with an intact replica, broker 2 had a corrupt batch, and broker 3 had had an empty disk. Brokers 2 and 3 went down too, and the active controller changed.
+`hawser remove-broker 1` then succeeded without a word. So it did after only one of the two had reported its gap again, and stopped.
 
-**Cause.** Reports of gaps are kept only in the active controller's memory. Its successor takes a holder that is down for complete.
+**Cause.** Reports of gaps are kept only in the active controller's memory. Its successor took a holder that was down for complete.
 
-**What was tried.** The removal now goes by the last reports, which covers the case without a failover. To refuse whenever there are none would forbid removing one of three dead holders, so that was not done.
-A fix is left to try: note in the metadata that a holder has a gap.
+**Fix.** A holder counts as complete only if it runs, or if its disk was in use for 2 s under this active controller, which is long enough to report a gap (`knows_gaps_of` in `controller/src/state_machine/progress.rs`).
+The removal is refused unless some other holder is known in that way, and the refusal names one to start.
+Noting gaps in the metadata was not chosen: that would do nothing at feature level 2, nor for a gap that was found while no controller was active.
 
-**Until then.** Start a partition's other brokers before you remove one, and keep the removed broker's disks until `hawser status` is healthy.
+**Cost.** If a partition's other holders have all been down since before the active controller took over, none of its brokers can be removed until one of them has been started, or an unclean election has been held.
+The partition is offline until then anyway, and its last holder could never be removed. But another partition that waits for the same broker's removal waits longer, or needs an unclean election too. No format has changed.
 
-**Test.** `nor_if_the_active_controller_has_changed_since_they_went_down` in `testing/sim/tests/stories/mending.rs` is expected to fail.
+**Tests.** In `testing/sim/tests/stories/mending.rs`, `nor_if_the_active_controller_has_changed_since_they_went_down` and `nor_if_only_one_of_them_has_reported_its_gap_to_the_new_active_controller` failed before the fix.
+`one_of_three_dead_holders_is_removed_once_another_has_reported_that_it_lacks_nothing` shows the way on.

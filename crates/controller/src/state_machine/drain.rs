@@ -82,13 +82,8 @@ pub fn remove_broker(
         return reject(ErrorCode::InvalidRequest, why);
     }
     let holds_the_last = |&id: &PartitionId| {
-        let (partition, view) = (pending.partition(id), pending.view(id));
-        let is_severed = |it: &Replica| {
-            partition.evidence.severed_reach(it.id) > view.report(it).map(|it| it.position)
-        };
-        let can_stand_in = |it| pending.health(place(it)) != Health::Gone && !is_severed(it);
-        let mut holders = partition.holders().filter(|it| it.node == broker || can_stand_in(it));
-        holders.clone().next().is_some() && holders.all(|holder| holder.node == broker)
+        pending.partition(id).holders().any(|it| it.node == broker)
+            && stand_ins(pending, id, broker).is_empty()
     };
     let mut partitions = pending.index().partitions_on(broker).into_iter();
     if let Some(id) =
@@ -102,6 +97,18 @@ pub fn remove_broker(
         return reject(ErrorCode::InvalidRequest, why);
     }
     let shared = pending.index().partitions_on(broker);
+    if let Some((id, other)) = shared
+        .iter()
+        .find_map(|&id| unreported_stand_in(pending, progress, id, broker).map(|other| (id, other)))
+    {
+        let why = format!(
+            "broker {broker} may have the only complete replica of {}, since no other holder has \
+             reported to this controller; start broker {broker}, or another holder such as broker \
+             {other}, or give the records up with an unclean election",
+            pending.name(id)
+        );
+        return reject(ErrorCode::InvalidRequest, why);
+    }
     let mut others = shared.iter().flat_map(|&id| pending.partition(id).replicas.iter());
     if let Some(other) = others.find(|it| pending.is_running(it) && !progress.has_reported(it.node))
     {
@@ -120,6 +127,36 @@ pub fn remove_broker(
     Ok(plan)
 }
 
+/// The holders on other brokers that are not known to have lost their disks, or the ends of their logs.
+fn stand_ins(pending: &PendingImage, id: PartitionId, broker: NodeId) -> Vec<Replica> {
+    let (partition, view) = (pending.partition(id), pending.view(id));
+    let is_severed = |it: &Replica| {
+        partition.evidence.severed_reach(it.id) > view.report(it).map(|it| it.position)
+    };
+    let can_stand_in = |it: &&Replica| {
+        it.node != broker && pending.health(place(it)) != Health::Gone && !is_severed(it)
+    };
+    partition.holders().filter(can_stand_in).copied().collect()
+}
+
+/// The broker of one of those, if all of them may have a gap that this controller was never told of.
+/// The partition is then offline until one of them returns, so the removal would gain it nothing.
+fn unreported_stand_in(
+    pending: &PendingImage,
+    progress: &ReplicaProgress,
+    id: PartitionId,
+    broker: NodeId,
+) -> Option<NodeId> {
+    let others = stand_ins(pending, id, broker);
+    let is_known = others.iter().any(|it| progress.knows_gaps_of(pending, it));
+    others.first().filter(|_| !is_known && has_disk_left(pending, id, broker)).map(|it| it.node)
+}
+
+fn has_disk_left(pending: &PendingImage, id: PartitionId, broker: NodeId) -> bool {
+    let mut own = pending.partition(id).replicas.iter().filter(|it| it.node == broker);
+    own.any(|it| pending.health(place(it)) != Health::Gone)
+}
+
 /// Whether the broker may have records that every running replica is known to lack, or every other
 /// replica if none runs.
 fn may_fill_a_gap(
@@ -128,8 +165,7 @@ fn may_fill_a_gap(
     id: PartitionId,
     broker: NodeId,
 ) -> bool {
-    let mut own = pending.partition(id).replicas.iter().filter(|it| it.node == broker);
-    own.any(|it| pending.health(place(it)) != Health::Gone)
+    has_disk_left(pending, id, broker)
         && !(gaps_of_all_running_replicas(pending, progress, id).is_empty()
             && last_reported_gaps(pending, progress, id, broker).is_empty())
 }

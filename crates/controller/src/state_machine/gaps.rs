@@ -48,7 +48,8 @@ pub fn last_reported_gaps(
     let lacking = partition.replicas.iter().filter(can_stand_in);
     let lacking = lacking.filter_map(|it| {
         let candidate = view.candidate(it).filter(|_| pending.is_running(it));
-        candidate.map(lacked_by).or_else(|| reported_gaps(progress, it))
+        let is_known = progress.knows_gaps_of(pending, it) || progress.report(it.id).is_some();
+        candidate.map(lacked_by).or_else(|| reported_gaps(progress, it).filter(|_| is_known))
     });
     lacked_by_all(partition, lacking)
 }

@@ -2,10 +2,12 @@
 //! whether a move is stalled.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use hawser_model::metadata::{BrokerState, DiskState, Partition, Replica, ReplicaState};
 use hawser_model::{Instant, NodeId, PartitionId, ReplicaId};
+use hawser_protocol::peer::admin::Place;
 use hawser_protocol::peer::control::ReplicaReport;
 
 use super::index::{Size, place};
@@ -25,6 +27,8 @@ pub struct ReplicaProgress {
     /// The brokers whose gaps this controller has been told since it became active.
     reported: BTreeSet<NodeId>,
     first_heard: BTreeMap<NodeId, Instant>,
+    /// When this controller first and last heard each disk's broker while the disk was in use.
+    heard_in_use: BTreeMap<Place, Range<Instant>>,
 }
 
 impl ReplicaProgress {
@@ -35,6 +39,14 @@ impl ReplicaProgress {
     /// Until it has, a replica of this broker's that has no report may still have gaps.
     pub fn has_reported(&self, broker: NodeId) -> bool {
         self.reported.contains(&broker)
+    }
+
+    /// Whether the replica runs, or ran long enough under this controller to report its gaps. Reports
+    /// are not in the metadata, so nothing is known of one that stopped before.
+    pub fn knows_gaps_of(&self, pending: &PendingImage, replica: &Replica) -> bool {
+        let heard = self.heard_in_use.get(&place(replica));
+        pending.is_running(replica)
+            || heard.is_some_and(|it| it.end - it.start >= LONGEST_WITHOUT_REPORTS)
     }
 
     pub fn reports(&self) -> impl Iterator<Item = &ReplicaReport> {
@@ -81,6 +93,10 @@ impl ReplicaProgress {
         let silence = pending.now() - *self.first_heard.entry(broker).or_insert(pending.now());
         if !reports.is_empty() || silence >= LONGEST_WITHOUT_REPORTS {
             self.reported.insert(broker);
+        }
+        let now = pending.now();
+        for (&disk, _) in pending.broker(broker).disks.iter().filter(|it| it.1.state.is_in_use()) {
+            self.heard_in_use.entry(Place { broker, disk }).or_insert(now..now).end = now;
         }
         let known: Vec<_> = reports.iter().map(|it| pending.index().size(it.partition)).collect();
         reports

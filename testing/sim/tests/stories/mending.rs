@@ -209,17 +209,77 @@ fn nor_while_only_a_replica_runs_that_was_released_before_that_batch() {
     assert!(!is_a_removed(&mut sim), "the only complete replica was removed");
 }
 
-// A known bug: journal/bugs/removal-misses-a-gap-while-no-replica-runs.md
-#[test]
-#[should_panic(expected = "the only complete replica was removed")]
-fn nor_if_the_active_controller_has_changed_since_they_went_down() {
-    let (mut sim, _) = all_down_after_a_gap_was_reported();
+fn change_active_controller(sim: &mut Sim) {
     let former = sim.active_controller();
     sim.kill(former.unwrap(), Crash);
     sim.run_until(|sim| sim.active_controller().is_some_and(|it| Some(it) != former));
     sim.run_for(seconds(5));
+}
+
+#[test]
+fn nor_if_the_active_controller_has_changed_since_they_went_down() {
+    let (mut sim, _) = all_down_after_a_gap_was_reported();
+    change_active_controller(&mut sim);
 
     assert!(!is_a_removed(&mut sim), "the only complete replica was removed");
+}
+
+#[test]
+fn nor_if_only_one_of_them_has_reported_its_gap_to_the_new_active_controller() {
+    for node in [B, C] {
+        let (mut sim, _) = all_down_after_a_gap_was_reported();
+        change_active_controller(&mut sim);
+        sim.start(node);
+        sim.run_for(seconds(10));
+        assert!(!is_a_removed(&mut sim), "the only complete replica was removed");
+
+        stop(&mut sim, node);
+
+        assert!(!is_a_removed(&mut sim), "the only complete replica was removed");
+    }
+}
+
+#[test]
+fn nor_if_they_reported_it_while_the_partition_had_no_leader() {
+    let (mut sim, scans, mut truck) = three_replicas_in(Setup { brokers: 4, ..Setup::default() });
+    PARCELS.iter().for_each(|value| _ = sim.write(&truck.pack(value)));
+    sim.run_for(seconds(5));
+    let (batch, lost) = (sim.consume_batches(scans).remove(2), sim.disk_holding(scans, C));
+    [A, B, C].into_iter().for_each(|node| sim.kill(node, Crash));
+    sim.wipe(lost);
+    corrupt(&mut sim, scans, B, &batch, &[0]);
+    sim.start(B);
+    sim.run_for(seconds(20));
+    sim.start(C);
+    sim.run_for(seconds(5));
+    assert_eq!(sim.leader(scans), None);
+    [C, B].into_iter().for_each(|node| stop(&mut sim, node));
+
+    assert!(!is_a_removed(&mut sim), "the only complete replica was removed");
+}
+
+#[test]
+fn one_of_three_dead_holders_is_removed_once_another_has_reported_that_it_lacks_nothing() {
+    for has_failed_over in [false, true] {
+        let (mut sim, scans, mut truck) =
+            three_replicas_in(Setup { brokers: 4, ..Setup::default() });
+        PARCELS.iter().for_each(|value| _ = sim.write(&truck.pack(value)));
+        sim.run_for(seconds(5));
+        [A, B, C].into_iter().for_each(|node| sim.kill(node, Crash));
+        sim.run_for(seconds(5));
+        if has_failed_over {
+            change_active_controller(&mut sim);
+            assert!(!is_a_removed(&mut sim));
+            sim.start(B);
+            sim.run_for(seconds(5));
+        }
+
+        assert!(is_a_removed(&mut sim));
+
+        [B, C].into_iter().filter(|&it| it == C || !has_failed_over).for_each(|it| sim.start(it));
+        sim.run_for(seconds(20));
+        assert_eq!(sim.consume(scans), PARCELS);
+    }
 }
 
 fn advice(sim: &mut Sim, node: NodeId) -> String {
