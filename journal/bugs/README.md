@@ -99,6 +99,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [`hawser rebalance` said "Done" although none of its moves had arrived](given-up-rebalance-called-done.md)
 - [`hawser group reset --to TIME` could pass a record that was dated after that time](reset-to-a-time-passes-a-record.md)
 - [A running `hawser consume` or `hawser produce` never learned that its topic had grown](running-commands-miss-new-partitions.md)
+- [`hawser elect-unclean` counted too few lost records if two branches of the metadata had both skipped](other-branchs-skip-hides-lost-records.md)
 - [Restored controllers skipped the records of a late holder whose new follower was emptied or absent](skip-gives-up-a-late-holders-records.md)
 - [A follower that jumped forgot what only its leader had archived of a producer](jump-overwrites-an-unarchived-producer.md)
 - [On a compacted topic, KafkaJS was shown aborted records and missed committed ones](kafkajs-sees-aborted-records.md)
@@ -387,7 +388,6 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Restored controllers commit batches that an absent or removed holder had replaced](removed-rival-replaced-uncommitted-batches.md)
 - [By a small chance, restored controllers resume at an offset or in a leader epoch that the lost branch had skipped to](two-branches-skip-to-one-offset.md)
 - [Restored controllers skip the records of a late holder that went on alone](skip-gives-up-a-lone-holders-records.md)
-- [`hawser elect-unclean` counts too few lost records if two branches of the metadata had both skipped](other-branchs-skip-hides-lost-records.md)
 - [An offset is used again if every holder's last write is damaged, and its outline is cut to what a crash could leave](cut-outline-hides-a-damaged-end.md)
 - [A full disk can pass for damaged if its file system copies on write](full-copy-on-write-disk-passes-for-damaged.md)
 - [Equal records are acknowledged and dropped if a client of Produce version 7 restarts its sequence after one batch](equal-first-batch-dropped-in-old-versions.md)

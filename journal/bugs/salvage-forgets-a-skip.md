@@ -13,8 +13,8 @@ And even a skip that was known made its replica the furthest.
 An unclean election weighs a replica without the skips that no record follows, so the late holder is elected if the others have written nothing.
 It also says so if the running replicas had different leaders before they parted, since their last batches before the skip may then differ.
 
-**Cost.** A partition whose new leader lacks another branch's skip skips once more. If both branches skipped, and the longer skip's log is elected, records that lie at the shorter one's offsets are [left out of later counts of lost records](other-branchs-skip-hides-lost-records.md),
-though their offsets are named. [The partition still waits for an operator](late-holder-stops-a-partition-that-skipped.md).
+**Cost.** A partition whose new leader lacks another branch's skip skips once more. If both branches skipped, and the longer skip's log is elected, records that lie at the shorter one's offsets were [left out of later counts of lost records](other-branchs-skip-hides-lost-records.md),
+which is fixed. [The partition still waits for an operator](late-holder-stops-a-partition-that-skipped.md).
 
 **Tests.** The five plain stories in `testing/sim/tests/stories/late_holders.rs` were seen to fail without the fix. The tester's script passes on real processes in its four variants.
 

@@ -405,11 +405,18 @@ fn skips_in_log_of(candidate: &Candidate, skips: &[OffsetSkip]) -> Vec<OffsetSki
     skips.iter().copied().filter(|skip| skip.is_in_log_at(candidate.position)).collect()
 }
 
-/// Counts the offsets in `ranges` that were not skipped.
+/// Counts the offsets in `ranges` that were not skipped, in a log that has the last of these skips. If one
+/// begins amid an earlier one, that was another branch's, and the log has records at its offsets.
 fn count_records(ranges: &[Range<Offset>], skips: &[OffsetSkip]) -> u64 {
     let count = |ranges: &[Range<Offset>]| ranges.iter().map(|it| it.end - it.start).sum::<u64>();
-    let skipped = merged(skips.iter().map(|skip| skip.from.end..skip.to).collect());
-    count(ranges) - count(&intersection(ranges, &skipped))
+    let (mut skipped, mut end) = (Vec::new(), Offset::MAX);
+    for skip in skips.iter().rev() {
+        if !skip.lies_amid(end) {
+            skipped.push(skip.from.end..skip.to);
+            end = end.min(skip.from.end);
+        }
+    }
+    count(ranges) - count(&intersection(ranges, &merged(skipped)))
 }
 
 /// Merges new gaps with those given up earlier, except from `end` on, where new records will take

@@ -213,9 +213,7 @@ fn skip_on_a(sim: &mut Sim, scans: PartitionId) {
     assert_eq!(sim.partition(scans).skips[0].from.end, Offset::new(2));
 }
 
-// A known bug: journal/bugs/other-branchs-skip-hides-lost-records.md
 #[test]
-#[should_panic(expected = "and 0 records between offsets 1 and 2 are lost")]
 fn a_lost_record_is_counted_although_another_branch_had_skipped_its_offset() {
     let (mut sim, scans) = skipped_without_a_after("2", skip_on_a);
     bring_back_a(&mut sim);
