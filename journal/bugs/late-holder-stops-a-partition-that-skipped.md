@@ -5,13 +5,12 @@ Before that fix it took a `min.insync.replicas` of 1 in the backup.
 
 **How it shows.** A holder commits records without the other replicas after the controllers' backup. The controllers are restored, the holder is over 10 s late, and the others skip offsets.
 Once it is back and its metadata is salvaged, the partition waits for `hawser elect-unclean`, although that loses nothing if nobody has written since the restore.
-`hawser status` also gives wrong advice: it says that the partition waits for "a lost disk to be brought back", or that election, although every replica runs and no disk is lost.
+`hawser status` names that election. It used to blame "a lost disk" too, which it now does only if a replica's disk is gone.
 
 **Cause.** Each branch has released the other's holders, so none is left. The salvage sees only metadata, and cannot tell that one branch has committed nothing but its skip. The election sees the logs, but no longer knows who was a holder on which branch.
-The status takes a partition that has no holder to wait for to have lost a disk (`controller/src/state_machine/offline.rs`).
 
 **A cure that is left to try.** The salvage could record each branch's holders. Once all have reported, and one branch's logs end with its skip, the controller could replace those replicas unasked. That has not been built.
 
 **What limits the harm.** No record is deleted, and the election [chooses the late holder if the others have only the skip](salvage-forgets-a-skip.md). After restoring controllers, start all the brokers before them.
 
-**Tests.** `a_late_holder_leads_unaided_if_the_others_have_written_only_a_skip` and `the_status_blames_no_disk_for_a_partition_that_its_late_holder_has_stopped` are expected to fail.
+**Tests.** `a_late_holder_leads_unaided_if_the_others_have_written_only_a_skip` is expected to fail. `the_status_blames_no_disk_for_a_partition_that_its_late_holder_has_stopped` failed before the status was corrected.

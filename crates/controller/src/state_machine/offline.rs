@@ -83,9 +83,15 @@ pub fn awaited_for_election(
             "no other replica is known to hold every acknowledged record".to_owned()
         }
     };
-    lines.push(match awaited.is_empty() {
-        true => format!("a lost disk to be brought back, or {election}: {loss}"),
-        false => format!("or, if none comes back, {election}: {loss}"),
+    let is_any_gone = partition.replicas.iter().any(|it| view.health(it) == Health::Gone);
+    let away = partition.replicas.iter().find(|it| !pending.is_running(it));
+    lines.push(match away {
+        _ if !awaited.is_empty() => format!("or, if none comes back, {election}: {loss}"),
+        _ if is_any_gone => format!("a lost disk to be brought back, or {election}: {loss}"),
+        Some(it) => {
+            format!("the replica on broker {} to come back, or {election}: {loss}", it.node)
+        }
+        None => format!("{election}: {loss}"),
     });
     lines
 }

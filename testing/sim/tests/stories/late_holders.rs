@@ -185,9 +185,7 @@ fn the_record_of_a_late_holder_that_went_on_alone_is_served_though_clients_write
     assert!(served.contains(&"first".into()), "an acknowledged record is not served");
 }
 
-// A known bug: journal/bugs/late-holder-stops-a-partition-that-skipped.md
 #[test]
-#[should_panic(expected = "no disk is lost, but the status waits for a lost disk")]
 fn the_status_blames_no_disk_for_a_partition_that_its_late_holder_has_stopped() {
     let (mut sim, scans) = skipped_without_a("2");
     bring_back_a(&mut sim);
