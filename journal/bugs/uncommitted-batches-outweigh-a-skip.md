@@ -9,8 +9,9 @@ other, unacknowledged batches of a later epoch at that offset, although a holder
 
 **Fix.** That is done only if another running replica has records that the skip passed over, and either is of the same epoch or has committed all that lies before the skip (`controller/src/state_machine/unclean/survivor.rs`).
 A skip that follows such a skip with no record between them counts as a part of it.
+A third replica with a tail of the skip's own epoch still let the later leader's batches win. Those no longer count then either, and `a_third_replicas_tail_does_not_let_a_later_leader_replace_what_a_skip_has_committed` failed before.
 
-**Cost.** A late holder of another epoch that crashed before it noted the commits up to the skip's start is not preferred, since its report is that of the released replica above. The command names its offsets as lost.
+**Cost.** A late holder of another epoch that crashed before it noted the commits up to the skip's start [is not preferred](late-holder-passes-for-a-released-replica.md), which is open.
 
 **Tests.** `a_batch_that_a_skip_has_committed_outweighs_a_later_leaders_uncommitted_ones` failed before the fix. `two_skips_with_no_record_do_not_outweigh_the_records_that_the_first_passed_over` and
 `nor_does_a_skip_outweigh_a_later_leader_that_has_all_that_lies_before_it` failed with its first form.

@@ -332,12 +332,13 @@ fn describe_skipped<'a>(skips: impl IntoIterator<Item = &'a OffsetSkip>) -> Opti
 }
 
 /// A skip commits the batches before it. A replica that it passed over may have committed others in their
-/// place under a later leader, and the reports do not tell from which offset on.
+/// place under a later leader, even if it has not noted that, and the reports do not tell from which offset on.
 fn describe_replaced(candidates: &[(Candidate, Replica)], skips: &[OffsetSkip]) -> Option<String> {
     let parts_them = |skip: &&OffsetSkip| {
         let (within, passed): (Vec<&_>, Vec<&_>) =
             candidates.iter().map(|it| &it.0).partition(|it| skip.is_in_log_at(it.position));
-        !within.is_empty() && passed.iter().any(|it| it.committed.epoch > skip.from.epoch)
+        let last_epoch = |it: &Candidate| it.position.epoch.max(it.committed.epoch);
+        !within.is_empty() && passed.iter().any(|it| last_epoch(it) > skip.from.epoch)
     };
     let open = skips.iter().filter(|skip| !skip.is_written_off && skip.from.end > Offset::ZERO);
     let end = open.filter(parts_them).map(|skip| skip.from.end).max()?;
@@ -540,6 +541,17 @@ mod tests {
     ) -> (Candidate, Replica) {
         let (candidate, replica) = lacking(number, 0..0, position);
         (Candidate { complete: true, gaps: Vec::new(), committed, ..candidate }, replica)
+    }
+
+    #[test]
+    fn a_third_replicas_tail_does_not_let_a_later_leader_replace_what_a_skip_has_committed() {
+        let (skips, end) = ([skip(3, position(1, 2), RESUMED_AT)], position(3, RESUMED_AT));
+        let candidates = [
+            complete(1, end, end),
+            complete(2, position(1, 3), position(1, 1)),
+            complete(3, position(2, 3), position(1, 1)),
+        ];
+        assert_ne!(choose_survivor(&candidates, &skips).unwrap().1.node, NodeId::new(3));
     }
 
     #[test]

@@ -3,6 +3,8 @@
 
 use hawser_model::Offset;
 use hawser_model::metadata::{OffsetSkip, Topic};
+use hawser_protocol::peer::Message;
+use hawser_protocol::peer::control::FromBroker;
 use hawser_sim::world::Backup;
 
 use crate::absent_holders::stop;
@@ -261,4 +263,56 @@ fn a_batch_that_a_skip_has_committed_outweighs_a_later_leaders_uncommitted_ones(
 
     let told = elect_unclean(&mut sim, scans);
     assert!(told.contains("goes to broker 2"), "{told}");
+}
+
+fn proposes(packet: &Packet) -> bool {
+    matches!(
+        &packet.message,
+        Some(Message::ToController(FromBroker::Heartbeat(it))) if !it.proposals.is_empty()
+    )
+}
+
+/// [`B`] has an uncommitted batch at offset 1 when the controllers are backed up. [`A`] acknowledges two
+/// records from there on alone, and crashes before it has noted that. The restored controllers skip from
+/// offset 2, and [`A`] returns. Returns what the unclean election says.
+fn elect_beside_a_late_holder_that_noted_no_commit() -> String {
+    let mut sim = Sim::with_brokers(3);
+    let scans = sim.create_partition([B, A, C]);
+    sim.write(&Parcel::plain(scans, "shared"));
+    sim.run_for(seconds(3));
+    let withheld = sim.lose(is_feed);
+    sim.send(B, &Parcel::plain(scans, "stranded"));
+    sim.run_until(|sim| sim.on_disk(scans, B) == 2);
+    [B, C].into_iter().for_each(|node| sim.stop(node));
+    sim.run_until(|sim| !sim.is_running(B) && !sim.is_running(C));
+    sim.clear(withheld);
+    let backups = back_up_controllers(&mut sim);
+    let unreleased = sim.lose(proposes);
+    configure(&mut sim, A, scans, "min.insync.replicas", "1");
+    sim.run_for(millis(100));
+    let pending = ["first", "second"].map(|it| sim.send(A, &Parcel::plain(scans, it)));
+    sim.run_for(millis(100));
+    assert_eq!(sim.on_disk(scans, A), 3);
+    sim.clear(unreleased);
+    pending.iter().for_each(|it| _ = sim.receipt(it).unwrap());
+    sim.kill(A, PowerLoss);
+    restore_without_a(&mut sim, scans, &backups);
+    bring_back_a(&mut sim);
+    sim.checks.expect_loss_from(scans, Offset::new(1));
+    elect_unclean(&mut sim, scans)
+}
+
+#[test]
+fn the_records_before_a_skip_are_named_although_the_late_holder_had_noted_no_commit() {
+    let told = elect_beside_a_late_holder_that_noted_no_commit();
+    assert!(told.contains("records before offset 2 may be lost too"), "{told}");
+}
+
+// A known bug: journal/bugs/late-holder-passes-for-a-released-replica.md
+#[test]
+#[should_panic(expected = "acknowledged records gave way to an unacknowledged one")]
+fn a_late_holder_that_had_noted_no_commit_is_elected_over_a_bare_skip() {
+    let told = elect_beside_a_late_holder_that_noted_no_commit();
+    let is_elected = told.contains("goes to broker 1");
+    assert!(is_elected, "acknowledged records gave way to an unacknowledged one: {told}");
 }

@@ -1,7 +1,7 @@
 //! Chooses the replica that an unclean election makes the leader.
 
-use hawser_model::Offset;
 use hawser_model::metadata::{OffsetSkip, Replica};
+use hawser_model::{LogPosition, Offset};
 use hawser_protocol::peer::control::Candidate;
 
 use super::{count_records, skips_in_log_of};
@@ -20,8 +20,19 @@ pub fn choose_survivor(
             rivalled.push(*skip);
         }
     }
-    let weighed =
+    let mut weighed =
         Vec::from_iter(candidates.iter().map(|it| (before_bare_skips(&it.0, &rivalled), it)));
+    // A skip that has lost its weight to one replica must not lose what it committed to a third.
+    for skip in &rivalled {
+        let is_bare = weighed
+            .iter()
+            .any(|(it, (reported, _))| it.position == skip.from && reported.position != skip.from);
+        for (it, (reported, _)) in weighed.iter_mut().filter(|_| is_bare) {
+            if would_replace_commits(skip, reported) {
+                it.position = LogPosition { epoch: skip.from.epoch, end: it.committed.end };
+            }
+        }
+    }
     let latest = weighed.iter().map(|(it, _)| it.position.epoch).max()?;
     let held = |it: &Candidate| {
         let end = if it.position.epoch == latest { it.position.end } else { it.committed.end };
@@ -45,6 +56,13 @@ fn has_passed_over_records(skip: &OffsetSkip, candidates: &[(Candidate, Replica)
         it.position.end > skip.from.end
             && (it.position.epoch == skip.from.epoch || it.committed.end >= skip.from.end)
     })
+}
+
+/// Whether the replica has a later leader's uncommitted batches in the place of those before the skip.
+fn would_replace_commits(skip: &OffsetSkip, candidate: &Candidate) -> bool {
+    !skip.is_in_log_at(candidate.position)
+        && candidate.position.epoch > skip.from.epoch
+        && candidate.committed.end < skip.from.end
 }
 
 /// The replica as it was before the skips at its end that no record follows, and no operator has accepted.
