@@ -12,6 +12,7 @@ And even a skip that was known made its replica the furthest.
 **Fix.** A salvage keeps the skips of every branch (`controller/src/image/branches.rs`). A log that ends amid a skip does not count as having it, whatever its epoch.
 An unclean election weighs a replica without the skips that no record follows, so the late holder is elected if the others have written nothing.
 It also says so if the running replicas had different leaders before they parted, since their last batches before the skip may then differ.
+At first a skip was still forgotten if its branch's log start offset had passed it, so that a late holder could lead without a skip of its own, at offsets that the other branch had passed. `a_salvage_keeps_a_skip_that_the_other_branchs_log_start_has_passed` failed then.
 
 **Cost.** A partition whose new leader lacks another branch's skip skips once more. If both branches skipped, and the longer skip's log is elected, records that lie at the shorter one's offsets were [left out of later counts of lost records](other-branchs-skip-hides-lost-records.md),
 which is fixed. [The partition still waits for an operator](late-holder-stops-a-partition-that-skipped.md).

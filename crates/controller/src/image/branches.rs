@@ -191,9 +191,10 @@ impl Branches {
 
 /// Adds the skips of another branch, whose replicas may have them in their logs. Each passed over what the
 /// branches without it have committed. An operator who accepted one did not know of the others' records.
+/// One that their log start offset has passed still tells which offsets they have used.
 fn add_skips(skips: &mut Vec<OffsetSkip>, theirs: &Partition) {
     let key = |it: &OffsetSkip| (it.to, it.epoch, it.from);
-    for &(mut added) in theirs.retained_skips() {
+    for &(mut added) in &theirs.skips {
         let Err(place) = skips.binary_search_by_key(&key(&added), key) else { continue };
         for known in skips.iter_mut().filter(|it| theirs.skips.iter().all(|s| key(s) != key(it))) {
             if known.from.end < added.to && added.from.end < known.to {

@@ -5,6 +5,7 @@ use hawser_model::Offset;
 use hawser_model::metadata::{OffsetSkip, Topic};
 use hawser_protocol::peer::Message;
 use hawser_protocol::peer::control::FromBroker;
+use hawser_sim::clients::requests;
 use hawser_sim::world::Backup;
 
 use crate::absent_holders::stop;
@@ -315,4 +316,22 @@ fn a_late_holder_that_had_noted_no_commit_is_elected_over_a_bare_skip() {
     let told = elect_beside_a_late_holder_that_noted_no_commit();
     let is_elected = told.contains("goes to broker 1");
     assert!(is_elected, "acknowledged records gave way to an unacknowledged one: {told}");
+}
+
+#[test]
+fn a_salvage_keeps_a_skip_that_the_other_branchs_log_start_has_passed() {
+    let (mut sim, scans) = skipped_without_a("1");
+    let second = write_without_a(&mut sim, scans);
+    let request = requests::delete_records(&sim.target(scans), Offset::new(second));
+    let deleted = sim.request(B, &request.with_timeout_ms(10_000), 2).unwrap();
+    assert_eq!(deleted.topics[0].partitions[0].low_watermark as u64, second);
+    sim.run_for(seconds(5));
+    stop(&mut sim, B);
+    sim.checks.expect_loss_from(scans, Offset::new(1));
+
+    bring_back_a(&mut sim);
+
+    let third = sim.write(&Parcel::plain(scans, "third"));
+    let least = OffsetSkip::target(Offset::new(second)).get();
+    assert!(third >= least, "{third} is not a whole skip beyond {second}");
 }
