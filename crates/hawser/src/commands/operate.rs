@@ -211,12 +211,25 @@ fn spare_controller_store(target: &Target, Place { broker, disk }: Place) -> Res
 }
 
 fn find_disk(target: &Target, broker: NodeId, path: &str) -> Result<DiskId> {
-    choose_disk(&disks_of(target, broker)?, broker, path)
+    choose_disk_to_use(&disks_of(target, broker)?, broker, path)
 }
 
 fn disks_of(target: &Target, broker: NodeId) -> Result<Vec<DiskStatus>> {
     let found = target.status()?.brokers.into_iter().find(|it| it.id == broker);
     Ok(found.with_context(|| format!("there is no broker {broker}"))?.disks)
+}
+
+/// For a move or a drain, a path means the disk that is there now, and not its predecessor.
+fn choose_disk_to_use(disks: &[DiskStatus], broker: NodeId, path: &str) -> Result<DiskId> {
+    let is_predecessor = |disk: &DiskStatus| {
+        !disk.state.is_in_use()
+            && disks.iter().any(|it| it.state.is_in_use() && it.path == disk.path)
+    };
+    choose_disk(
+        &Vec::from_iter(disks.iter().filter(|it| !is_predecessor(it)).cloned()),
+        broker,
+        path,
+    )
 }
 
 /// Recovered metadata can list a disk beside its successor, at the same path. The one in use cannot be
@@ -337,6 +350,14 @@ mod tests {
 
     /// The position of the disk that `remove-disk` would name.
     fn removed(disks: &[(&str, DiskState)], path: &str) -> Option<usize> {
+        chosen(choose_disk_to_remove, disks, path)
+    }
+
+    fn chosen(
+        choose: fn(&[DiskStatus], NodeId, &str) -> Result<DiskId>,
+        disks: &[(&str, DiskState)],
+        path: &str,
+    ) -> Option<usize> {
         let disks =
             Vec::from_iter(disks.iter().zip(100..).map(|(&(path, state), id)| DiskStatus {
                 id: DiskId::new(id),
@@ -348,7 +369,7 @@ mod tests {
                 total_bytes: 0,
                 free_bytes: 0,
             }));
-        let chosen = choose_disk_to_remove(&disks, NodeId::new(4), path).ok()?;
+        let chosen = choose(&disks, NodeId::new(4), path).ok()?;
         disks.iter().position(|it| it.id == chosen)
     }
 
@@ -356,6 +377,14 @@ mod tests {
     fn of_two_disks_at_one_path_the_one_that_is_not_in_use_is_removed() {
         let disks = [("/a", Online), ("/a", Absent), ("/b", Absent), ("/b", Online)];
         assert_eq!([removed(&disks, "/a"), removed(&disks, "b")], [Some(1), Some(2)]);
+    }
+
+    #[test]
+    fn of_two_disks_at_one_path_the_one_in_use_is_drained_or_moved_to() {
+        let disks = [("/a/disk", Absent), ("/a/disk", Online), ("/b/disk", Absent)];
+        let used = |path| chosen(choose_disk_to_use, &disks, path);
+        assert_eq!([used("/a/disk"), used("/b/disk"), used("disk")], [Some(1), Some(2), None]);
+        assert_eq!(chosen(choose_disk, &disks, "/a/disk"), None);
     }
 
     #[test]
