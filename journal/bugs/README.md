@@ -388,6 +388,9 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Restored controllers commit batches that an absent or removed holder had replaced](removed-rival-replaced-uncommitted-batches.md)
 - [By a small chance, restored controllers resume at an offset or in a leader epoch that the lost branch had skipped to](two-branches-skip-to-one-offset.md)
 - [Restored controllers skip the records of a late holder that went on alone](skip-gives-up-a-lone-holders-records.md)
+- [Restored controllers skip the records of a late holder whose new follower is on a late disk that their backup shows as empty and not open](idle-disk-of-a-backup-is-not-awaited.md)
+- [A consumer that has passed a skip misses the records that an unclean election brings back at its offsets](consumer-has-passed-a-late-holders-records.md)
+- [`hawser status` says that a replica with nothing but its skip keeps acknowledged records, if two branches of the metadata had both skipped](bare-skip-passes-for-records.md)
 - [`hawser elect-unclean` prefers a bare skip to a late holder that had replaced the batch before it, and crashed before it noted a commit](late-holder-passes-for-a-released-replica.md)
 - [An offset is used again if every holder's last write is damaged, and its outline is cut to what a crash could leave](cut-outline-hides-a-damaged-end.md)
 - [A full disk can pass for damaged if its file system copies on write](full-copy-on-write-disk-passes-for-damaged.md)

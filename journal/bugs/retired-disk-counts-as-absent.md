@@ -10,8 +10,8 @@ Every partition with a replica there stayed offline until an operator removed th
 **Fix.** A disk is not noted if it was out of use and had no replicas before its broker's new process registered (`is_out_of_service` in `controller/src/state_machine/unheard.rs`).
 A disk that is lost in the restart itself still counts, until it has no replicas and the elections are over.
 
-**Cost.** A disk that a restored backup shows as empty and not open is not counted, although it may have been put to work since. Like a broker that the backup lacks, it
-[leaves its partition to a skip](absent-holder-went-on-with-less-than-the-backup-requires.md). No format has changed.
+**Cost.** A disk that a restored backup shows as empty and not open is not counted, although it may have been put to work since. It
+[leaves its partition to a skip](idle-disk-of-a-backup-is-not-awaited.md), which is open. No format has changed.
 
 **Tests.** `a_disk_that_was_out_of_service_before_a_restart_does_not_make_one_dead_broker_two` fails without the fix. The stories of the earlier fix are unchanged.
 

@@ -22,4 +22,4 @@ which is fixed. [The partition still waits for an operator](late-holder-stops-a-
 **Review.** A second tester restored the controllers of real processes nine times, with eight partitions each. The restored branch or both had skipped, and had written or not, and in five runs the restored branch's holder was stopped for the election.
 Every record that was gone had been named, and no offset was used twice. But the first form of the fix had [a new bug](uncommitted-batches-outweigh-a-skip.md) that needed no restore. A skip commits the batches before it, and the election gave those up
 for a released replica that had only unacknowledged records of a later epoch. That lost an acknowledged record in three runs of three, and the build before the fix lost none.
-Also, if both branches have skipped, `hawser status` can say that a replica with nothing but its skip keeps acknowledged records, until the command is run a second time.
+Also, if both branches have skipped, `hawser status` can [say that a replica with nothing but its skip keeps acknowledged records](bare-skip-passes-for-records.md), which is open.

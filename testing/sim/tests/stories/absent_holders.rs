@@ -450,3 +450,61 @@ fn a_partition_that_waits_for_absent_holders_is_counted_as_refusing_writes() {
     assert!(refusing.clone().any(|it| it.in_sync == 2), "{status:?}");
     assert_eq!(status.totals.under_min_isr + status.totals.offline, refusing.count() as u32);
 }
+
+/// [`A`] acknowledges a record with a disk of [`D`]'s that was empty in the controllers' backup, and had
+/// not opened then unless it `was_open`. After their restore, [`A`] and that disk are 25 s late.
+fn is_served_after_a_move_to_an_empty_disk(was_open: bool) -> bool {
+    let mut sim = Sim::with_brokers(4);
+    let scans = sim.create_partition([A, B, C]);
+    let [other, empty] = [0, 1].map(|it| Bay::Data(D, it));
+    let restart_d_without = |sim: &mut Sim, disk| {
+        sim.kill(D, PowerLoss);
+        sim.drive(disk).pace = Pace::Hung;
+        sim.start(D);
+        sim.run_for(seconds(10));
+    };
+    let drain = Operation::Drain { broker: D, disk: None };
+    sim.operate(drain).unwrap();
+    sim.run_for(seconds(20));
+    if !was_open {
+        restart_d_without(&mut sim, empty);
+    }
+    sim.operate(Operation::Undrain { broker: D, disk: None }).unwrap();
+    [B, C].into_iter().for_each(|node| stop(&mut sim, node));
+    let backups = back_up_controllers(&mut sim);
+    sim.kill(D, PowerLoss);
+    sim.drive(empty).pace = Pace::Normal;
+    restart_d_without(&mut sim, other);
+    reassign(&mut sim, scans, [A, B, D]);
+    sim.run_for(seconds(20));
+    sim.write(&Parcel::plain(scans, "first"));
+    [A, D].into_iter().for_each(|node| sim.kill(node, PowerLoss));
+    restore_controllers(&mut sim, &backups);
+    if !was_open {
+        sim.checks.expect_loss_from(scans, Offset::ZERO);
+    }
+
+    sim.drive(other).pace = Pace::Normal;
+    start(&mut sim, &CONTROLLERS);
+    start(&mut sim, &[B, C]);
+    restart_d_without(&mut sim, empty);
+    sim.run_for(seconds(15));
+    _ = [B, C].map(|node| sim.write_at(node, &Parcel::plain(scans, "second")));
+    sim.drive(empty).pace = Pace::Normal;
+    sim.start(A);
+    sim.run_for(seconds(60));
+
+    sim.leader(scans).is_some() && sim.consume(scans).contains(&"first".into())
+}
+
+#[test]
+fn restored_controllers_wait_for_a_late_holder_beside_a_late_disk_that_their_backup_shows_empty() {
+    assert!(is_served_after_a_move_to_an_empty_disk(true));
+}
+
+// A known bug: journal/bugs/idle-disk-of-a-backup-is-not-awaited.md
+#[test]
+#[should_panic(expected = "an acknowledged record is not served")]
+fn they_also_wait_if_the_backup_shows_that_disk_as_not_open() {
+    assert!(is_served_after_a_move_to_an_empty_disk(false), "an acknowledged record is not served");
+}

@@ -335,3 +335,44 @@ fn a_salvage_keeps_a_skip_that_the_other_branchs_log_start_has_passed() {
     let least = OffsetSkip::target(Offset::new(second)).get();
     assert!(third >= least, "{third} is not a whole skip beyond {second}");
 }
+
+// A known bug: journal/bugs/bare-skip-passes-for-records.md
+#[test]
+#[should_panic(expected = "a replica with only a skip is said to keep records")]
+fn the_status_calls_no_bare_skip_acknowledged_records() {
+    let (mut sim, scans) = skipped_without_a_after("2", skip_on_a);
+    bring_back_a(&mut sim);
+    sim.checks.expect_loss_from(scans, Offset::new(1));
+    elect_unclean(&mut sim, scans);
+    sim.run_until_settled();
+    sim.run_for(seconds(5));
+    assert_eq!(sim.consume(scans), ["shared", "first"]);
+
+    let skips = status(&mut sim, A).skipped_offsets;
+
+    assert!(
+        skips.iter().all(|it| it.topic.starts_with("__") || it.kept_on.is_empty()),
+        "a replica with only a skip is said to keep records: {skips:?}"
+    );
+}
+
+// A known bug: journal/bugs/consumer-has-passed-a-late-holders-records.md
+#[test]
+#[should_panic(expected = "a consumer misses a record")]
+fn a_consumer_that_has_passed_a_bare_skip_is_given_the_records_of_the_late_holder() {
+    let (mut sim, scans) = skipped_without_a("2");
+    let read = [B, C].into_iter().find_map(|node| sim.fetch_at(node, scans, 1).ok()).unwrap();
+    let position = read.last().unwrap().header.end();
+    bring_back_a(&mut sim);
+    sim.checks.expect_loss_from(scans, Offset::new(1));
+
+    elect_unclean(&mut sim, scans);
+
+    sim.run_until_settled();
+    assert_eq!(sim.consume(scans), ["shared", "first"]);
+    let batches = sim.fetch_at(A, scans, position.get()).unwrap();
+    assert!(
+        batches.iter().any(|it| it.header.end() == Offset::new(2)),
+        "a consumer misses a record"
+    );
+}
