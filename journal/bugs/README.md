@@ -148,6 +148,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Restored controllers used offsets again, depending on the order in which an emptied holder and the others came back](lost-rival-is-forgotten-early.md)
 - [Damage at the end of both the journal and its outline passed for a torn write](damaged-outline-hides-a-damaged-end.md)
 - [A disk that was upgraded while full passed for damaged](full-disk-passes-for-a-cut-outline.md)
+- [A full disk passed for damaged if its file system copies on write](full-copy-on-write-disk-passes-for-damaged.md)
 - [An aborted record was exposed if its sector was read again just after an unclean election](batch-read-again-after-its-election-is-exposed.md)
 - [After two skips in a coordinator's log, the next transaction decided one whose record the second had lost](second-skip-reuses-a-serial.md)
 - [A lost commit marker counted as an abort, if its producer had since used many partitions and its coordinator had skipped offsets too](commit-counts-as-aborted-after-two-skips.md)
@@ -393,7 +394,6 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [`hawser status` says that a replica with nothing but its skip keeps acknowledged records, if two branches of the metadata had both skipped](bare-skip-passes-for-records.md)
 - [`hawser elect-unclean` prefers a bare skip to a late holder that had replaced the batch before it, and crashed before it noted a commit](late-holder-passes-for-a-released-replica.md)
 - [An offset is used again if every holder's last write is damaged, and its outline is cut to what a crash could leave](cut-outline-hides-a-damaged-end.md)
-- [A full disk can pass for damaged if its file system copies on write](full-copy-on-write-disk-passes-for-damaged.md)
 - [Equal records are acknowledged and dropped if a client of Produce version 7 restarts its sequence after one batch](equal-first-batch-dropped-in-old-versions.md)
 - [A transaction of which a batch was given up is still shown in its other partitions](torn-transaction-shows-in-other-partitions.md)
 - [A transaction of which a batch was given up is shown if its commit had no marker yet, or if lost headers leave doubt](torn-transaction-is-not-always-hidden.md)

@@ -11,7 +11,7 @@ and so does one that is deleted from a journal file in which a group commit was 
 **The first fix was incomplete.** Found by a tester of that fix. It counted only the group commits after the checkpoint, so an outline that lacked 200 frames before it went unseen, and an acknowledged offset was used again.
 Recovery now measures them all, from the last intact frame on. The first fix also [took a full disk for a damaged one](full-disk-passes-for-a-cut-outline.md).
 
-**Cost.** Such an outline cannot show whether the journal has lost anything. So its loss alone makes a damaged end, and an only replica then skips offsets. So may [a full disk whose file system copies on write](full-copy-on-write-disk-passes-for-damaged.md), which is an open bug. No format changes.
+**Cost.** Such an outline cannot show whether the journal has lost anything. So its loss alone makes a damaged end, and an only replica then skips offsets. No format changes.
 
 **No recovery can see the rest.** With the group commit blank and the outline cut by one frame, the disk is byte for byte what it was before the write, which the test checks. A plain crash leaves the same,
 and also the like of a cut by two frames before a blank group commit, or by one before a damaged one.

@@ -10,7 +10,7 @@ Fixed. A wrong answer. It was named as a cost of [an earlier fix](damage-after-a
 
 Reserving the outline's space would double the journal's reservation, and halve what a trim can reach with the `emergency` file. So the writes of such a disk are still not mended, as in [any journal without an outline](journal-without-an-outline-is-not-mended.md).
 
-**Cost.** One more file on each disk, which the previous release ignores. A file system that copies on write may have no space even to write over that block.
+**Cost.** One more file on each disk, which the previous release ignores. A file system that copies on write may have no space even to write over that block, and [the write then waits](full-copy-on-write-disk-passes-for-damaged.md).
 
 **Tests.** `damage_to_the_last_write_of_a_full_disk_does_not_pass_for_a_torn_write` and `nor_after_a_power_loss_at_any_step_of_a_recovery_that_finds_it_full` fail without the fix. The simulator demands the same.
 

@@ -14,6 +14,7 @@ Another program that takes every freed byte at once keeps a disk full too. No cu
 
 A full disk whose journal is damaged stays offline if its `standby` and `emergency` files are both used up, since [recovery needs a new journal file](damaged-full-disk-does-not-open.md).
 It serves no reads, and no deletion reaches it. It loses nothing more, and opens once something else frees space. Storage's model test met that in 1 of 2,000 runs, and excuses it. No cure has been tried.
+So does a disk without an `emergency` file that was stopped while [a group commit waited for its note](full-copy-on-write-disk-passes-for-damaged.md), on a file system that copies on write.
 
-**Tests.** `a_delete_frees_a_full_disk_although_an_uncommitted_tail_is_larger_than_a_journal_file` and `a_full_disk_with_a_damaged_journal_opens_although_its_emergency_file_is_used_up_too` are expected to fail.
+**Tests.** `a_delete_frees_a_full_disk_although_an_uncommitted_tail_is_larger_than_a_journal_file`, `it_opens_although_its_emergency_file_is_used_up` and `a_full_disk_with_a_damaged_journal_opens_although_its_emergency_file_is_used_up_too` are expected to fail.
 `a_damaged_disk_that_had_no_space_to_open_keeps_its_batches_and_reports_the_damage_later` passes.

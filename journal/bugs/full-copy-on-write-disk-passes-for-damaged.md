@@ -1,14 +1,18 @@
-# A full disk can pass for damaged if its file system copies on write
+# A full disk passed for damaged if its file system copies on write
 
-Open. A wrong answer, but no loss. What is left of [a full disk that passed for damaged](full-disk-passes-for-a-cut-outline.md), and like it a regression from [the fix for a cut outline](cut-outline-hides-a-damaged-end.md). Found by its fixer, by reading.
+Fixed. A wrong answer, but no loss. What was left of [a full disk that passed for damaged](full-disk-passes-for-a-cut-outline.md), and like it a regression from [the fix for a cut outline](cut-outline-hides-a-damaged-end.md). Found by its fixer, by reading.
 
-**How it shows.** A disk is full to the last block. Its journal takes a few more group commits in the space that it had reserved, but their outline cannot grow, and the file system refuses even to write over the file `durable`.
-At the next start the disk reports a damaged end, although its journal is whole. An only replica then [skips offsets](../../docs/guarantees.md#skipped-offsets).
+**How it showed.** A disk was full to the last block. Its journal took a few more group commits in the space that it had reserved, but their outline could not grow, and the file system refused even to write over the file `durable`.
+At the next start the disk reported a damaged end, although its journal was whole. An only replica then [skipped offsets](../../docs/guarantees.md#skipped-offsets).
 
-**Cause.** `durable_end::raise` passes over a refusal for lack of space. The file stays whole, with an old position, and so claims that each later group commit was given a frame. Recovery finds fewer frames, and takes the outline for a cut one.
+**Cause.** `durable_end::raise` passed over a refusal for lack of space. The file stayed whole, with an old position, and so claimed that each later group commit was given a frame. Recovery found fewer frames, and took the outline for a cut one.
 
-**Fix.** None has been tried. The disk could delete `durable` when it cannot write over it, since a missing file claims nothing. But on such a file system even that may need space.
-To hold back the group commit would also hold back the trims and deletes that free the disk.
+**Fix.** A group commit that gets neither a frame nor the note is not reported. It waits like any other that finds no space, so at most one lacks both, which a crash explains.
+If a trim, a deletion or a new leader's epoch is in it or behind it, it may draw on the `emergency` file. So may recovery, for its own note.
 
-**Tests.** `nor_does_a_full_one_that_cannot_write_over_the_note_of_its_end` is expected to fail. No injected fault refuses to write in place, so it puts the file's old bytes back. It first checks that the same disk reopens whole with the new ones.
-It has not been tried on a copy-on-write file system.
+The disk could have deleted `durable` instead. But damage to its last writes would then pass for a torn write, and an offset could be used again.
+
+**Cost.** On such a file system writes stop at the last free block, and not at the end of the reservation. A disk that is restarted then [stays offline if its `emergency` file is used up too](emergency-file-runs-out.md). No format changes.
+
+**Tests.** The file system in memory can now refuse to write over data. With that, `nor_does_a_full_one_that_cannot_write_over_the_note_of_its_end`, `such_a_disk_reports_no_write_until_it_can_note_its_end` and
+`it_draws_on_its_emergency_file_for_a_delete` fail without the fix. `it_passes_for_damaged_at_no_step_of_freeing_its_journal` cuts the power while such a disk is freed. It has not been tried on a real copy-on-write file system.

@@ -209,21 +209,22 @@ impl Commits {
         let emergency_bytes = match kind {
             _ if is_rewrite => 0,
             Kind::Reserve(_) | Kind::Seal { .. } => self.emergency_bytes(catalog),
-            Kind::Commit(ref group) if !group.asides.is_empty() => {
+            Kind::Commit(ref group) if self.may_draw_on_emergency(group) => {
                 emergency::sorting_share(emergency::whole_bytes(catalog, head.byte))
             }
-            Kind::Commit(_) | Kind::Raise(_) => 0,
+            Kind::Commit(_) | Kind::Raise(_) => u64::MAX,
         };
         let layout = Layout::default();
         Some(Job { open, head, layout, buffer, kind, emergency_bytes, free_bytes: None })
     }
 
-    /// A new leader serves no end offset until it has adopted its epoch, and starts no deletion.
+    /// A file system that copies on write may refuse a group commit although its space is reserved.
+    fn may_draw_on_emergency(&self, group: &Request) -> bool {
+        !group.asides.is_empty()
+            || group.was_put_off && group.records.iter().chain(self.waiting()).any(frees_space)
+    }
+
     fn emergency_bytes(&self, catalog: &Catalog) -> u64 {
-        let frees_space = |record: &Record| {
-            use LogEntry::{Adopt, Delete, Trim};
-            matches!(record.entry, Entry::Replica(_, Adopt(_) | Delete | Trim(_)))
-        };
         let whole = |more_bytes| emergency::whole_bytes(catalog, catalog.head().byte + more_bytes);
         match self.space == Space::Short && self.waiting().any(frees_space) {
             true => emergency::sorting_share(whole(0)),
@@ -359,7 +360,8 @@ impl Commits {
     pub fn put_off(&mut self, job: Job) {
         self.stranded.clear();
         self.space = match job.kind {
-            Kind::Commit(group) => {
+            Kind::Commit(mut group) => {
+                group.was_put_off = true;
                 self.waiting.push_front(group);
                 Space::None
             }
@@ -367,6 +369,12 @@ impl Commits {
             _ => Space::None,
         };
     }
+}
+
+/// A new leader serves no end offset until it has adopted its epoch, and starts no deletion.
+fn frees_space(record: &Record) -> bool {
+    use LogEntry::{Adopt, Delete, Trim};
+    matches!(record.entry, Entry::Replica(_, Adopt(_) | Delete | Trim(_)))
 }
 
 fn group_commit_bytes(record_bytes: u64) -> u64 {
@@ -395,7 +403,9 @@ impl Job {
                     emergency::spend_on(&files.folder, *emergency_bytes, copy)?;
                 }
                 group.arrange();
-                *layout = write(open, &group.records)?;
+                *layout = emergency::spend_on(&files.folder, *emergency_bytes, || {
+                    write(open, &group.records)
+                })?;
                 files.indexes.add(head.file, &group.records, &layout.frames);
             }
             Kind::Seal { next, spare, headroom_bytes, may_use_standby } => {

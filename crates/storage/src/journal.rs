@@ -32,7 +32,7 @@ use crate::folder::Folder;
 use crate::fs::{Access, BLOCK_BYTES, File, if_found, unless_full};
 use crate::name::{JournalId, JournalPosition, Name};
 use crate::options::Options;
-use crate::record::Record;
+use crate::record::{Entry, Record};
 
 pub const BLOCK: u64 = BLOCK_BYTES as u64;
 /// The name of a journal file while it is being restored.
@@ -113,7 +113,8 @@ impl OpenFile {
         Ok(())
     }
 
-    /// Writes and fsyncs one group commit, and then its outline.
+    /// Writes and fsyncs one group commit, and then its outline. If the disk has no space even to
+    /// [note](durable_end) that it has no outline, it must not be reported, and is written again later.
     pub fn commit(
         &mut self,
         folder: &Folder,
@@ -124,7 +125,15 @@ impl OpenFile {
         self.outline.note_if_absent(folder, at)?;
         let layout = group_commit::write(folder, &*self.file, at, records, buffer)?;
         self.restore_if_deleted(folder, at.file.at(layout.end))?;
-        self.outline.add(folder, &[outline::describe(folder, at, buffer, records, &layout)])?;
+        let description = outline::describe(folder, at, buffer, records, &layout);
+        let outlined = self.outline.add(folder, &[description]);
+        // Recovery misses no frame without a key, nor a file's last. And it would follow that one to
+        // the next file, which a second attempt may remove.
+        let ends_file = matches!(records, [Record { entry: Entry::Continue(_), .. }]);
+        match ends_file || !folder.is_keyed(at) {
+            true => unless_full(outlined)?,
+            false => outlined?,
+        }
         Ok(layout)
     }
 }

@@ -28,6 +28,8 @@ pub struct Request {
     answers: Vec<Answer>,
     /// Batches to copy to files of their own first.
     pub asides: Vec<(ReplicaId, Vec<Batch>)>,
+    /// Whether an attempt to write it has found no space.
+    pub was_put_off: bool,
 }
 
 /// What the broker is told once background work is durable.

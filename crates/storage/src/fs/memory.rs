@@ -49,6 +49,7 @@ struct Folder {
     time_per_operation: Duration,
     dies_after: Option<u64>,
     capacity_bytes: Option<u64>,
+    copies_on_write: bool,
 }
 
 /// A creation has no `from`, and a removal no `to`.
@@ -188,6 +189,12 @@ impl MemoryFileSystem {
     /// Files may not grow beyond this in all. It may be less than they already take.
     pub fn set_capacity(&self, bytes: Option<u64>) {
         self.folder.lock().capacity_bytes = bytes;
+    }
+
+    /// From now on, a write over data needs as much free space as it has bytes. Space that was only
+    /// reserved still takes its first write.
+    pub fn copy_on_write(&self) {
+        self.folder.lock().copies_on_write = true;
     }
 
     pub fn used_bytes(&self) -> u64 {
@@ -348,6 +355,17 @@ impl MemoryFile {
         }
     }
 
+    fn check_copying(&self, folder: &Folder, position: u64, bytes: usize) -> io::Result<()> {
+        let has_data = || {
+            let content = self.inode.lock();
+            content.cached.iter().skip(position as usize).take(bytes).any(|&byte| byte != 0)
+        };
+        match folder.copies_on_write && folder.free_bytes() < bytes as u64 && has_data() {
+            true => Err(io::ErrorKind::StorageFull.into()),
+            false => Ok(()),
+        }
+    }
+
     fn greatest_size(&self, folder: &Folder) -> u64 {
         let free_bytes = folder.free_bytes();
         free_bytes.saturating_add(self.inode.lock().cached.len() as u64)
@@ -372,6 +390,7 @@ impl File for MemoryFile {
     fn write_at(&self, position: u64, bytes: &[u8]) -> io::Result<()> {
         self.check_alignment(position, bytes);
         let mut folder = self.operate()?;
+        self.check_copying(&folder, position, bytes.len())?;
         let fits = self.greatest_size(&folder).saturating_sub(position).min(bytes.len() as u64);
         self.check_dividing(position)?;
         self.check_dividing(position + fits)?;

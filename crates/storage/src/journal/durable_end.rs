@@ -14,7 +14,7 @@ use bytes::{Buf, BytesMut};
 
 use crate::folder::Folder;
 use crate::frame::{self, Scanner};
-use crate::fs::{Access, BLOCK_BYTES, unless_full};
+use crate::fs::{Access, BLOCK_BYTES, is_full};
 use crate::name::{JournalId, JournalPosition, Name};
 use crate::record::Entry;
 
@@ -28,12 +28,20 @@ pub fn keep(folder: &Folder, head: JournalPosition) -> io::Result<()> {
 }
 
 /// It never goes back, or an interrupted recovery would hide the damage that it had found.
+///
+/// A full file system that copies on write may refuse the note. That is an error if it leaves a whole
+/// file with an earlier position, which would promise frames that were never written.
 pub fn raise(folder: &Folder, end: JournalPosition) -> io::Result<()> {
     let end = end.max(load(folder)?);
     let (body, mut block) = ([end.file.0, end.byte].map(u64::to_le_bytes), BytesMut::new());
     frame::encode(folder.salt(Name::DurableEnd), 0, &Entry::Bare, body.as_flattened(), &mut block);
     block.resize(BLOCK_BYTES, 0);
-    unless_full(folder.write(Name::DurableEnd, 0, &block).map(drop))
+    match folder.write(Name::DurableEnd, 0, &block) {
+        Err(error) if is_full(&error) && outlined_from(folder)?.is_none_or(|it| it >= end) => {
+            Ok(())
+        }
+        written => written.map(drop),
+    }
 }
 
 /// The journal's very start if the file is gone or corrupt.

@@ -16,6 +16,7 @@ use std::mem::take;
 use super::group_commit::{self, Condition, Found, Layout};
 use super::outline::{self, Outline, Outlined, Reach};
 use super::{BLOCK, durable_end};
+use crate::emergency;
 use crate::folder::Folder;
 use crate::frame::Scanner;
 use crate::fs::{Access, BLOCK_BYTES, is_full};
@@ -163,8 +164,7 @@ impl<'a> Replay<'a> {
             }
             match self.folder.write(name, found.position, &found.bytes) {
                 Err(error) if is_full(&error) => {
-                    self.to_outline.clear();
-                    drops_frames = true;
+                    drops_frames |= !take(&mut self.to_outline).is_empty();
                 }
                 written => drop(written?),
             }
@@ -172,17 +172,23 @@ impl<'a> Replay<'a> {
         // What this recovery leaves without a frame must not look like a cut to the next.
         durable_end::keep(self.folder, head)?;
         if drops_frames && self.folder.is_keyed(head) {
-            durable_end::raise(self.folder, head)?;
+            self.note_durable_end(head)?;
         }
         let complete = |id, descriptions: &[Vec<u8>]| {
             let last = self.outlines.get(&id).map_or(0..0, |reach| reach.frame.clone());
-            let mut outline = Outline::open(self.folder, id, last)?;
-            outline.add(self.folder, descriptions).map(|()| outline)
+            emergency::spend_on(self.folder, 0, || {
+                let mut outline = Outline::open(self.folder, id, last.clone())?;
+                outline.add(self.folder, descriptions).map(|()| outline)
+            })
         };
         let last = self.to_outline.remove(&self.file).unwrap_or_default();
         self.to_outline.iter().try_for_each(|(&id, it)| complete(id, it).map(drop))?;
         let outline = complete(self.file, &last)?;
         self.folder.fs.sync_folder().map(|()| outline)
+    }
+
+    fn note_durable_end(&self, end: JournalPosition) -> io::Result<()> {
+        emergency::spend_on(self.folder, 0, || durable_end::raise(self.folder, end))
     }
 
     fn is_outlined(&self, at: JournalPosition) -> bool {
@@ -201,7 +207,7 @@ impl<'a> Replay<'a> {
                 || outline::is_cut(self.folder, reported, self.outlines.get(&at.file))?);
         if has_lost_frame {
             // The outline is about to be made whole, and recovery may then be interrupted.
-            durable_end::raise(self.folder, at.file.at(at.byte + BLOCK))?;
+            self.note_durable_end(at.file.at(at.byte + BLOCK))?;
         }
         let was_durable = has_lost_frame
             || self.is_outlined(at)

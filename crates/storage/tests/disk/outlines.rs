@@ -219,25 +219,87 @@ fn nor_does_one_that_loses_power_when_it_has_had_no_space_to_make_an_outline() {
     assert_reopens_whole(rig);
 }
 
-// A known bug: journal/bugs/full-copy-on-write-disk-passes-for-damaged.md
-#[test]
-#[should_panic(expected = "a whole journal passes for damaged")]
-fn nor_does_a_full_one_that_cannot_write_over_the_note_of_its_end() {
+/// Batches 0 to 4 were written in time. The next three were given to it one by one, once it was full.
+fn full_disk_that_copies_on_write() -> Rig {
     let mut rig = Rig::with(one_large_file());
+    rig.memory.copy_on_write();
     append_singly(&mut rig, 0..5);
-    let note = rig.contents("durable");
-    rig.faulty.inject(Fault::Full).unwrap();
+    rig.pass(rig.options.tick);
+    rig.take_all_free_space();
     append_singly(&mut rig, 5..8);
-    assert!(rig.is_all_durable() && rig.contents("durable") != note);
-    rig.faulty.inject(Fault::Heal).unwrap();
-    let image = rig.memory.image();
+    rig
+}
+
+#[test]
+fn nor_does_a_full_one_that_cannot_write_over_the_note_of_its_end() {
+    for is_freed in [false, true] {
+        let rig = full_disk_that_copies_on_write();
+        if is_freed {
+            rig.memory.set_capacity(None);
+        }
+
+        assert_reopens_whole(rig);
+    }
+}
+
+#[test]
+fn such_a_disk_reports_no_write_until_it_can_note_its_end() {
+    let mut rig = full_disk_that_copies_on_write();
+    rig.pass(rig.options.tick);
+    assert!(!rig.is_all_durable() && rig.is_full());
+
+    rig.memory.set_capacity(None);
+    rig.pass(rig.options.tick);
+
+    assert!(rig.is_all_durable() && !rig.restart().damaged_end);
+    assert_eq!(rig.read(0..8), Ok(batches(0..8)));
+}
+
+#[test]
+fn it_draws_on_its_emergency_file_for_a_delete() {
+    let mut rig = full_disk_that_copies_on_write();
+
+    rig.write(Change::Delete { replica_id: REPLICA });
+    rig.pass(rig.options.tick);
+
+    assert!(rig.is_all_durable());
+    assert_reopens_whole(rig);
+}
+
+#[test]
+fn it_passes_for_damaged_at_no_step_of_freeing_its_journal() {
+    for operations in (0..).step_by(3) {
+        let mut rig = Rig::new();
+        rig.memory.copy_on_write();
+        (0..4).for_each(|n| rig.append(50 * n..50 * (n + 1)));
+        rig.pass(rig.options.tick);
+        rig.take_all_free_space();
+        rig.memory.die_after(operations);
+
+        rig.write(Change::Delete { replica_id: REPLICA });
+        rig.pass(20 * rig.options.tick);
+
+        let (has_died, is_full) = (rig.memory.has_died(), rig.is_full());
+        let found = rig.restart();
+        assert!(!found.damaged_end && !found.lossy, "after {operations}");
+        if !has_died {
+            return assert!(!is_full);
+        }
+    }
+}
+
+// A known bug: journal/bugs/emergency-file-runs-out.md
+#[test]
+#[should_panic(expected = "the disk stays offline")]
+fn it_opens_although_its_emergency_file_is_used_up() {
+    let mut rig = full_disk_that_copies_on_write();
+    rig.shorten("emergency", 0);
+    rig.take_all_free_space();
+    let has_opened = rig.try_restart().is_ok();
+
+    rig.memory.set_capacity(None);
     assert!(!rig.restart().damaged_end);
-
-    // As if the file system copied on write, and had refused those writes too.
-    rig.memory.restore(&image);
-    rig.overwrite("durable", 0, &note);
-
-    assert!(!rig.restart().damaged_end, "a whole journal passes for damaged");
+    assert!(has_opened, "the disk stays offline");
 }
 
 // A known bug: journal/bugs/cut-outline-hides-a-damaged-end.md
