@@ -126,8 +126,8 @@ impl Folders {
             let vetting = vetting.try_lock_owned()?;
             threads::spawn_small("vet".to_owned(), move || {
                 let _vetting = vetting;
-                // A linked store may be locked just now under its other name.
-                let verdict = process::contain_panic(|| match is_for_store && path.is_symlink() {
+                // A link or a mount may give a store two names. It is locked when it is opened.
+                let verdict = process::contain_panic(|| match is_for_store {
                     true => peek_at_owner(&*files, &owner),
                     false => check_owner(files, &owner),
                 });
@@ -226,5 +226,24 @@ mod tests {
         });
         folders.await_release(dir.path()).unwrap();
         assert!(files.lock().is_ok());
+    }
+
+    /// As it is while its other name is checked, if it is mounted twice.
+    #[test]
+    fn the_check_of_labels_refuses_a_disk_that_is_locked_but_not_a_store() {
+        let dir = tempfile::tempdir().unwrap();
+        let (disk, store) = (dir.path(), dir.path().join(CONTROLLER_FOLDER));
+        std::fs::create_dir(&store).unwrap();
+        let (testing, folders) = Default::default();
+        let folders = Folders { testing, folders };
+        let owner = Owner { cluster: "harbour".into(), node: hawser_model::NodeId::new(1) };
+        drop(folders.vetted(disk));
+
+        let _store = folders.vetted(&store).lock().unwrap();
+        folders.vet(&owner).unwrap();
+
+        drop(folders.vetted(&store));
+        let _disk = folders.vetted(disk).lock().unwrap();
+        assert!(folders.vet(&owner).unwrap_err().to_string().contains("it is in use"));
     }
 }
