@@ -13,6 +13,7 @@ A stalled run on real processes left emergency files that were cut by as much. T
 **Cures that are left to try.** A full disk could refuse the waiting batches that do not fit, or keep an emergency file that covers all that it may have taken. Neither has been built.
 
 **What limits the harm.** With 5 MiB left on each disk, the moves ended in 4 of 4 runs. Freeing 2 MiB on the disks that stay ended stalled moves within 5 s in 6 of 6, although those disks still counted as full.
+A deletion or a trim that waits behind such a batch frees its space at once: see `a_delete_or_a_trim_frees_a_disk_behind_a_batch_that_its_emergency_file_cannot_take`.
 
 **Tests.** `a_move_ends_although_the_disks_that_it_keeps_have_no_space_for_a_batch_that_they_were_fed` is expected to fail.
 `a_move_ends_although_the_disks_that_it_keeps_have_no_byte_left` is the same story with a small batch, and passes.

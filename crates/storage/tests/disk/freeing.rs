@@ -69,6 +69,38 @@ fn a_delete_frees_a_full_disk_although_it_is_a_small_part_of_the_journal() {
 }
 
 #[test]
+fn a_delete_or_a_trim_frees_a_disk_behind_a_batch_that_its_emergency_file_cannot_take() {
+    let trim = Change::Trim { replica_id: NEIGHBOUR, start: Offset::new(40_000) };
+    for change in [Change::Delete { replica_id: NEIGHBOUR }, trim] {
+        for is_sorted in [false, true] {
+            let mut rig = shared_disk(32 * MIB);
+            if is_sorted {
+                rig.options.sort_delay = Duration::ZERO;
+                rig.restart();
+            }
+            for n in 0..80 {
+                rig.queue(nth_write(NEIGHBOUR, n, 500));
+                rig.run();
+            }
+            rig.checkpoint();
+            for _ in 0..2 {
+                rig.take_all_free_space();
+                rig.pass(A_WHILE);
+            }
+            rig.queue(nth_write(REPLICA, 0, 5000));
+            rig.pass(A_WHILE);
+            assert!(!rig.is_all_durable() && rig.bytes_in("emergency") < 3 * MIB);
+
+            rig.write(change.clone());
+            rig.pass(A_WHILE);
+
+            assert!(rig.is_all_durable(), "{change:?}, {is_sorted}");
+            assert!(!rig.is_full(), "{change:?}, {is_sorted}");
+        }
+    }
+}
+
+#[test]
 fn a_disk_that_fills_between_two_ticks_says_so_while_it_can_still_write() {
     let mut rig = shared_disk(16 * MIB);
 
