@@ -268,6 +268,8 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A full file system stopped a controller whose metadata grew, or that could not overwrite in place](full-copy-on-write-controller.md)
 - [After a move or a repair, records outlived their retention by up to as long again](backfill-postpones-retention.md)
 - [A disk that was full of replaced records was never compacted](full-disk-never-compacts.md)
+- [A follower that filled with replaced records after a gap stayed full](full-follower-compacts-nothing-after-its-gap.md)
+- [A disk without a free byte was not compacted if each segment had a live record](disk-without-a-free-byte-is-not-compacted.md)
 - [A full disk put retention off by an hour](full-disk-delays-retention.md)
 - [Deleting a topic did not free a disk that had no space left at all](full-disk-has-no-room-to-sort.md)
 - [A full disk kept deleted records that were under an eighth of its journal](full-disk-keeps-small-deletions.md)
@@ -405,8 +407,6 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Deleting a topic does not free a full disk if uncommitted batches that exceed a journal file are spread over many](emergency-file-runs-out.md)
 - [Deleting a topic does not free a full disk that has thousands of gaps, or one in each of its oldest journal files](gaps-keep-a-disk-full.md)
 - [A full disk does not compact a segment whose live records exceed its free space](full-disk-cannot-copy-a-large-segment.md)
-- [A follower that fills with replaced records after a gap stays full](full-follower-compacts-nothing-after-its-gap.md)
-- [A disk without a free byte is not compacted if each segment has a live record](disk-without-a-free-byte-is-not-compacted.md)
 - [A move does not end if the full disks that it keeps have no space for a batch that they were fed](move-waits-behind-a-batch-that-does-not-fit.md)
 - [Creating one huge topic, and some large Metadata requests, each hold up writes for one long step](large-changes-and-listings-take-one-step.md)
 - [Two histories of the metadata that both changed topics cannot be joined](diverged-metadata.md)

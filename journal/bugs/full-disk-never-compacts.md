@@ -9,14 +9,14 @@ If it had space for a moment, it jumped, and then waited for a gap that it could
 And on a nearly full disk, a pass filled the disk with a copy, was abandoned, and began in the same way again.
 
 **Fix.** On a full disk, and after a pass has run short of space, a pass is *sparing* (`storage/src/maintenance/compaction/sparing.rs`). It sifts one segment without writing, copies it only if that removes something and the rest fits,
-and frees the old file before it goes on. Before each write it checks that the emergency file can stay whole, and that a quarter of the reserve stays free for the journal. A segment with no live record needs no space.
+and frees the old file before it goes on. Before each write it checks that the emergency file can stay whole, unless it [borrows](disk-without-a-free-byte-is-not-compacted.md), and that a quarter of the reserve stays free for the journal. A segment with no live record needs no space.
 A pass that leaves a segment out does not count, so the replica's marks stay as they are and nothing is purged early. A replica on a full disk compacts up to its own last stable offset or its first gap, if the goal lies beyond that. It purges nothing while it has a gap.
 
 The first version took a group commit for each segment, and on a disk with no free byte and tiny segments it used up the journal's reservation. Small gains are now recorded together, and a pass stops while 32 KiB of the reservation are left.
 Writing small segments would not have done: an old file is freed only once all of it has been replaced, so they would take space and free none.
 
 **Cost.** A sparing pass reads what it copies once more, and merges no segments. While it waits for a file to be freed, so do the disk's other passes. One that has left a segment out reads the log again 5 s later, at the pace of other maintenance.
-No format changes. [Segments whose live records do not fit](full-disk-cannot-copy-a-large-segment.md) remain. So do [records after a gap](full-follower-compacts-nothing-after-its-gap.md), and [a disk without a free byte](disk-without-a-free-byte-is-not-compacted.md).
+No format changes. [Segments whose live records do not fit](full-disk-cannot-copy-a-large-segment.md) remain. [Records after a gap](full-follower-compacts-nothing-after-its-gap.md) and [a disk without a free byte](disk-without-a-free-byte-is-not-compacted.md) were fixed later.
 
 **Tests.** These fail without the fix: `compaction_frees_a_full_disk_even_if_it_has_no_free_space_at_all`, `a_full_disk_does_not_copy_a_segment_that_would_lose_nothing`,
 `a_segment_that_does_not_fit_is_left_for_a_later_pass_and_so_is_the_journals_space`, `a_pass_that_has_run_out_of_space_is_followed_by_one_that_needs_less`,

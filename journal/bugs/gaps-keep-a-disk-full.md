@@ -3,7 +3,7 @@
 Open. A stop, which loses nothing. The first case was found by a reviewer of [another fix](only-some-bad-sectors-are-tried-again.md), by reading, and the second by the test for the first.
 
 **How it shows.** A full disk finds corrupt batches in its journal. Another replica, with a quarter of the data, is deleted, and the disk stays full. In the tests it takes 8,000 gaps, or one in each of the 16 oldest journal files.
-A full disk takes no backfill, so the gaps are not repaired either.
+A full disk takes no backfill but for compaction's sake, so the gaps are not repaired either.
 
 **Cause.** Freeing a journal file takes space first, which the [emergency file](emergency-file-runs-out.md) holds, and gaps use that up in two ways.
 Each adds about 125 bytes to both copies of the checkpoint, for its extent, its header and its place. And a file with a gap is kept, so that its sector can be [tried again](readable-again-sector-stays-a-gap.md).

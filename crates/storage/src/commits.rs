@@ -37,6 +37,7 @@ use crate::journal::{BLOCK, OpenFile, keep_standby};
 use crate::name::{JournalId, JournalPosition, Name};
 use crate::pacer::Pacer;
 use crate::record::{Entry, LogEntry, Record};
+use crate::segment::Origin;
 
 /// Keeps a group commit short and its buffer small. A single request may be larger.
 const USUAL_GROUP_COMMIT_BYTES: u64 = 4 << 20;
@@ -373,8 +374,11 @@ impl Commits {
 
 /// A new leader serves no end offset until it has adopted its epoch, and starts no deletion.
 fn frees_space(record: &Record) -> bool {
-    use LogEntry::{Adopt, Delete, Trim};
-    matches!(record.entry, Entry::Replica(_, Adopt(_) | Delete | Trim(_)))
+    use LogEntry::{Adopt, Delete, Stored, Trim};
+    match &record.entry {
+        Entry::Replica(_, Stored(_, segment)) => segment.origin == Origin::Compaction,
+        entry => matches!(entry, Entry::Replica(_, Adopt(_) | Delete | Trim(_))),
+    }
 }
 
 fn group_commit_bytes(record_bytes: u64) -> u64 {

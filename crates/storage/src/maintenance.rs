@@ -13,6 +13,7 @@ mod compaction;
 mod context;
 mod fill;
 mod free_space;
+mod margin;
 mod removal;
 mod rereading;
 mod retention;

@@ -21,6 +21,8 @@ use crate::replicas::Replicas;
 use crate::view::View;
 
 const RETRY_AFTER: Duration = Duration::from_millis(250);
+/// A full disk that has refused a chunk is not offered another for this long.
+const RETRY_WHILE_FULL_AFTER: Duration = Duration::from_secs(5);
 /// A source that is still reading a chunk says so well within this time.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -34,6 +36,8 @@ pub struct Job {
     stage: Stage,
     /// When the previous chunk was handed to the disk, if it is not yet stored.
     storing: Option<Instant>,
+    /// When the disk last had no space for a chunk.
+    refused_at: Option<Instant>,
     pub lacks_source: bool,
     reported_bytes: u64,
 }
@@ -71,6 +75,7 @@ impl Job {
             plan,
             stage,
             storing: None,
+            refused_at: None,
             lacks_source: false,
             reported_bytes: 0,
         }
@@ -126,7 +131,14 @@ impl Job {
         }
         let topic = view.cluster.topic(id.topic).expect("a hosted replica has a topic");
         let partition = &topic.partitions[id.index as usize];
+        let is_full = disks.get(self.slot).is_full();
+        let may_free = is_full
+            && topic.settings.cleanup.compact
+            && self.refused_at.is_none_or(|at| now - at >= RETRY_WHILE_FULL_AFTER);
+        // Filling that gap lets compaction free the disk.
+        let in_the_way = log.gap_in_the_way().filter(|_| may_free);
         let range = match self.storing {
+            _ if in_the_way.is_some() => in_the_way.clone().filter(|_| self.storing.is_none()),
             Some(_) => self.plan.rest_of_window(log),
             None => {
                 self.plan.next_range(log, &partition.skips, topic.settings.retention.segment_bytes)
@@ -153,7 +165,7 @@ impl Job {
             // A leader then prepares for an unclean election.
             replicas.touch(self.replica_id);
         }
-        let Some(source) = source.filter(|_| !disks.get(self.slot).is_full()) else {
+        let Some(source) = source.filter(|_| !is_full || in_the_way.is_some()) else {
             self.stage = Stage::Paused { until: now + RETRY_AFTER };
             return Turn::Waiting;
         };
@@ -246,6 +258,7 @@ impl Job {
             rates.pacer.stored_after(now - since);
         }
         let Some(range) = stored else {
+            self.refused_at = Some(now);
             self.stage = Stage::Paused { until: now + RETRY_AFTER };
             return false;
         };

@@ -76,6 +76,13 @@ impl Log {
         step
     }
 
+    /// The first gap, if only that keeps records after it from being compacted. There is none while a
+    /// pass is under way, which a chunk would make the disk abandon.
+    pub fn gap_in_the_way(&self) -> Option<Range<Offset>> {
+        let reach = self.compaction.targets.goal.min(self.stored_end());
+        self.gaps().first().filter(|gap| gap.end < reach && !self.compaction.is_underway()).cloned()
+    }
+
     /// `level` is the cluster's.
     pub fn compacted(&mut self, done: Option<Compacted>, now: Instant, level: FeatureLevel) {
         let earlier = self.marks();

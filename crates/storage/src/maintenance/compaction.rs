@@ -23,8 +23,9 @@ use hawser_model::{Offset, ReplicaId, TopicId};
 use hawser_protocol::batch::Batch;
 
 use self::sieve::Sieve;
-use self::sparing::{Margin, Sparing, Trial};
+use self::sparing::{Sparing, Trial};
 use super::context::Context;
+use super::margin::{Margin, most_file_bytes};
 use crate::command::{Compacted, CompactionOrder, Completion};
 use crate::commits::{Answer, Request, Serial};
 use crate::files::Files;
@@ -173,7 +174,7 @@ impl Compactor {
             let Some(walk) = &mut walk else { return self.abandon(cx) };
             (walk.access, walk.cursor) = (Access::Direct, pass.cursor);
         }
-        let margin = pass.sparing.as_ref().map(|_| Margin::of(cx.catalog));
+        let margin = pass.sparing.as_ref().map(|_| Margin::for_compaction(cx.catalog));
         Some(Job { pass: first.pass.take()?, walk, margin })
     }
 
@@ -232,7 +233,8 @@ impl Compactor {
         let mut lacks_space = false;
         (pass.next, pass.cursor) = (extent.end.max(start), None);
         match (sparing.trial.take().filter(|trial| trial.removes_any), pass.output.take()) {
-            (Some(trial), _) if trial.fits() => {
+            (Some(trial), _) if trial.fits() || trial.may_borrow() && sparing.copies.is_empty() => {
+                sparing.borrows = !trial.fits();
                 let id = cx.catalog.new_stored_file_id();
                 pass.output = Some(Segment::empty(id, Origin::Compaction, extent.start));
                 (pass.next, pass.sieve.open) = (extent.start, trial.open);
@@ -293,10 +295,16 @@ impl Job {
             walk.run(files, &mut |batch| pass.take(&batch, files.options.compaction_keys))?;
             (pass.next, pass.cursor, read_bytes) = (walk.range.start, walk.cursor, walk.bytes);
         }
-        if let Some(margin) = margin {
-            match pass.sparing.as_mut().and_then(|it| it.trial.as_mut()) {
-                Some(trial) => trial.spare_bytes = margin.spare_bytes(&files.folder)?,
-                None => margin.admit(&files.folder, &pass.kept)?,
+        if let Some((margin, sparing)) = margin.zip(pass.sparing.as_mut()) {
+            let bytes = pass.kept.iter().map(most_file_bytes).sum();
+            match &mut sparing.trial {
+                Some(trial) => {
+                    trial.spare_bytes = margin.spare_bytes(&files.folder)?;
+                    trial.lendable_bytes = margin.lendable_bytes(&files.folder)?;
+                }
+                None if sparing.borrows => margin.borrow(&files.folder, bytes)?,
+                // Others may have taken the space that the trial found.
+                None => margin.admit(&files.folder, bytes)?,
             }
         }
         Ok(Cost { read_bytes, ..Cost::of_write(pass.write(files)?) })

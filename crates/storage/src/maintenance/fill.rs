@@ -4,7 +4,8 @@
 //!
 //! A fill begins only once all that was submitted before it has been applied, the record of the
 //! previous fill included. Its batches are durable before the journal records them, and the catalog
-//! learns of them only from the journal.
+//! learns of them only from the journal. It leaves a [`Margin`] of free space. A full disk stores only
+//! chunks of compacted topics, since a replica compacts nothing after its first gap.
 
 use std::collections::VecDeque;
 use std::io;
@@ -15,6 +16,7 @@ use hawser_protocol::batch::{Batch, up_to_bytes};
 use hawser_protocol::peer::backfill::Chunk;
 
 use super::context::Context;
+use super::margin::{Margin, most_file_bytes};
 use crate::catalog::Lost;
 use crate::command::Completion;
 use crate::commits::{Answer, Request, Serial};
@@ -61,11 +63,24 @@ pub struct Job {
     part: usize,
     segment: Segment,
     batches: Vec<Batch>,
+    margin: Margin,
+    /// What the whole fill has yet to write.
+    needed_bytes: u64,
 }
 
 impl Fill {
     fn new(replica_id: ReplicaId, chunk: Chunk, after: Serial) -> Self {
         Self { replica_id, chunk, after, is_cancelled: false, reread: None, parts: None }
+    }
+
+    fn is_refused(&self, cx: &Context) -> bool {
+        let continues = |part: &Part| part.segment.start < part.range.start;
+        cx.is_full
+            && (self.reread.is_some()
+                || self.parts.iter().flatten().any(continues)
+                || cx.catalog.policy(self.replica_id).compaction.is_none()
+                || cx.commits.is_nearly_out_of_space(cx.catalog)
+                || cx.commits.is_out_of_space())
     }
 }
 
@@ -95,7 +110,7 @@ impl Fills {
 
     pub fn has_work(&self, cx: &Context) -> bool {
         let is_ready = |fill: &Fill| cx.commits.has_applied(fill.after.max(self.last_recorded));
-        self.waiting.front().is_some_and(|fill| cx.is_full || is_ready(fill))
+        self.waiting.front().is_some_and(|fill| fill.is_refused(cx) || is_ready(fill))
     }
 
     /// Whether the first fill's bytes cost less than its fsync. The broker makes chunks that small
@@ -113,16 +128,20 @@ impl Fills {
             let log = cx.catalog.logs().get(&fill.replica_id);
             fill.is_cancelled |= !log.is_some_and(|log| log.lost.contains(&lost));
         }
-        if !cx.is_full && !fill.is_cancelled {
+        let is_refused = fill.is_refused(cx);
+        if !is_refused && !fill.is_cancelled {
             let (replica_id, chunk) = (fill.replica_id, &fill.chunk);
             let parts = fill.parts.get_or_insert_with(|| plan(replica_id, chunk, cx));
             if let Some(part) = parts.iter().position(|part| !part.unwritten.is_empty()) {
                 let bytes = cx.catalog.options.fill_piece_bytes(cx.piece_bytes);
                 let batches = up_to_bytes(parts[part].unwritten.iter(), bytes as usize);
-                return Some(Job { replica_id, part, segment: parts[part].segment, batches });
+                let (segment, margin) = (parts[part].segment, Margin::for_fills(cx.catalog));
+                let needed_bytes =
+                    parts.iter().flat_map(|it| &it.unwritten).map(most_file_bytes).sum();
+                return Some(Job { replica_id, part, segment, batches, margin, needed_bytes });
             }
         }
-        self.end_first(!cx.is_full, cx);
+        self.end_first(!is_refused, cx);
         None
     }
 
@@ -186,7 +205,8 @@ fn plan(replica_id: ReplicaId, chunk: &Chunk, cx: &mut Context) -> Vec<Part> {
             let limits = policy.limits(options, crowd);
             let is_admitted =
                 |first: &Batch| limits.admit(segment, &first.header, first.size() as u64);
-            segment.origin == Origin::Fill && batches.front().is_none_or(is_admitted)
+            // A full disk may be compacting what lies before the gap.
+            segment.origin == Origin::Fill && !cx.is_full && batches.front().is_none_or(is_admitted)
         });
         let mut counts = Vec::new();
         for limits in policy.ever_wider_limits(options, crowd) {
@@ -231,7 +251,8 @@ fn split(
 
 impl Job {
     pub fn run(&mut self, files: &Files) -> io::Result<Cost> {
-        let Self { replica_id, segment, batches, .. } = self;
+        let Self { replica_id, segment, batches, margin, needed_bytes, .. } = self;
+        margin.admit(&files.folder, *needed_bytes)?;
         let before = segment.sorted.bytes;
         segment.sorted = segment_file::append(&files.folder, *replica_id, segment, batches)?;
         batches.iter().for_each(|batch| segment.note(&batch.header, batch.size() as u64));

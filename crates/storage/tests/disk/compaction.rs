@@ -522,10 +522,8 @@ fn compaction_frees_a_full_disk_although_no_segments_live_records_fit() {
     assert!(!rig.is_full(), "the disk is still full");
 }
 
-// A known bug: journal/bugs/disk-without-a-free-byte-is-not-compacted.md
 #[test]
-#[should_panic(expected = "the disk is still full")]
-fn so_it_does_if_it_has_no_free_byte_and_each_segment_has_one_live_record() {
+fn compaction_frees_a_disk_that_has_no_free_byte_if_each_segment_has_one_live_record() {
     let segment = |n| [vec![format!("b{n}")], keys("a", 199, 10)].concat();
     let (mut rig, _) = on_a_full_disk(&Vec::from_iter((0..15).flat_map(segment)), 200, 0);
 

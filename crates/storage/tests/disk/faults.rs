@@ -211,6 +211,20 @@ fn a_full_disk_turns_fills_away() {
 }
 
 #[test]
+fn a_fill_does_not_take_the_last_of_the_reserve_before_the_disk_knows_that_it_is_full() {
+    let mut rig = Rig::new();
+    let (at, start, state) = (Offset::new(10), Offset::ZERO, "state".into());
+    rig.write(Change::Jump { replica_id: REPLICA, at, start, state: SavedState::Full(state) });
+    rig.pass(rig.options.tick);
+    rig.memory.set_capacity(Some(rig.memory.used_bytes() + rig.options.reserve_bytes / 2));
+
+    rig.fill(0..10);
+
+    assert!(rig.heard.iter().any(|it| matches!(it, Completion::Filled { stored: false, .. })));
+    assert_eq!(rig.bytes_in(".segment"), 0);
+}
+
+#[test]
 fn a_trim_frees_a_full_disk_although_writes_wait_for_a_checkpoint_that_does_not_fit() {
     let mut rig = Rig::new();
     (0..100).for_each(|n| rig.append(10 * n..10 * n + 10));

@@ -175,9 +175,7 @@ fn a_follower_whose_disk_is_too_full_to_fill_its_gap_compacts_what_lies_before_i
     compact_on_a_full_follower(400 << 10);
 }
 
-// A known bug: journal/bugs/full-follower-compacts-nothing-after-its-gap.md
 #[test]
-#[should_panic(expected = "the disk is still full")]
 fn so_does_one_whose_replaced_records_all_lie_after_its_gap() {
     let (mut sim, parcels, mut depot) =
         compacted(&[EAGER[0], EAGER[1], EAGER[2], ("min.compaction.lag.ms", "3600000")]);

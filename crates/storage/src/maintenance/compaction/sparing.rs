@@ -5,24 +5,19 @@
 //!
 //! # Invariant
 //!
-//! A sparing pass never draws on the emergency file, and leaves free what that file lacks and what
-//! the journal may reserve at once. It stops before its own records have used up what the journal
+//! A sparing pass leaves free what the emergency file lacks and what the journal may reserve at once.
+//! It borrows from that file only for a copy that frees more than twice its size. It stops before its own records have used up what the journal
 //! has reserved. A pass that leaves out a segment for lack of space counts as
 //! abandoned, so no tombstone or marker is purged while that segment may hold what it cancels.
 
-use std::io;
 use std::ops::Range;
 
 use hawser_model::{Offset, ReplicaId};
 use hawser_protocol::batch::Batch;
 
 use super::sieve::OpenTransactions;
-use crate::catalog::Catalog;
-use crate::emergency;
-use crate::folder::Folder;
-use crate::frame::MOST_HEADER_BYTES;
 use crate::journal::BLOCK;
-use crate::name::Name;
+use crate::maintenance::margin::most_file_bytes;
 use crate::record::Record;
 use crate::segment::Segment;
 
@@ -36,6 +31,8 @@ pub struct Sparing {
     pub extent: Range<Offset>,
     /// `None` while the extent is being copied.
     pub trial: Option<Trial>,
+    /// Whether the copy takes its space from the emergency file.
+    pub borrows: bool,
     pub has_left_out: bool,
     /// The finished copies that have yet to be recorded.
     pub copies: Vec<Segment>,
@@ -53,13 +50,8 @@ pub struct Trial {
     needed_bytes: u64,
     /// What a sparing pass could have written when the trial last had a turn.
     pub spare_bytes: u64,
-}
-
-/// The space that a sparing pass must leave to others.
-#[derive(Clone, Copy)]
-pub struct Margin {
-    journal_bytes: u64,
-    emergency_bytes: u64,
+    /// What it could have borrowed from the emergency file instead.
+    pub lendable_bytes: u64,
 }
 
 impl Sparing {
@@ -87,31 +79,8 @@ impl Trial {
     pub fn fits(&self) -> bool {
         self.needed_bytes <= self.spare_bytes
     }
-}
 
-impl Margin {
-    pub fn of(catalog: &Catalog) -> Self {
-        // The reserve is twice a journal file, and the journal reserves up to half of one.
-        let journal_bytes = catalog.options.reserve_bytes / 4;
-        let emergency_bytes = emergency::whole_bytes(catalog, catalog.head().byte);
-        Self { journal_bytes, emergency_bytes }
+    pub fn may_borrow(&self) -> bool {
+        self.needed_bytes <= self.lendable_bytes && self.needed_bytes < self.removed_bytes
     }
-
-    /// How much may be added to a file now, which takes whole blocks.
-    pub fn spare_bytes(self, folder: &Folder) -> io::Result<u64> {
-        let lacking_bytes = self.emergency_bytes.saturating_sub(folder.size(Name::Emergency)?);
-        Ok(folder.fs.space()?.free_bytes.saturating_sub(self.journal_bytes + lacking_bytes + BLOCK))
-    }
-
-    /// Fails unless the batches fit. Others may have taken the space that a trial found.
-    pub fn admit(self, folder: &Folder, batches: &[Batch]) -> io::Result<()> {
-        match batches.iter().map(most_file_bytes).sum::<u64>() <= self.spare_bytes(folder)? {
-            true => Ok(()),
-            false => Err(io::ErrorKind::StorageFull.into()),
-        }
-    }
-}
-
-fn most_file_bytes(batch: &Batch) -> u64 {
-    (MOST_HEADER_BYTES + batch.body.len()) as u64
 }
