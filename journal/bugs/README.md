@@ -95,9 +95,12 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 ## Fixed: wrong answers
 
 - [`hawser consume --until end` left out records without a warning, if a transaction ended as it started](consume-stops-short-in-silence.md)
+- [`hawser controller add` advised a setting that would undo a change of address](controller-advice-has-an-old-address.md)
 - [Restored controllers used offsets again if a broker that was back showed them only empty disks](empty-disk-passes-for-a-heard-broker.md)
+- [A move that was ending was shown as stalled, with no reason](ending-move-is-called-stalled.md)
 - [`hawser rebalance` said "Done" although none of its moves had arrived](given-up-rebalance-called-done.md)
 - [`hawser group reset --to TIME` could pass a record that was dated after that time](reset-to-a-time-passes-a-record.md)
+- [Four recipes left out a step or a warning, and a log line blamed a suspension that had not happened](runbooks-leave-out-steps.md)
 - [A running `hawser consume` or `hawser produce` never learned that its topic had grown](running-commands-miss-new-partitions.md)
 - [`hawser elect-unclean` counted too few lost records if two branches of the metadata had both skipped](other-branchs-skip-hides-lost-records.md)
 - [Restored controllers skipped the records of a late holder whose new follower was emptied or absent](skip-gives-up-a-late-holders-records.md)
@@ -382,6 +385,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 ## Open
 
 - [A partition that skipped under restored controllers goes offline when its late holder returns](late-holder-stops-a-partition-that-skipped.md)
+- [Some classes in a pattern are refused although Kafka takes them](patterns-that-kafka-takes-are-refused.md)
 - [A salvage can leave a partition without a holder, for the sake of a branch that never served it](salvage-demotes-holders-for-a-branch-that-never-served.md)
 - [A bad sector costs the rest of a journal file of feature level 2 that has no outline](journal-of-level-2-is-not-read-past-damage.md)
 - [An abort is fatal to librdkafka if its AddPartitionsToTxn never reaches the coordinator, and its last transaction was committed](empty-abort-kills-librdkafka.md)

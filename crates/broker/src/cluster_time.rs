@@ -102,8 +102,9 @@ impl ClusterTime {
             let stamps_before = told.carried_to(now);
             let suspension = Interruption { stamps_before, length: stamps_before - own };
             tracing::warn!(
-                "this machine's monotonic clock has missed {:?}, as when it is suspended; \
-                 whatever was written until now expires that much later",
+                "the cluster time has leapt by {:?}, as when this machine was suspended or the \
+                 controllers recovered their metadata; whatever was written until now expires that \
+                 much later",
                 suspension.length
             );
             self.own_suspension = self.own_suspension.covering(suspension);

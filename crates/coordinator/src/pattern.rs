@@ -139,6 +139,7 @@ impl Pattern {
 /// `None` if that takes more work than the meter allows.
 fn compile(text: &str, meter: &mut Meter) -> Result<Option<Pattern>, String> {
     let Some(()) = meter.spend(text.len() * TEXT_WORK) else { return Ok(None) };
+    let text = &escape_quotations(text);
     let ast = ast::parse::Parser::new().parse(text).map_err(|it| it.kind().to_string())?;
     ast::visit(&ast, NoUnicodeFlag)?;
     let mut translator = TranslatorBuilder::new().unicode(false).utf8(false).build();
@@ -149,6 +150,25 @@ fn compile(text: &str, meter: &mut Meter) -> Result<Option<Pattern>, String> {
     let nfa = thompson::Compiler::new().configure(config).build_from_hir(&hir).ok();
     let fits = meter.spend(nfa.as_ref().map_or(most_bytes, NFA::memory_usage));
     Ok(fits.and(nfa).and_then(|nfa| Pattern::determinize(&nfa, meter)))
+}
+
+/// Rewrites each `\Q...\E`, which Java's `Pattern.quote` makes and the parser does not know.
+fn escape_quotations(mut rest: &str) -> String {
+    let mut escaped = String::new();
+    while let Some((before, after)) = rest.split_once('\\') {
+        escaped.push_str(before);
+        if let Some(quotation) = after.strip_prefix('Q') {
+            let (quoted, after) = quotation.split_once(r"\E").unwrap_or((quotation, ""));
+            regex_syntax::escape_into(quoted, &mut escaped);
+            rest = after;
+        } else {
+            let mut characters = after.chars();
+            escaped.push('\\');
+            escaped.extend(characters.next());
+            rest = characters.as_str();
+        }
+    }
+    escaped + rest
 }
 
 struct Meter {
@@ -238,6 +258,22 @@ mod tests {
         let pattern = compiled(r"^scans|scans-\d+|(?i)café.*").unwrap();
         let names = ["scans", "scans-12", "CAFé-é", "scans-", "old-scans"];
         assert_eq!(names.map(|name| pattern.matches(name)), [true, true, true, false, false]);
+    }
+
+    #[test]
+    fn what_java_quotes_matches_only_itself() {
+        let pattern = compiled(r"\Qscans.\E\d|\\Q|\Q.*").unwrap();
+        let names = ["scans.1", "scans-1", r"\Q", ".*", "any"];
+        assert_eq!(names.map(|name| pattern.matches(name)), [true, false, true, true, false]);
+    }
+
+    // A known bug: journal/bugs/patterns-that-kafka-takes-are-refused.md
+    #[test]
+    #[should_panic(expected = "was refused")]
+    fn every_class_that_kafka_takes_is_taken() {
+        for text in [r"[\w-.]+", r"\pL+"] {
+            assert!(compiled(text).is_ok(), "{text} was refused");
+        }
     }
 
     #[test]

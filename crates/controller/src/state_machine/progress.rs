@@ -171,7 +171,11 @@ impl ReplicaProgress {
         };
         let target = rules::target(partition);
         let awaited = target.iter().filter(|replica| replica.state != ReplicaState::InSync);
-        Some(awaited.map(stall_reason).collect::<Option<Vec<_>>>()?.join("; "))
+        let mut reasons = awaited.map(stall_reason).collect::<Option<Vec<_>>>()?;
+        if reasons.is_empty() {
+            reasons.extend(partition.unproven_holders().filter_map(|it| self.fault(pending, it)));
+        }
+        (!reasons.is_empty()).then(|| reasons.join("; "))
     }
 }
 

@@ -46,6 +46,17 @@ fn a_move_waits_rather_than_lower_the_number_in_sync_and_says_why() {
 }
 
 #[test]
+fn a_move_that_is_ending_is_not_called_stalled() {
+    let mut world = World::with_brokers(4);
+    let scans = world.create_partition(&[A, B, C]);
+    world.paused.insert(A);
+
+    world.operate(reassign(scans, &[A, B])).unwrap();
+
+    assert_eq!(world.status().moves[0].stalled, None);
+}
+
+#[test]
 fn a_move_is_given_a_new_target_and_then_cancelled() {
     let mut world = World::with_brokers(4);
     let scans = world.create_partition(&[A, B]);

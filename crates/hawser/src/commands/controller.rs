@@ -74,7 +74,7 @@ pub fn run(Arguments { target, command }: Arguments) -> Result<()> {
     if status.controllers.iter().any(|it| it.id.get() == id) != is_adding {
         bail!("the change was cancelled by another command");
     }
-    target.print(&status.controllers, |_| describe(&status) + &advice(&status.controllers));
+    target.print(&status.controllers, |_| describe(&status) + &advice(id, &status.controllers));
     Ok(())
 }
 
@@ -99,11 +99,14 @@ fn describe(status: &Status) -> String {
     show::table(["CONTROLLER", "ADDRESS", "STATE", "ROLE"], status.controllers.iter().map(row))
 }
 
-fn advice(controllers: &[Controller]) -> String {
-    let list = show::list(controllers.iter().map(|it| format!("\"{}@{}\"", it.id, it.peer)));
+/// It names only the change, since the files may have newer addresses for the others than the metadata.
+fn advice(id: u32, controllers: &[Controller]) -> String {
+    let change = match controllers.iter().find(|it| it.id.get() == id) {
+        Some(added) => format!("Add \"{id}@{}\" to", added.peer),
+        None => format!("Take {id} out of"),
+    };
     let mut text = format!(
-        "\nPut this in every node's file, for its next start. None needs a restart now.\n\
-         controllers = [{list}]\n"
+        "\n{change} `controllers` in every node's file, for its next start. None needs a restart now.\n"
     );
     if controllers.len().is_multiple_of(2) {
         text += "\nAn even number of controllers survives no more failures than one fewer would.";

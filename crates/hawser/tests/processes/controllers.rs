@@ -45,7 +45,8 @@ fn active(cluster: &Cluster) -> Result<u32> {
 
 fn grow_and_shrink(cluster: &mut Cluster) -> Result<()> {
     spawn(cluster, 1002, &[1001, 1002])?;
-    assert!(add(cluster, 1002, &[])?.contains("controllers = ["));
+    let advice = add(cluster, 1002, &[])?;
+    assert!(advice.contains("Add \"1002@") && !advice.contains("1001@"), "{advice}");
 
     // The active controller dies with a change under way.
     add(cluster, 1003, &["--no-wait"])?;
