@@ -2,12 +2,12 @@
 
 Found by a tester of the operator's tools. [The same fix for `move`](given-up-move-called-done.md) had missed it.
 
-**How it showed.** A new broker's disks failed, or it was removed, while replicas moved to it. The command printed "Done" and succeeded, and the broker had no replica.
+**How it showed.** A new broker's disks failed, or it was removed, while replicas moved to it. The command printed "Done" and succeeded, and the broker had no replica. So did `hawser drain` if its broker was removed meanwhile.
 
 **Cause.** It waited only until nothing was moving.
 
-**Fix.** It then fails if a disk to which it had planned a move is no longer in service.
+**Fix.** It then fails if a disk to which it had planned a move is no longer in service. A drain fails if its broker is no longer listed.
 
 **Cost.** It also fails if that disk left service after its moves had arrived.
 
-**Test.** `nor_is_a_rebalance_whose_target_is_removed`.
+**Tests.** `nor_is_a_rebalance_whose_target_is_removed` and `nor_is_a_drain_whose_broker_is_removed`.

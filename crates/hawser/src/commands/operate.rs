@@ -287,6 +287,15 @@ impl OperationOptions {
                 self.confirm_arrival(operation)
             }
             Operation::Rebalance => confirm_targets(&plan, &self.target.status()?),
+            Operation::Drain { broker, .. } => {
+                let is_listed = self.target.status()?.brokers.iter().any(|it| it.id == broker);
+                ensure!(
+                    is_listed,
+                    "broker {broker} has been removed, so its replicas may not have moved; see \
+                     `hawser status`"
+                );
+                Ok(())
+            }
             _ => Ok(()),
         })
     }

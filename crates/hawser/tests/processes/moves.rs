@@ -137,18 +137,32 @@ fn nor_is_a_rebalance_whose_target_is_removed() -> Result<()> {
     let cluster = with_records()?;
     say(&cluster, "drain 4")?;
     say(&cluster, "drain 4 --undo")?;
-    cluster.pause(4)?;
-    let mut mover = command(&cluster, "rebalance");
-    let complaint = std::thread::scope(|scope| {
+    let complaint = complaint_once_removed(&cluster, "rebalance", 4)?;
+    assert!(complaint.contains("broker 4 or one of its disks has left service"), "{complaint}");
+    cluster.finish()
+}
+
+#[test]
+fn nor_is_a_drain_whose_broker_is_removed() -> Result<()> {
+    let cluster = with_records()?;
+    let complaint = complaint_once_removed(&cluster, "drain 3", 3)?;
+    assert!(complaint.contains("broker 3 has been removed"), "{complaint}");
+    cluster.finish()
+}
+
+/// Pauses a broker, and removes it once the command has begun its moves.
+fn complaint_once_removed(cluster: &Cluster, words: &str, broker: u32) -> Result<String> {
+    cluster.pause(broker)?;
+    let mut mover = command(cluster, words);
+    std::thread::scope(|scope| {
         let mover = scope.spawn(|| complaint_of(&mut mover));
-        let status = || command(&cluster, "status").output().map(|it| it.stdout);
+        let status = || command(cluster, "status").output().map(|it| it.stdout);
         wait_until("the moves to begin", || {
             status().is_ok_and(|it| String::from_utf8_lossy(&it).contains("moving"))
         })?;
-        cluster.kill(4)?;
-        wait_until("the broker to be removed", || say(&cluster, "remove-broker 4").is_ok())?;
-        anyhow::Ok(mover.join().expect("the command must fail"))
-    })?;
-    assert!(complaint.contains("broker 4 or one of its disks has left service"), "{complaint}");
-    cluster.finish()
+        cluster.kill(broker)?;
+        let remove = format!("remove-broker {broker}");
+        wait_until("the broker to be removed", || say(cluster, &remove).is_ok())?;
+        Ok(mover.join().expect("the command must fail"))
+    })
 }
