@@ -165,8 +165,11 @@ impl Branches {
     /// Whether enough of a partition's holders have followed `other` to commit records there.
     fn may_have_committed(&self, other: &Cluster, partition: &Partition) -> bool {
         let holders = partition.replicas.iter().filter(|it| it.state.is_holder());
-        let has_served =
-            |node| self.has_followed(node, other) && !self.was_refused_whole(node, other);
+        let has_served = |node| {
+            self.has_followed(node, other)
+                && !self.was_refused_whole(node, other)
+                && !self.has_come_without_disks(node, other)
+        };
         count_brokers(holders.filter(|it| has_served(it.node))) >= usize::from(partition.min_isr)
     }
 
@@ -180,6 +183,36 @@ impl Branches {
         let mut disks = disks.filter(|disk| disk.state != DiskState::Replaced);
         refused >= disks.clone().count().max(said.seen.len().saturating_sub(1)).max(1)
             && disks.all(|disk| !disk.state.is_in_use())
+    }
+
+    /// Whether only the running process of a broker has followed `other`, and has had no disk attached
+    /// there. That is so if both branches last attached each disk in the same session, and so before they
+    /// parted, and one disk shows that the process of those sessions went on along the chosen branch. Only
+    /// a salvage, which is a structural change, could have led that process to `other` as well.
+    fn has_come_without_disks(&self, broker: NodeId, other: &Cluster) -> bool {
+        let chosen = &self.chosen;
+        let (Some(ours), Some(theirs), Some(said)) =
+            (chosen.broker(broker), other.broker(broker), self.testimonies.get(&broker))
+        else {
+            return false;
+        };
+        let sessions = |broker: &Broker| {
+            Vec::from_iter(
+                broker.disks.iter().map(|(&id, it)| (id, it.broker_epoch, it.disk_session)),
+            )
+        };
+        let count_only_in = |one: &Cluster, another: &Cluster| {
+            let seen = said.seen.iter().map(|it| it.position);
+            seen.filter(|&it| one.descends_from(it) && !another.descends_from(it)).count()
+        };
+        chosen.keeps_history()
+            && other.keeps_history()
+            && chosen.descends_from(last_structural(other))
+            && (said.boot == theirs.boot && said.boot != ours.boot)
+            && sessions(ours) == sessions(theirs)
+            && theirs.disks.values().all(|disk| disk.broker_epoch < theirs.broker_epoch)
+            && count_only_in(chosen, other) > 0
+            && count_only_in(other, chosen) == 1
     }
 
     /// Whether a broker has acted on a part of `other` that the chosen version lacks.
@@ -207,7 +240,7 @@ fn add_skips(skips: &mut Vec<OffsetSkip>, theirs: &Partition) {
 
 #[cfg(test)]
 mod tests {
-    use hawser_model::metadata::{Address, BrokerState, Replica};
+    use hawser_model::metadata::{Address, BrokerState, Disk, Replica};
     use hawser_model::{
         BrokerEpoch, DiskId, FeatureLevel, FeatureLevels, MetadataLogId, ProducerRange, ReplicaId,
         TopicId,
@@ -318,6 +351,51 @@ mod tests {
 
         let replicas = &image.cluster.partition(SCANS).unwrap().replicas;
         assert!(replicas.iter().all(|it| it.state == Doubtful));
+    }
+
+    /// Broker 3 has two disks. Each was last attached in broker epoch 1, or else as `second_epoch` says.
+    fn broker_with_disks(epoch: u32, second_epoch: u32) -> Record {
+        let Record::Broker(mut broker) = broker(epoch, None) else { unreachable!() };
+        for (id, attached) in [(1, 1), (2, second_epoch)] {
+            let disk = Disk {
+                path: format!("/disk-{id}"),
+                state: DiskState::Absent,
+                broker_epoch: BrokerEpoch::new(attached),
+                disk_session: Nonce::new(attached.into()),
+            };
+            broker.disks.insert(DiskId::new(id), disk);
+        }
+        Record::Broker(broker)
+    }
+
+    #[test]
+    fn one_disk_speaks_for_the_others_only_of_a_process_that_never_changed_branches() {
+        let branch = |term, records| {
+            let level = Record::FeatureLevel(FeatureLevel::NEWEST);
+            let beginning =
+                vec![Record::Genesis(MetadataLogId::new(7)), level, broker_with_disks(1, 1)];
+            image_of([(1, beginning), (term, records)])
+        };
+        let has_come_without_disks = |lost, restored, second_disk_has_followed: bool| {
+            let (chosen, own) = (branch(1, lost).cluster, branch(50, restored));
+            let [disk, memory] = [&chosen, &own.cluster].map(|it| it.witness().unwrap());
+            let mut seen = vec![disk, memory];
+            seen.extend(second_disk_has_followed.then_some(memory));
+            let said = Testimony { boot: Nonce::default(), seen, offered: vec![] };
+            let (broker, other) = (NodeId::new(3), own.cluster.clone());
+            let branches =
+                Branches { own, chosen, others: vec![], testimonies: [(broker, said)].into() };
+            branches.has_come_without_disks(broker, &other)
+        };
+        let (billing, registered) = (|| topic(1, "billing"), || broker_with_disks(2, 1));
+
+        assert!(has_come_without_disks(vec![billing()], vec![registered()], false));
+        assert!(!has_come_without_disks(vec![billing()], vec![registered()], true));
+        assert!(!has_come_without_disks(vec![billing()], vec![broker_with_disks(2, 2)], false));
+        let restarted = broker_with_disks(3, 3);
+        assert!(!has_come_without_disks(vec![billing(), restarted], vec![registered()], false));
+        let audit = topic(1, "audit");
+        assert!(!has_come_without_disks(vec![billing()], vec![registered(), audit], false));
     }
 
     #[test]

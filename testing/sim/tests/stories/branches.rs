@@ -118,10 +118,9 @@ fn the_number_that_accepts_a_loss_fits_whichever_broker_has_made_the_controllers
     assert!(sim.has_an_active_controller(), "the number no longer fits");
 }
 
-// A known bug: journal/bugs/salvage-demotes-holders-for-a-branch-that-never-served.md
-#[test]
-#[should_panic(expected = "no holder is left")]
-fn a_salvage_keeps_the_holders_although_a_branch_that_attached_no_disk_lists_others() {
+/// The partition has moved from [`A`] to [`C`] since the backup. The restored controllers have registered
+/// every broker without its disks, and the salvage is made when only the `first` of those have opened.
+fn assert_a_holder_outlasts_a_salvage_with(first: fn(&Bay) -> bool) {
     let mut sim = Sim::with_brokers(3);
     let scans = sim.create_partition([A]);
     let backups = back_up_controllers(&mut sim);
@@ -132,11 +131,24 @@ fn a_salvage_keeps_the_holders_although_a_branch_that_attached_no_disk_lists_oth
     restore_controllers(&mut sim, &backups);
     let late = start_without_disks(&mut sim);
 
-    let (first, rest) = late.into_iter().partition(|bay| matches!(bay, Bay::Data(_, 0)));
+    let (first, rest) = late.into_iter().partition(first);
     mount(&mut sim, first);
     assert!(carries_on(&mut sim));
     mount(&mut sim, rest);
     sim.run_for(seconds(30));
 
     assert!(sim.partition(scans).holders().next().is_some(), "no holder is left");
+    assert_eq!(sim.consume(scans), ["scan"]);
+}
+
+#[test]
+fn a_salvage_keeps_the_holders_although_a_branch_that_attached_no_disk_lists_others() {
+    assert_a_holder_outlasts_a_salvage_with(|bay| matches!(bay, Bay::Data(_, 0)));
+}
+
+// A known bug: journal/bugs/salvage-demotes-holders-for-a-branch-that-never-served.md
+#[test]
+#[should_panic(expected = "no holder is left")]
+fn a_salvage_keeps_the_holders_although_the_other_branchs_holder_has_opened_no_disk() {
+    assert_a_holder_outlasts_a_salvage_with(|bay| bay.node() != A);
 }
