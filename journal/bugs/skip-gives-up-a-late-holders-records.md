@@ -30,3 +30,7 @@ But a disk that was drained and retired long before counts as unheard after ever
 The five stories are as strict about offsets as before. The simulator's operator goes by the controller's own list of unheard disks, so it would excuse that regression.
 A second reader checked the operator that goes by the simulator's own disks. It no longer trusts the controller, but it is not as strict. Any start of one controller counts, and so does a disk that was shown afterwards and died later,
 or that had failed and been rebuilt long before. So it helps in more runs with two lost disks, and would still excuse [that regression](retired-disk-counts-as-absent.md) for a failed disk, which only its story guards. With one lost disk it helps no more than before.
+
+The operator has since been made stricter (`sim/src/world/restarts.rs`). Only a restart of the quorum counts, which shows as a skip of terms after a controller has restarted. A disk that was then out of use and had no replicas does not count.
+And the status must name `hawser remove-disk` with that disk for the waiting partition. A controller that went on counting a disk after it had been shown would still be excused if that disk was lost later.
+The older case, in which another holder has crashed, is unchanged. A draft asked for the status's advice there too, and [seed 1406 failed](../../docs/verification.md#runs-on-the-last-code).

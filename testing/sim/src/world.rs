@@ -24,6 +24,7 @@ mod node;
 mod port;
 mod process;
 mod questions;
+mod restarts;
 pub mod story;
 mod tampering;
 mod watcher;
@@ -34,7 +35,6 @@ use std::time::Duration;
 
 use hawser_model::metadata::Cluster;
 use hawser_model::{Instant, NodeId};
-use hawser_protocol::peer::admin::Place;
 use rustc_hash::FxHasher;
 use tracing::info;
 
@@ -74,8 +74,7 @@ pub struct Sim {
     network: network::Network,
     connections: connection::Connections,
     answers: questions::Answers,
-    /// For each start of a controller, the disks that had not been given up by then.
-    disks_at_controller_starts: Vec<Vec<Place>>,
+    quorum_restarts: restarts::QuorumRestarts,
     trace: FxHasher,
     steps: u64,
 }
@@ -96,7 +95,7 @@ impl Sim {
             network: network::Network::default(),
             connections: connection::Connections::default(),
             answers: questions::Answers::default(),
-            disks_at_controller_starts: Vec::new(),
+            quorum_restarts: restarts::QuorumRestarts::default(),
             trace: FxHasher::default(),
             steps: 0,
         };

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hawser_model::metadata::{DiskState, Partition, Replica, ReplicaState};
-use hawser_model::{DiskId, NodeId};
+use hawser_model::{DiskId, NodeId, PartitionId};
 use hawser_protocol::peer::admin::{Operation, Place, Request};
 use hawser_storage::fs::Fault;
 use tracing::info;
@@ -277,6 +277,7 @@ impl Losses {
 
 /// After a crash of all its holders, a partition waits for a dead disk until an operator says that
 /// it is gone. So it does after a restart of the quorum, if another broker has lost a disk too.
+/// In that case the status must name the command.
 /// A partition that has a holder which kept running must need no such help. But a disk
 /// whose opening hangs is rebuilt unasked only after `repair_grace`, which may outlast the run.
 fn remove_if_awaited(sim: &mut Sim, bay: Bay) {
@@ -287,21 +288,31 @@ fn remove_if_awaited(sim: &mut Sim, bay: Bay) {
     let failed = disks.find(|(_, it)| it.path == bay.path() && it.state == state);
     let Some((&disk, _)) = failed else { return };
     let is_lost_with_another = sim.is_lost_with_another_across_a_restart(Place { broker, disk });
-    let is_waiting = |partition: &Partition| {
+    let is_waiting = |(id, partition): (PartitionId, &Partition)| {
         let (here, others): (Vec<&_>, Vec<&_>) =
             partition.holders().partition(|it| it.disk == disk);
         let is_doubtful = |it: &&Replica| it.state == ReplicaState::Doubtful;
         let may_have_gone_on = is_lost_with_another && partition.min_isr > 1;
         partition.leader.is_none()
             && !here.is_empty()
-            && (others.iter().any(is_doubtful) || may_have_gone_on)
+            && (others.iter().any(is_doubtful)
+                || may_have_gone_on && is_removal_advised(sim, id, bay))
     };
-    if sim.is_ready(broker) && (is_hung || sim.cluster().partitions().any(|(_, it)| is_waiting(it)))
-    {
+    if sim.is_ready(broker) && (is_hung || sim.cluster().partitions().any(is_waiting)) {
         sim.coverage().count("disk: declared gone, to end a comparison");
         let operations = vec![Operation::RemoveDisk(Place { broker, disk })];
         sim.ask(broker, Request::Operate { operations, dry_run: false });
     }
+}
+
+fn is_removal_advised(sim: &Sim, id: PartitionId, bay: Bay) -> bool {
+    let (Some(status), Some(topic)) = (sim.status(), sim.cluster().topic(id.topic)) else {
+        return false;
+    };
+    let command = format!("`hawser remove-disk {} {}`", bay.node(), bay.path());
+    let listed = status.under_replicated.iter();
+    let entry = listed.filter(|it| it.topic == topic.name && it.partition == id.index);
+    entry.flat_map(|it| &it.waiting_for).any(|line| line.contains(&command))
 }
 
 fn count(sim: &mut Sim, bay: Bay, on_broker: &'static str, on_controller: &'static str) {

@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 
 use hawser_controller::{Controller, Effect, Event, Store, Write};
-use hawser_model::metadata::{DiskState, Position};
+use hawser_model::metadata::Position;
 use hawser_model::{Instant, NodeId, Now};
-use hawser_protocol::peer::admin::Place;
+use hawser_protocol::peer::admin::Status;
 use hawser_storage::WorkQueue;
 use tracing::info;
 
@@ -48,24 +48,12 @@ impl Sim {
         roles.any(|role| role.machine.is_active() && role.machine.is_unheard(broker))
     }
 
-    /// Whether this disk, and a disk of another broker that is now dead or emptied, had both yet to be
-    /// given up when a controller started. No controller is asked, so one that miscounts gets no help.
-    pub fn is_lost_with_another_across_a_restart(&self, place: Place) -> bool {
-        let is_lost = |other: &Place| {
-            let mut drives = self.nodes[&other.broker].drives.iter();
-            !drives.any(|it| it.id == Some(other.disk) && !it.is_beyond_repair)
-        };
-        let restarts = self.disks_at_controller_starts.iter().filter(|it| it.contains(&place));
-        restarts.flatten().any(|it| it.broker != place.broker && is_lost(it))
-    }
-
-    fn note_controller_start(&mut self) {
-        let places = self.cluster().brokers().flat_map(|broker| {
-            let listed = broker.disks.iter().filter(|(_, it)| it.state != DiskState::Replaced);
-            listed.map(|(&disk, _)| Place { broker: broker.id, disk })
-        });
-        let places = places.collect();
-        self.disks_at_controller_starts.push(places);
+    /// What `hawser status` would show. Nothing is sent, so the run is not changed.
+    pub fn status(&self) -> Option<Status> {
+        let roles = self.nodes.values().filter_map(|it| it.process.as_ref()?.controller.as_ref());
+        let active = roles.filter(|role| role.machine.is_active());
+        let latest = active.max_by_key(|role| role.machine.cluster().position)?;
+        Some(latest.machine.overview()?.status)
     }
 
     /// Those that a running controller's log names as missing.
@@ -127,7 +115,7 @@ impl Sim {
             settings.topic_defaults.insert("retention.ms".to_owned(), "1".to_owned());
         }
         let machine = Controller::new(node, contacts, settings, stored, seed, self.clocks(node));
-        self.note_controller_start();
+        self.quorum_restarts.note_controller_start();
         let (inbox, unwritten) = Default::default();
         self.process(node).controller =
             Some(ControllerRole { machine, inbox, store, unwritten, writing: false });
@@ -154,6 +142,7 @@ impl Sim {
                 Effect::Persist(write) => self.controller(node).unwritten.push_back(write),
             }
         }
+        self.quorum_restarts.follow(self.checks.cluster());
         self.write_on(node);
         Some(deadline)
     }
