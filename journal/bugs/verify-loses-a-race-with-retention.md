@@ -21,4 +21,4 @@ if the log's start had moved, and kept the old connections and the old list of i
 - A follower was paused, and all records were deleted. The command said that three replicas agreed, though one had never answered, in two runs of two. Before the fix it said two.
 
 It now goes on only after an error that a broker has answered, and only while some of the range is left. The tester's three scripts then gave the answers from before the fix.
-That narrowing has no test in the repository, and nobody else has tried to break it.
+`verify_asks_nothing_more_on_a_connection_that_still_owes_an_answer` and `verify_compares_the_newer_records_if_all_that_it_meant_to_read_are_deleted` each fail without that narrowing.
