@@ -29,3 +29,7 @@ A repeated commit [waits for silent partitions too](survey-misses-a-forgotten-tr
 and `a_repeated_commit_that_waits_for_a_silent_partition_does_not_time_out_in_half_of_its_own` fail without the fix. `a_v2_transaction_that_only_follows_a_lost_commit_is_not_committed_with_it` is the control.
 `a_commit_that_its_coordinator_has_lost_has_one_outcome_in_all_partitions` has the first v1 history, and is expected to fail. `a_transaction_that_only_follows_a_lost_commit_is_not_committed_with_it` has the second, and passes.
 `a_lost_v2_commit_has_one_outcome_though_the_partition_with_its_marker_stays_silent` is expected to fail.
+
+**Review.** On real processes, a lost commit of Java 4.4 ended in one way with all partitions there, with one 14 s late, and with a new instance of its producer. Before the fix it ended in two. The open cases showed as described, with Java 3.9 and librdkafka too.
+The case that the fix has made worse showed twice: a v1 commit is repeated, and the only partition with its marker stays silent beyond the timeout. It was whole before, and is now torn, while its producer is told that it is fenced.
+The old bug was worse. In the same history it granted ten commits that were then aborted, and it needed no lost answer and only five seconds of silence.

@@ -21,3 +21,8 @@ With all partitions there, the first commit waits for one more round of question
 **Tests.** `a_commit_is_not_granted_for_a_forgotten_transaction_in_a_silent_partition` and `a_commit_is_not_granted_to_a_producer_whose_fencing_was_skipped` were expected failures until the fix.
 `nor_is_it_if_its_whole_transaction_was_skipped_too_and_its_partition_has_archived_it` fails without it too. `a_silent_partition_costs_a_producer_only_its_first_transaction` shows the cost, and `a_commit_that_was_not_lost_is_granted_again_after_a_skip` is a control.
 `a_transaction_that_is_known_in_full_commits_once_the_leaders_have_answered` replaces a story that demanded a commit without their answers, which is the first case above. It demands the same outcomes.
+
+**Review.** On real processes, with Java 3.9 and 4.4 and librdkafka, the tail had a fencing, an addition or a whole transaction. Beside a silent partition, ten such commits were granted before the fix, and then aborted in whole or in part.
+After it none was, whether that partition came back at once, late or only after the timeout, or the coordinators restarted again. If the coordinator knows of no open transaction, nothing times out there, and the commit waits until its client gives up.
+Restarts of everything with a broker dead or late gave no wrong outcome and left nothing open, at levels 2 and 3. After such a skip, 3,000 open transactions among 3,000 partitions committed within a second of each other.
+With one unrelated partition offline, 15 and 17 of 21 producers lost a transaction, with a fatal error, and went on once created anew. By reading, the story that was replaced has a successor that is as strict, but for the commit without answers.

@@ -28,3 +28,7 @@ and nothing is refused below that. A transaction that is open while the level is
 
 **Review.** The lost headers of a first and a middle batch were moved from a passing story into the last test. That weakens no promise: before hiding was built, the rest of every torn transaction was shown, and none was named without its header.
 The test stops at its first case, so the other two run only once that passes.
+
+The refusal was tried on real processes, with Java 3.9 and 4.4 and librdkafka. Before it, each committed a transaction that had lost a batch. Now each is fenced, and nothing of that transaction is shown in any partition.
+That held with a lost header, a second gap, a restart of the coordinators, two lost disks and a rise from level 2. A transaction that joined the partition after the election committed, and so did each producer's next one.
+By reading, the three changed stories assert what they did, and the one that was replaced demands its new outcome as exactly. The open cases were not run.
