@@ -24,5 +24,6 @@ With all partitions there, the first commit waits for one more round of question
 
 **Review.** On real processes, with Java 3.9 and 4.4 and librdkafka, the tail had a fencing, an addition or a whole transaction. Beside a silent partition, ten such commits were granted before the fix, and then aborted in whole or in part.
 After it none was, whether that partition came back at once, late or only after the timeout, or the coordinators restarted again. If the coordinator knows of no open transaction, nothing times out there, and the commit waits until its client gives up.
-Restarts of everything with a broker dead or late gave no wrong outcome and left nothing open, at levels 2 and 3. After such a skip, 3,000 open transactions among 3,000 partitions committed within a second of each other.
+Restarts of everything with a broker dead or late gave no wrong outcome and left nothing open, at levels 2 and 3. Two runs with a crash and a dead broker stayed offline, as documented, and were not checked.
+After such a skip, 3,000 open transactions among 3,000 partitions committed within a second of each other.
 With one unrelated partition offline, 15 and 17 of 21 producers lost a transaction, with a fatal error, and went on once created anew. By reading, the story that was replaced has a successor that is as strict, but for the commit without answers.
