@@ -15,3 +15,7 @@ A disk whose journal is small has little to lend, and [a segment whose live reco
 
 **Tests.** `compaction_frees_a_disk_that_has_no_free_byte_if_each_segment_has_one_live_record` and `a_fill_does_not_take_the_last_of_the_reserve_before_the_disk_knows_that_it_is_full` fail without the fix.
 The runs on real processes have not been repeated.
+
+**Review.** They have been since, and the fix was not enough. A follower with 200 to 300 MB still stayed full in 5 of 8 runs, with no other program, until it was restarted. The build from before ended in the same way.
+A trace of one showed a write of 8.4 MB at the head of the queue. The journal first asks for an emergency file of twice that size (`storage/src/commits.rs`), and the disk had 20 MB in all. By reading, a pass does not begin until that write has been applied.
+No run lost a key or brought back a deleted one, with or without kills. Three disks that filled together freed themselves in two of two runs, and so did two whose last byte another program took.

@@ -15,3 +15,6 @@ The fill's own group commits could use up the journal's space, so the record of 
 
 **Tests.** `so_does_one_whose_replaced_records_all_lie_after_its_gap` fails without the fix. It withholds the backfill and shrinks the disk, in place of the race under load.
 The runs on real processes have not been repeated.
+
+**Review.** They have been since. A follower with 1.1 GB, at 50 MB/s, was in sync again within 10 s of the last write, in two of two runs. Its copy agreed with the leader's, and no key was lost or brought back.
+Smaller disks [often still stayed full](disk-without-a-free-byte-is-not-compacted.md), for another reason.

@@ -16,3 +16,4 @@ The test showed that the check of labels could also lock both names at once, and
 
 **Review.** Three real nodes were upgraded from `ab53891` with such a link, and twice with a bind mount in its place. No store was renamed, and the cluster was healthy after the second name was taken away.
 By reading, the check of labels still locked both names of a bind mount, since the first fix spared only links. That refused none of the six starts, and was fixed later.
+After that fix, a node with a bind mount started 25 times of 25, as did the build from before. A second process that shares only the store is still refused, but now after it has opened its own disk.
