@@ -14,3 +14,5 @@ Once it is back and its metadata is salvaged, the partition waits for `hawser el
 **What limits the harm.** No record is deleted, and the election [chooses the late holder if the others have only the skip](salvage-forgets-a-skip.md). After restoring controllers, start all the brokers before them.
 
 **Tests.** `a_late_holder_leads_unaided_if_the_others_have_written_only_a_skip` is expected to fail. `the_status_blames_no_disk_for_a_partition_that_its_late_holder_has_stopped` failed before the status was corrected.
+
+**Review.** In four restores of real processes, with nine partitions each, the status blamed no disk, and the election that it named was accepted. With one replica stopped, it named that broker.

@@ -12,3 +12,5 @@ The holder returned, its metadata was salvaged, and an operator elected it. Late
 **Cost.** None. The metadata keeps every skip as before, so the same replicas are kept and the same offsets are named.
 
 **Tests.** `a_lost_record_is_counted_although_another_branch_had_skipped_its_offset` failed before the fix.
+
+**Review.** On real processes both branches skipped and the late holder was elected. One of its records at the offsets of the other skip was then corrupted in every replica, and the command counted 1 record, in each of two partitions.

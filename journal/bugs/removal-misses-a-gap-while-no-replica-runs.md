@@ -16,3 +16,8 @@ The partition is offline until then anyway, and its last holder could never be r
 
 **Tests.** In `testing/sim/tests/stories/mending.rs`, `nor_if_the_active_controller_has_changed_since_they_went_down` and `nor_if_only_one_of_them_has_reported_its_gap_to_the_new_active_controller` failed before the fix.
 `one_of_three_dead_holders_is_removed_once_another_has_reported_that_it_lacks_nothing` shows the way on.
+
+**Review.** On real processes the removal stayed refused after a failover, also after either of the other brokers had run for 0.7 to 5 s. The build before the fix accepted it.
+In nine clusters that lost two or three of six brokers, the commands that the status gives brought every partition back, and no record that a running broker had was lost. In three, the removals that it advised were refused until another partition had had its unclean election.
+But two older ways to lose the record remain. A broker forgets a corrupt batch when it restarts, and passes for complete until the batch is read again. With a log of 270 MB, starting the holder that the refusal names let the removal succeed 20 s later, in two runs of two.
+And a stopped replica that had been released before the batch was written counts as having it, if its last report was of another gap. That removal succeeded in three runs of three, with no failover.

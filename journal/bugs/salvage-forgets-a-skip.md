@@ -23,3 +23,5 @@ which is fixed. [The partition still waits for an operator](late-holder-stops-a-
 Every record that was gone had been named, and no offset was used twice. But the first form of the fix had [a new bug](uncommitted-batches-outweigh-a-skip.md) that needed no restore. A skip commits the batches before it, and the election gave those up
 for a released replica that had only unacknowledged records of a later epoch. That lost an acknowledged record in three runs of three, and the build before the fix lost none.
 Also, if both branches have skipped, `hawser status` can [say that a replica with nothing but its skip keeps acknowledged records](bare-skip-passes-for-records.md), which is open.
+
+After the last change, a third tester made four restores with nine partitions each. In two of the nine, the restored branch had deleted its records up to beyond its skip. Every record that was gone had been named or deleted, and no offset was used twice.

@@ -21,3 +21,5 @@ having passed over records, so the election deleted a running late holder's five
 Also, a late holder that was killed 0.1 or 0.7 s after it acknowledged its only record of a later epoch lost that record, which it had kept before the fix. After 5 s it kept it.
 Both are fixed, and the tester's scripts pass. Another tester read that last change, and tried it on real processes, once each: two skips with no record, three such skips, and a late holder of a later epoch
 that was killed 0.1 s after its write, against one skip and against two. Every acknowledged record was kept. The 11 earlier reproductions of bugs in elections held too. A record between two skips was only considered by reading.
+
+A later tester only read the change for a third replica, and found no fault. Its case was not run on real processes.
