@@ -107,6 +107,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A follower that jumped forgot what only its leader had archived of a producer](jump-overwrites-an-unarchived-producer.md)
 - [On a compacted topic, KafkaJS was shown aborted records and missed committed ones](kafkajs-sees-aborted-records.md)
 - [While a transaction was open, `consume` and `group reset` used another offset than the one asked for](positions-stop-at-an-open-transaction.md)
+- [`hawser status` called an election due that waited for a dead disk](status-calls-a-waiting-election-due.md)
 - [A transactional write was appended after its abort marker, if its search of the log took that long](write-is-appended-after-a-search-and-its-marker.md)
 - [The retry of a given-up batch set an archived producer's sequence back, and its next retry was stored twice](given-up-retry-sets-back-an-archived-sequence.md)
 - [The second retry of a given-up batch was refused, although the first had stored it](second-retry-of-a-given-up-batch-refused.md)

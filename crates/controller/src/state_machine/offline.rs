@@ -26,16 +26,20 @@ pub fn awaited_for_election(
 ) -> Vec<String> {
     let partition = pending.partition(id);
     let view = pending.view(id);
-    let is_eligible = |it: &&Replica| it.state == ReplicaState::Eligible && pending.is_running(it);
-    let eligible = Vec::from_iter(partition.replicas.iter().filter(is_eligible));
+    let comparison = rules::compare(partition, &view);
+    let is_candidate = |it: &&Replica| {
+        it.state == ReplicaState::Eligible && pending.is_running(it)
+            || matches!(&comparison, Comparison::Winner(winner) if winner.id == it.id)
+    };
+    let candidates = Vec::from_iter(partition.replicas.iter().filter(is_candidate));
     let holders = partition.holders().filter(|it| !view.is_unheard(it));
     let could_elect =
-        !eligible.is_empty() || count_brokers(holders) >= usize::from(partition.min_isr);
+        !candidates.is_empty() || count_brokers(holders) >= usize::from(partition.min_isr);
     if could_elect && rules::holds_up_election(partition, &view) {
         return Vec::from_iter(awaited_rivals(pending, id));
     }
-    if !eligible.is_empty() && rules::may_be_outrun(partition, &view) {
-        let may_wait = eligible.iter().any(|it| rules::has_rival_quorum(partition, it, &view));
+    if !candidates.is_empty() && rules::may_be_outrun(partition, &view) {
+        let may_wait = candidates.iter().any(|it| rules::has_rival_quorum(partition, it, &view));
         let absent = rules::unheard_holders(partition, &view).filter(|_| may_wait);
         let absent = Vec::from_iter(absent.copied());
         let skip = || "a few seconds for absent brokers, before offsets are skipped".to_owned();
@@ -49,7 +53,7 @@ pub fn awaited_for_election(
         Ok(_) => format!("an unclean election ({})", unclean_election_command(pending, id)),
         Err(awaited) => format!("{awaited}, and then an unclean election"),
     };
-    let awaited = match rules::compare(partition, &view) {
+    let awaited = match comparison {
         Comparison::Awaiting(awaited) | Comparison::Short { awaited, .. } => awaited,
         Comparison::Winner(_) => return vec!["an election, which is due".to_owned()],
     };

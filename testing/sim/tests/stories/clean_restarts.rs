@@ -158,6 +158,33 @@ fn the_status_names_the_dead_disk_that_such_a_replica_waits_for() {
 }
 
 #[test]
+fn so_it_does_if_the_replica_has_crashed_and_was_vouched_for() {
+    let (mut sim, scans, mut truck) = three_replicas();
+    sim.write(&truck.pack("first"));
+    sim.run_for(seconds(3));
+    let [emptied, dead] = [B, C].map(|node| sim.disk_holding(scans, node));
+    let disk = sim.replica_on(scans, C).unwrap().disk;
+    sim.kill(A, Crash);
+    [emptied, dead].into_iter().for_each(|it| sim.break_disk(it, hawser_storage::fs::Fault::Eio));
+    sim.send(B, &truck.pack("the last straw"));
+    sim.run_for(seconds(10));
+    CONTROLLERS.into_iter().chain([B, C]).for_each(|node| sim.kill(node, Crash));
+    sim.wipe(emptied);
+    sim.destroy_disk(dead);
+    start_all(&mut sim);
+    sim.run_for(seconds(30));
+    assert_eq!(sim.leader(scans), None);
+
+    let waits = status(&mut sim, A).under_replicated.into_iter().flat_map(|it| it.waiting_for);
+    let advice = String::from_iter(waits);
+    assert!(advice.contains("`hawser remove-disk 3 "), "{advice}");
+    sim.operate(Operation::RemoveDisk(Place { broker: C, disk })).unwrap();
+    sim.run_for(seconds(30));
+
+    assert_eq!(sim.consume(scans), ["first"]);
+}
+
+#[test]
 fn a_partition_with_an_emptied_holder_goes_on_as_soon_as_no_broker_is_absent() {
     let mut sim = Sim::with_brokers(4);
     let scans = sim.create_partition([A, B, C]);
