@@ -54,6 +54,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Under restored controllers, replicas that had been released led, and used offsets again](records-committed-on-two-branches.md)
 - [Restored controllers stopped waiting for a holder as soon as another disk of its broker had opened](holder-is-heard-by-another-disk.md)
 - [After damage to the journal, recovery removed the segments that the lost part had named](recovery-removed-unnamed-segments.md)
+- [`remove-broker` removed the only complete replica, if a released one had once reported another gap](released-replicas-report-hides-a-gap.md)
 - [`remove-broker` removed the only complete replica, and the status advised that as no loss](removal-ignores-the-gaps-of-others.md)
 - [`remove-broker` removed the only complete replica if no other replica ran, and the active controller had no report of their gap](removal-misses-a-gap-while-no-replica-runs.md)
 - [A replica was cut back to a holder whose disk was older still](replica-cut-back-to-an-older-holder.md)
@@ -388,6 +389,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 - [A partition that skipped under restored controllers goes offline when its late holder returns](late-holder-stops-a-partition-that-skipped.md)
 - [Some classes in a pattern are refused although Kafka takes them](patterns-that-kafka-takes-are-refused.md)
+- [`remove-broker` removes the only complete replica just after the one with a gap has restarted](restart-hides-a-gap-from-a-removal.md)
 - [A salvage can leave a partition without a holder, for the sake of a branch that never served it](salvage-demotes-holders-for-a-branch-that-never-served.md)
 - [A bad sector costs the rest of a journal file of feature level 2 that has no outline](journal-of-level-2-is-not-read-past-damage.md)
 - [An abort is fatal to librdkafka if its AddPartitionsToTxn never reaches the coordinator, and its last transaction was committed](empty-abort-kills-librdkafka.md)

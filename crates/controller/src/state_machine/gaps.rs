@@ -43,8 +43,12 @@ pub fn last_reported_gaps(
     if partition.leader.is_some() && running.next().is_some() {
         return Vec::new();
     }
-    let can_stand_in =
-        |it: &&Replica| it.node != except && pending.health(place(it)) != Health::Gone;
+    // The last report of a released replica does not say what it lacks beyond its end.
+    let can_stand_in = |it: &&Replica| {
+        it.node != except
+            && pending.health(place(it)) != Health::Gone
+            && (it.state.is_holder() || pending.is_running(it))
+    };
     let lacking = partition.replicas.iter().filter(can_stand_in);
     let lacking = lacking.filter_map(|it| {
         let candidate = view.candidate(it).filter(|_| pending.is_running(it));

@@ -169,6 +169,7 @@ fn so_it_does_if_the_replica_has_crashed_and_was_vouched_for() {
     sim.send(B, &truck.pack("the last straw"));
     sim.run_for(seconds(10));
     CONTROLLERS.into_iter().chain([B, C]).for_each(|node| sim.kill(node, Crash));
+    sim.heal_disk(emptied);
     sim.wipe(emptied);
     sim.destroy_disk(dead);
     start_all(&mut sim);

@@ -209,6 +209,42 @@ fn nor_while_only_a_replica_runs_that_was_released_before_that_batch() {
     assert!(!is_a_removed(&mut sim), "the only complete replica was removed");
 }
 
+#[test]
+fn nor_if_a_replica_that_is_down_and_was_released_had_reported_another_gap() {
+    let (mut sim, scans, mut truck) = three_replicas_in(Setup { brokers: 4, ..Setup::default() });
+    stop(&mut sim, D);
+    sim.lose(is_backfill);
+    let mut report_a_gap = |sim: &mut Sim, node, stopping: &[NodeId], offset| {
+        PARCELS.iter().for_each(|value| _ = sim.write(&truck.pack(&format!("{value} {offset}"))));
+        sim.run_for(seconds(5));
+        let batch = sim.consume_batches(scans).remove(offset);
+        stopping.iter().for_each(|&node| stop(sim, node));
+        corrupt(sim, scans, node, &batch, &[0]);
+        sim.start(node);
+        sim.run_for(seconds(20));
+        stop(sim, node);
+    };
+    report_a_gap(&mut sim, C, &[C], 2);
+    report_a_gap(&mut sim, B, &[A, B], 7);
+    sim.start(D);
+    sim.run_for(seconds(5));
+
+    assert!(!is_a_removed(&mut sim), "the only complete replica was removed");
+}
+
+// A known bug: journal/bugs/restart-hides-a-gap-from-a-removal.md
+#[test]
+#[should_panic(expected = "the only complete replica was removed")]
+fn nor_just_after_the_replica_with_the_gap_has_restarted() {
+    let (mut sim, scans) = all_down_after_a_gap_was_reported();
+    let disk = sim.disk_holding(scans, B);
+    sim.drive(disk).pace = Pace::WorkQueueHung(hawser_storage::WorkQueue::Maintenance);
+    sim.start(B);
+    sim.run_for(seconds(3));
+
+    assert!(!is_a_removed(&mut sim), "the only complete replica was removed");
+}
+
 fn change_active_controller(sim: &mut Sim) {
     let former = sim.active_controller();
     sim.kill(former.unwrap(), Crash);
