@@ -372,7 +372,6 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [The end of a second process passed for the end of the paused broker whose id it wanted](second-process-end-frees-an-id.md)
 - [`hawser verify` came to no conclusion while retention deleted quickly](verify-loses-a-race-with-retention.md)
 - [A second process that was kept waiting still made the paused broker exit](waiting-process-ends-a-paused-broker.md)
-- [Recovered metadata made a partition wait five minutes for a disk that had been replaced](recovered-metadata-awaits-a-replaced-disk.md)
 - [`hawser remove-disk` could not name a disk that shared its path with its successor](remove-disk-cannot-name-a-shared-path.md)
 
 ## Not fixed: no bug, or beyond any cure
@@ -419,6 +418,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Creating one huge topic, and some large Metadata requests, each hold up writes for one long step](large-changes-and-listings-take-one-step.md)
 - [Two histories of the metadata that both changed topics cannot be joined](diverged-metadata.md)
 - [Emptied controllers found a second cluster if an emptied broker reaches them first](empty-broker-founds-a-second-cluster.md)
+- [Recovered metadata makes a partition wait five minutes for a disk that has been replaced](recovered-metadata-awaits-a-replaced-disk.md)
 - [A change of coordinator fails the transactions of franz-go, if it is held to Kafka 2.0](old-franz-go-fails-at-a-new-coordinator.md)
 - [A link that drops many packets gets a running broker fenced](lossy-link-fences-a-broker.md)
 - [Writes stop if every controller lacks a link to some broker that is needed](no-controller-reaches-every-needed-broker.md)

@@ -53,7 +53,6 @@ impl Disks {
         if !opened_disks.is_empty()
             || heartbeat.disks.iter().any(has_changed)
             || known.disks.values().any(is_just_unreadable)
-            || superseded(known, heartbeat).next().is_some()
         {
             self.change_disks(pending, id, &opened_disks, heartbeat);
         }
@@ -74,9 +73,6 @@ impl Disks {
             if attached_state(&new, report).is_some() {
                 new.disks.entry(report.disk).and_modify(|disk| disk.state = report.state);
             }
-        }
-        for disk in Vec::from_iter(superseded(&new, beat)) {
-            new.disks.entry(disk).and_modify(|disk| disk.state = DiskState::Replaced);
         }
         for disk in new.disks.values_mut().filter(|disk| is_unreadable(disk, beat)) {
             disk.state = DiskState::Failed;
@@ -258,17 +254,6 @@ fn attached_state(broker: &Broker, report: &DiskReport) -> Option<DiskState> {
 
 fn is_unreadable(disk: &Disk, heartbeat: &Heartbeat) -> bool {
     disk.state == DiskState::Absent && heartbeat.unreadable.contains(&disk.path)
-}
-
-/// The absent disks at whose path the broker reports another in use. A salvage can list both, since
-/// each was attached on its own branch of the metadata.
-fn superseded(broker: &Broker, heartbeat: &Heartbeat) -> impl Iterator<Item = DiskId> {
-    let is_taken = move |path: &str| {
-        let attached = heartbeat.disks.iter().filter(|it| attached_state(broker, it).is_some());
-        attached.filter(|it| it.state.is_in_use()).any(|it| broker.disks[&it.disk].path == path)
-    };
-    let absent = broker.disks.iter().filter(|(_, disk)| disk.state == DiskState::Absent);
-    absent.filter(move |(_, disk)| is_taken(&disk.path)).map(|(&id, _)| id)
 }
 
 fn attach(broker: &mut Broker, opened: &OpenedDisk) {

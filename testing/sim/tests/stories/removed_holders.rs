@@ -261,19 +261,40 @@ fn a_disk_that_was_out_of_service_before_a_restart_does_not_make_one_dead_broker
     }
 }
 
-#[test]
-fn the_late_holders_partition_does_not_wait_for_the_old_disk_of_its_emptied_follower() {
+/// [`D`] is back with empty disks, and [`A`] has followed 25 s later.
+fn late_holder_beside_an_emptied_follower() -> (Sim, PartitionId) {
     let (mut sim, scans) = restored_after_a_move_to([A, D]);
     wipe(&mut sim, D);
     start(&mut sim, &[B, C, D]);
     sim.run_for(seconds(25));
     sim.start(A);
     sim.run_for(seconds(60));
+    (sim, scans)
+}
+
+// A known bug: journal/bugs/recovered-metadata-awaits-a-replaced-disk.md
+#[test]
+#[should_panic(expected = "it waits for a disk that was replaced")]
+fn the_late_holders_partition_does_not_wait_for_the_old_disk_of_its_emptied_follower() {
+    let (mut sim, scans) = late_holder_beside_an_emptied_follower();
 
     let parcel = Parcel::plain(scans, "second");
     let is_written = [A, B, C, D].into_iter().any(|node| sim.write_at(node, &parcel).is_ok());
 
     assert!(is_written, "it waits for a disk that was replaced");
+}
+
+#[test]
+fn the_removal_of_that_disk_ends_the_wait() {
+    let (mut sim, scans) = late_holder_beside_an_emptied_follower();
+    let disk = sim.replica_on(scans, D).unwrap().disk;
+    let disks = &sim.cluster().broker(D).unwrap().disks;
+    assert_eq!(disks.values().filter(|it| it.path == disks[&disk].path).count(), 2);
+
+    sim.operate(Operation::RemoveDisk(Place { broker: D, disk })).unwrap();
+    sim.run_for(seconds(10));
+
+    sim.write(&Parcel::plain(scans, "second"));
     assert_eq!(sim.consume(scans), ["first", "second"]);
 }
 
