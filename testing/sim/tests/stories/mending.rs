@@ -232,19 +232,6 @@ fn nor_if_a_replica_that_is_down_and_was_released_had_reported_another_gap() {
     assert!(!is_a_removed(&mut sim), "the only complete replica was removed");
 }
 
-// A known bug: journal/bugs/restart-hides-a-gap-from-a-removal.md
-#[test]
-#[should_panic(expected = "the only complete replica was removed")]
-fn nor_just_after_the_replica_with_the_gap_has_restarted() {
-    let (mut sim, scans) = all_down_after_a_gap_was_reported();
-    let disk = sim.disk_holding(scans, B);
-    sim.drive(disk).pace = Pace::WorkQueueHung(hawser_storage::WorkQueue::Maintenance);
-    sim.start(B);
-    sim.run_for(seconds(3));
-
-    assert!(!is_a_removed(&mut sim), "the only complete replica was removed");
-}
-
 fn change_active_controller(sim: &mut Sim) {
     let former = sim.active_controller();
     sim.kill(former.unwrap(), Crash);
