@@ -339,7 +339,7 @@ impl Broker {
 
     fn act_on(&mut self, affected: Affected) {
         let Shared { view, out, controller } = &mut self.shared;
-        if affected.access {
+        if affected.access || affected.deletion {
             controller.request_heartbeat();
         }
         if affected.metadata_answers {

@@ -20,6 +20,8 @@ pub struct Affected {
     pub quotas: bool,
     /// The controller acknowledges a change of users or ACLs only once brokers report that they have it.
     pub access: bool,
+    /// The controller frees a deleted topic's name only once its brokers report that they know.
+    pub deletion: bool,
     /// Whether cached Metadata responses are out of date. Log start offsets change often, but do
     /// not appear in those responses.
     pub metadata_answers: bool,
@@ -53,6 +55,8 @@ impl Affected {
             Record::Topic { id, .. } | Record::RemoveTopic(id) => {
                 let topic = cluster.topic(*id).into_iter();
                 self.add(own, topic.flat_map(metadata::Topic::partitions));
+                self.deletion |=
+                    matches!(record, Record::RemoveTopic(_)) && !self.replicas.is_empty();
             }
             Record::LogStart(id, _) => {
                 self.add(own, cluster.partition(*id).map(|it| (*id, it)));

@@ -152,7 +152,7 @@ impl Active {
                 }));
             }
             FromBroker::Ask { id, request, .. } if CreationQueue::concerns(&request) => {
-                self.creation_queue.push(Ask { from, id, request });
+                self.creation_queue.push(now, Ask { from, id, request });
                 self.admit_creations(now, quorum);
             }
             FromBroker::Ask { id, request: request @ Request::AdvanceLogStarts(_), .. } => {
@@ -186,9 +186,11 @@ impl Active {
     }
 
     fn admit_creations(&mut self, now: Instant, quorum: &Quorum) {
-        while let Some(ask) =
-            self.creation_queue.next(now, |index| self.publisher.have_most_applied(index))
-        {
+        while let Some(ask) = self.creation_queue.next(
+            now,
+            |index| self.publisher.have_most_applied(index),
+            |request| self.state_machine.is_early(request),
+        ) {
             let before = self.state_machine.pending_records();
             self.answer(now, ask, quorum);
             self.creation_queue.note(
@@ -312,6 +314,7 @@ impl Active {
         let decisions = self.state_machine.finish_step(now);
         if !decisions.is_empty() {
             quorum.propose(&decisions, self.state_machine.pending().cluster().feature_level());
+            self.state_machine.proposed(quorum.last().index);
         }
         if !self.decided.is_empty() {
             let (index, confirmation) = (quorum.last().index, quorum.confirm());

@@ -7,6 +7,7 @@
 //! # Invariant
 //!
 //! Requests are let in oldest first, and the oldest never waits longer than [`LONGEST_PAUSE`].
+//! Only one that is *early*, since brokers have yet to report a deletion, lets others pass for a time.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -19,6 +20,8 @@ use hawser_protocol::peer::control::AskId;
 const RECORDS_AT_ONCE: usize = 1000;
 /// Brokers that are paused or cut off must not hold everything up.
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
+/// Long enough for a broker that has fallen silent to be fenced.
+const EARLY_FOR: Duration = Duration::from_secs(2);
 /// Requests beyond this many are dropped, and their brokers send them again.
 const MOST_WAITING: usize = 1000;
 /// So are those that come while the waiting ones take this much memory.
@@ -28,8 +31,8 @@ const ITEM_BYTES: usize = 128;
 
 #[derive(Default)]
 pub struct CreationQueue {
-    /// Each with its size in memory.
-    waiting: VecDeque<(Ask, usize)>,
+    /// Each with its size in memory, and when it came.
+    waiting: VecDeque<(Ask, usize, Instant)>,
     records: usize,
     /// Requests wait until most brokers have applied this index, or until this time.
     pause: Option<(u64, Instant)>,
@@ -51,19 +54,31 @@ impl CreationQueue {
         )
     }
 
-    pub fn push(&mut self, ask: Ask) {
-        let waiting_bytes: usize = self.waiting.iter().map(|(_, bytes)| bytes).sum();
+    pub fn push(&mut self, now: Instant, ask: Ask) {
+        let waiting_bytes: usize = self.waiting.iter().map(|(_, bytes, _)| bytes).sum();
         let has_room = self.waiting.len() < MOST_WAITING && waiting_bytes < MOST_WAITING_BYTES;
-        if has_room && self.waiting.iter().all(|(it, _)| it.id != ask.id) {
+        if has_room && self.waiting.iter().all(|(it, ..)| it.id != ask.id) {
             let bytes = memory_bytes(&ask.request);
-            self.waiting.push_back((ask, bytes));
+            self.waiting.push_back((ask, bytes, now));
         }
     }
 
-    pub fn next(&mut self, now: Instant, is_applied: impl Fn(u64) -> bool) -> Option<Ask> {
+    pub fn next(
+        &mut self,
+        now: Instant,
+        is_applied: impl Fn(u64) -> bool,
+        is_early: impl Fn(&Request) -> bool,
+    ) -> Option<Ask> {
         self.waiting.front()?;
         self.pause.take_if(|&mut (index, until)| now >= until || is_applied(index));
-        self.waiting.pop_front_if(|_| self.pause.is_none()).map(|(ask, _)| ask)
+        if self.pause.is_some() {
+            return None;
+        }
+        let is_due = |(ask, _, since): &(Ask, usize, Instant)| {
+            now - *since >= EARLY_FOR || !is_early(&ask.request)
+        };
+        let place = self.waiting.iter().position(is_due)?;
+        self.waiting.remove(place).map(|(ask, ..)| ask)
     }
 
     /// The last request made this many records, which will be in the log at `index`.
@@ -119,9 +134,9 @@ mod tests {
             let request =
                 Request::AlterTopics { topics: vec![change.clone()], validate_only: false };
             let id = AskId { boot: Nonce::new(1), serial };
-            queue.push(Ask { from: NodeId::new(1), id, request });
+            queue.push(now, Ask { from: NodeId::new(1), id, request });
         }
 
-        assert_eq!(std::iter::from_fn(|| queue.next(now, |_| true)).count(), 9);
+        assert_eq!(std::iter::from_fn(|| queue.next(now, |_| true, |_| false)).count(), 9);
     }
 }

@@ -22,6 +22,9 @@ const FORGOTTEN_SINCE: FeatureLevel = FeatureLevel::new(3);
 /// Below it they are stored as the oldest reply, under this id. No request has serial number 0.
 const PACKED: AskId = AskId { boot: Nonce::new(0), serial: 0 };
 
+/// The brokers of one partition's holders.
+pub type Holders = BTreeSet<NodeId>;
+
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Notes {
     /// Each disk's last known write counter. A disk that opens with a lower one was restored from
@@ -48,6 +51,9 @@ pub struct Notes {
     /// The last process of each broker that a controller saw end, and has not heard since.
     ended: BTreeMap<NodeId, Nonce>,
     arrivals: BTreeMap<NodeId, Arrival>,
+    /// The names of deleted topics, under the holders of each partition of which none is known to
+    /// have heard of the deletion.
+    unheard_deletions: BTreeMap<Holders, BTreeSet<String>>,
 }
 
 /// When a broker joined the cluster. One that did so before this was noted has the default.
@@ -73,6 +79,7 @@ pub enum Note {
     UnheardDisk(Place, bool),
     Ended(NodeId, Option<Nonce>),
     Arrival(NodeId, Arrival),
+    Deletion { holders: Holders, name: String, is_unheard: bool },
 }
 
 impl Notes {
@@ -100,6 +107,16 @@ impl Notes {
             Note::Ended(broker, Some(boot)) => drop(self.ended.insert(broker, boot)),
             Note::Ended(broker, None) => drop(self.ended.remove(&broker)),
             Note::Arrival(broker, arrival) => drop(self.arrivals.insert(broker, arrival)),
+            Note::Deletion { ref holders, ref name, is_unheard } => {
+                let names = self.unheard_deletions.entry(holders.clone()).or_default();
+                match is_unheard {
+                    true => names.insert(name.clone()),
+                    false => names.remove(name),
+                };
+                if names.is_empty() {
+                    self.unheard_deletions.remove(holders);
+                }
+            }
             Note::Time(time) => self.steady_time = time,
             Note::Answered(id, ref reply) => {
                 self.make_room_for_an_answer();
@@ -145,6 +162,7 @@ impl Notes {
                 self.draining.retain(|&(broker, _)| broker != id);
                 self.ended.remove(&id);
                 self.arrivals.remove(&id);
+                self.unheard_deletions.retain(|holders, _| !holders.contains(&id));
             }
             _ => {}
         }
@@ -183,6 +201,10 @@ impl Notes {
 
     pub fn unheard_disks(&self) -> &BTreeSet<Place> {
         &self.unheard_disks
+    }
+
+    pub fn unheard_deletions(&self) -> &BTreeMap<Holders, BTreeSet<String>> {
+        &self.unheard_deletions
     }
 
     pub fn has_ended(&self, broker: &Broker) -> bool {
@@ -239,6 +261,7 @@ hawser_format::schema! {
         16 ended: BTreeMap<NodeId, Nonce> [since 3],
         21 arrivals: BTreeMap<NodeId, Arrival> [since 3],
         30 unheard_disks: BTreeSet<Place> [since 3],
+        37 unheard_deletions: BTreeMap<BTreeSet<NodeId>, BTreeSet<String>> [since 3],
     }
     struct Arrival { 0 epoch: BrokerEpoch, 1 last_stored: BrokerEpoch }
     enum Note {
@@ -254,5 +277,6 @@ hawser_format::schema! {
         16 Ended(broker: NodeId, boot: Option<Nonce>) [since 3],
         21 Arrival(broker: NodeId, arrival: Arrival) [since 3],
         30 UnheardDisk(place: Place, value: bool) [since 3],
+        37 Deletion { 0 holders: BTreeSet<NodeId>, 1 name: String, 2 is_unheard: bool } [since 3],
     }
 }

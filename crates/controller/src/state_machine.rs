@@ -19,6 +19,7 @@ mod balance;
 mod brokers;
 mod confirmed_times;
 mod controllers;
+mod deletions;
 mod disks;
 mod drain;
 mod features;
@@ -65,6 +66,7 @@ use self::access::change_access;
 use self::balance::Balancer;
 pub use self::brokers::Admission;
 use self::brokers::Sessions;
+use self::deletions::Deletions;
 use self::disks::Disks;
 use self::limits::record_configs;
 use self::operations::Operator;
@@ -92,6 +94,7 @@ pub struct StateMachine {
     pending: PendingImage,
     sessions: Sessions,
     disks: Disks,
+    deletions: Deletions,
     progress: ReplicaProgress,
     repair: Repair,
     balancer: Balancer,
@@ -138,6 +141,7 @@ impl StateMachine {
         Self {
             sessions: Sessions::new(&pending),
             disks: Disks::default(),
+            deletions: Deletions::default(),
             progress: ReplicaProgress::default(),
             repair: Repair::default(),
             balancer: Balancer::default(),
@@ -201,6 +205,7 @@ impl StateMachine {
         producer_ranges::renew_if_due(pending, id);
         pending.set_unreachable(id, &heartbeat.unreachable);
         unheard::hear(pending, &self.disks, id, heartbeat);
+        self.deletions.hear(pending, id, heartbeat.applied.index);
         arrivals::hear(pending, id, heartbeat.stored_before);
         heartbeat.proposals.iter().for_each(|it| replicas::consider_proposal(pending, id, it));
         old_disks::discredit_old_disks(pending, id, &heartbeat.candidates);
@@ -227,6 +232,7 @@ impl StateMachine {
             self.disks.note_positions(pending);
             self.progress.forget_dropped_replicas(pending);
             unheard::forget_removed(pending);
+            self.deletions.forget_heard(pending);
         }
         if self.repair_pass.is_due(now) {
             pending.refresh_racks(placement::usable_brokers(pending));
@@ -239,6 +245,17 @@ impl StateMachine {
             self.balancer.run(pending, &self.progress);
         }
         pending.take_decisions(wall)
+    }
+
+    /// The decisions of the last step are in the log at this index.
+    pub fn proposed(&mut self, index: u64) {
+        self.deletions.proposed(index);
+    }
+
+    /// Whether the request would be refused now, and not once running brokers have reported.
+    pub fn is_early(&self, request: &Request) -> bool {
+        matches!(request, Request::CreateTopics { topics, .. }
+            if topics.iter().any(|it| deletions::is_name_soon_free(&self.pending, &it.name)))
     }
 
     /// Serves an admin request that is not a repeat, and notes that it has.
@@ -260,14 +277,15 @@ impl StateMachine {
     }
 
     fn serve(&mut self, request: Request, heard: &HeardControllers) -> Reply {
-        let Self { pending, progress, disks, clocks, .. } = self;
+        let Self { pending, progress, disks, deletions, clocks, .. } = self;
         match request {
             Request::Barrier => Reply::Done,
             Request::CreateTopics { topics, validate_only } => {
                 Reply::Created(topics::create_topics(pending, &topics, validate_only))
             }
             Request::DeleteTopics(ids) => {
-                Reply::Each(ids.into_iter().map(|id| topics::delete_topic(pending, id)).collect())
+                let delete = |id| topics::delete_topic(pending, deletions, id);
+                Reply::Each(ids.into_iter().map(delete).collect())
             }
             Request::CreatePartitions { topics, validate_only } => {
                 Reply::Each(topics::grow_topics(pending, &topics, validate_only))

@@ -34,7 +34,9 @@ const WAIT_FOR_CREATION: Duration = Duration::from_secs(2);
 const MOST_AWAITED_PARTITIONS: usize = 20_000;
 /// Further topics that a request names are unknown for now, and are created when it is repeated.
 const MOST_CREATED: usize = 1000;
-const TOO_FEW_BROKERS: ErrorCode = ErrorCode::InvalidReplicationFactor;
+/// The refusals of a creation that last until absent brokers are back.
+const BROKERS_ABSENT: [ErrorCode; 2] =
+    [ErrorCode::InvalidReplicationFactor, ErrorCode::ReplicaNotAvailable];
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
@@ -163,7 +165,8 @@ impl Responder {
             let refused = rejection.map(|it| it.code);
             // The client is only told to retry, so an operator needs the reason in the broker's
             // log.
-            if let Some(why) = rejection.filter(|it| it.code == TOO_FEW_BROKERS.code())
+            if let Some(why) =
+                rejection.filter(|it| BROKERS_ABSENT.iter().any(|code| code.code() == it.code))
                 && self.creation_warnings.is_due(WARNING_INTERVAL, view.now())
             {
                 tracing::warn!("cannot create the topic {name} yet: {}", why.message);

@@ -11,6 +11,7 @@ use hawser_protocol::peer::admin::{Layout, NewTopic};
 use hawser_protocol::peer::control::{Registration, WitnessReport};
 
 use super::brokers::{Admission, Sessions};
+use super::deletions::Deletions;
 use super::features::raise_feature_level;
 use super::index::place;
 use super::outcome::{Outcome, reject};
@@ -209,7 +210,7 @@ fn a_leader_outside_the_isr_never_reaches_the_log() {
 fn a_rejected_request_that_changed_something_never_reaches_the_log() {
     let (mut pending, id) = cluster();
     let _: Outcome = pending.all_or_nothing(|pending| {
-        topics::delete_topic(pending, id.topic)?;
+        topics::delete_topic(pending, &mut Deletions::default(), id.topic)?;
         reject(ErrorCode::InvalidRequest, "too late")
     });
 }

@@ -14,6 +14,7 @@ use hawser_protocol::peer::admin::{
 };
 use hawser_protocol::peer::admin::{Place, Rejection};
 
+use super::deletions::{Deletions, check_name_is_free};
 use super::limits::{check_limit_on_configs, check_limit_on_replicas, check_limit_on_topic};
 use super::outcome::{Outcome, reject};
 use super::pending::PendingImage;
@@ -59,6 +60,7 @@ fn create_topic(
     if pending.cluster().topic_named(name).is_some() {
         return reject(ErrorCode::TopicAlreadyExists, format!("topic '{name}' already exists"));
     }
+    check_name_is_free(pending, name)?;
     let mut overrides = settings.clone();
     if Topic::is_internal_name(name) {
         overrides.entry("cleanup.policy".to_owned()).or_insert("compact".to_owned());
@@ -235,7 +237,7 @@ fn check_shape(pending: &PendingImage, shape: &Shape, budget: &mut usize) -> Out
     Ok(placer)
 }
 
-pub fn delete_topic(pending: &mut PendingImage, id: TopicId) -> Outcome {
+pub fn delete_topic(pending: &mut PendingImage, deletions: &mut Deletions, id: TopicId) -> Outcome {
     let Some(topic) = pending.cluster().topic(id) else {
         return reject(ErrorCode::UnknownTopicId, "the topic does not exist");
     };
@@ -243,6 +245,7 @@ pub fn delete_topic(pending: &mut PendingImage, id: TopicId) -> Outcome {
         return reject(ErrorCode::InvalidRequest, "the brokers' own topics cannot be deleted");
     }
     pending.log_event(EventText::topic_deleted(&topic.name));
+    deletions.note(pending, id);
     pending.record(Record::RemoveTopic(id));
     Ok(())
 }

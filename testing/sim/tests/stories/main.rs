@@ -28,6 +28,7 @@ mod links;
 mod lost_pages;
 mod mending;
 mod moves;
+mod namesakes;
 mod overload;
 mod producer_ids;
 mod producers;
