@@ -13,3 +13,7 @@ if the *older* disk was mounted there, the later and intact one counted as gone,
 `hawser remove-disk` with the old disk's path ends the wait. That command [used to refuse the path](remove-disk-cannot-name-a-shared-path.md).
 
 **Tests.** `the_late_holders_partition_does_not_wait_for_the_old_disk_of_its_emptied_follower` is expected to fail. `the_removal_of_that_disk_ends_the_wait` shows the way out.
+
+**Review.** On real processes the attempt cured the stall, and lost the record in two runs of two. That took restored controllers, old images of the other two holders, and the older disk's broker starting first.
+Without the old images it skipped offsets needlessly. Since the undoing, those cases keep the record and skip nothing.
+If the older disk opens only after the recovery, the record is still lost, as it was before the attempt: attaching any disk marks the one that was at its path as replaced, although the guarantees say that only an empty one does.

@@ -20,3 +20,7 @@ That metadata would have to say whether a disk has been in use since the branche
 
 **Tests.** `a_salvage_keeps_the_holders_although_a_branch_that_attached_no_disk_lists_others` failed before that fix. `one_disk_speaks_for_the_others_only_of_a_process_that_never_changed_branches` is its control.
 `a_salvage_keeps_the_holders_although_the_other_branchs_holder_has_opened_no_disk` is expected to fail.
+
+**Review.** A second reader found no history that defeats the argument about sessions. On real processes the first story's case left no holder before the fix, and is served after it.
+In 40 runs with random moves, restored controllers, late disks and paused or restarted brokers, no partition that was served lacked an acknowledged record, and no offset was used twice.
+Seven of those runs left a partition or two without a holder, which were not read. So did two of 11 runs before the fix. No data disk was emptied or restored in them.
