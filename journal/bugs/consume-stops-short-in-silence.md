@@ -11,3 +11,5 @@ Found by a tester of the operator's tools.
 **Cost.** It may warn of a transaction that it then passes.
 
 **Test.** `a_transaction_that_ends_as_the_reader_starts_is_passed_or_named`.
+
+**Review.** In the case that showed it, 126 of 400 runs printed the record and the other 274 warned.

@@ -11,3 +11,6 @@ Fixed. A wrong answer, in no release. Found by reading [the fix for a cached lis
 **Cost.** A consumer with a pattern is now [unprotected](dead-broker-leaves-a-listing-of-all-topics.md) under ACLs too.
 
 **Tests.** `librdkafka_is_told_of_no_dead_broker_when_it_asks_for_all_topics_that_it_may_see`, seen to fail without the fix.
+
+**Review.** A broker was killed under SASL and ACLs. librdkafka 2.16 then asked in turn for one topic and for all, as a super user and as a user who may see one topic of two.
+The dead broker was listed only for the request by name, the hidden topic was not shown, and the groups were listed at once.

@@ -11,3 +11,5 @@ Found by a tester of the operator's tools. [The same fix for `move`](given-up-mo
 **Cost.** It also fails if that disk left service after its moves had arrived.
 
 **Tests.** `nor_is_a_rebalance_whose_target_is_removed` and `nor_is_a_drain_whose_broker_is_removed`.
+
+**Review.** Both commands now fail in the cases that showed it. A drain of one dead disk, which was removed meanwhile, said "Done" only once the cluster was healthy.

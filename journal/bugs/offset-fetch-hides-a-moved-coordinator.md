@@ -11,3 +11,5 @@ Found by a tester of the clients.
 **Cost.** A librdkafka client that has both a `client.software.name` of its own and `isolation.level=read_uncommitted` is no longer made to ask again.
 
 **Test.** `it_tells_other_clients_on_each_partition_that_it_is_not_the_coordinator`.
+
+**Review.** In the case that showed it, sarama read its offset at the first try, and aiokafka in 15 of 15. librdkafka was not run against a moved coordinator.

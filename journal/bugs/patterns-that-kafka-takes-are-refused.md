@@ -9,3 +9,5 @@ Open in part. A refusal (P47). Found by a tester of the clients.
 **Fix.** A quotation is now rewritten before it is parsed, at no cost. Nothing has been tried for the classes. Write `[\w.-]` and `[[:alpha:]]` instead: topic names have only ASCII.
 
 **Tests.** `what_java_quotes_matches_only_itself`. `every_class_that_kafka_takes_is_taken` is expected to fail.
+
+**Review.** A running broker takes the quotation, and still refuses the two classes. The rewriting was read, and no fault was found.

@@ -11,3 +11,5 @@ Found by a tester of the operator's tools.
 **Cost.** None.
 
 **Test.** `a_time_is_not_beyond_a_record_that_is_written_just_after_the_search`.
+
+**Review.** In the case that showed it, none of 300 resets passed the record.

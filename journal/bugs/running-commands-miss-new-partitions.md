@@ -11,3 +11,6 @@ Found by a tester of the operator's tools.
 **Cost.** One Metadata request in 5 s.
 
 **Test.** `running_commands_take_up_the_partitions_that_a_topic_gains`.
+
+**Review.** In the case that showed it, the consumer now prints all 40 records. The producer hashed by the old count 2 s after the growth, and by the new one after 6 s. Neither was delayed by the death of a broker, or of all controllers.
+**There is another cost:** when the broker that they ask for metadata froze, records were delayed once by 10 s, although it had none of their partitions. Before the fix they were not.
