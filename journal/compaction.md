@@ -27,6 +27,7 @@ disk.
   a transaction that never ends. So a purge waits until all have reached the same goal, and [faster copies pause for that](bugs/slow-replica-starves-purges.md).
 - A tombstone's age cannot count from its append. One that is compacted late would vanish a moment after the value
   that a reader had just seen. It counts from when all copies were clean.
+- Each goal needs [a controller's word](bugs/cut-off-replicas-compact-by-old-settings.md) that the settings are current. The followers' word is as stale as the leader's.
 - A reader must not be told of an aborted transaction whose marker is purged, or it hides that producer's later records.
 - Keys are held as 128-bit keyed digests. Whole keys would fit several times fewer in a pass, and each pass rewrites the
   log up to its end.

@@ -16,6 +16,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A journal that was cut off inside a group commit did not serve that commit's intact batches](cut-journal-loses-part-of-a-group-commit.md)
 - [Cut-off brokers acknowledged writes to a deleted topic after a new one had taken its name](cut-off-brokers-commit-to-a-deleted-namesake.md)
 - [Replicas that had each lost another uncommitted batch did not repair one another](damaged-replicas-do-not-repair-one-another.md)
+- [Replicas that were cut off together compacted by settings that had been changed](cut-off-replicas-compact-by-old-settings.md)
 - [A deleted user deleted a topic through a broker that was cut off](deleted-user-acts-through-a-cut-off-broker.md)
 - [A controller that was deposed while suspended set a broker's time back, and its writes expired early if it then died](deposed-controller-sets-stamps-back.md)
 - [A device that could read nothing had all its batches taken for corrupt](device-out-of-reach-passed-for-bad-sectors.md)

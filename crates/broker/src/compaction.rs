@@ -17,6 +17,8 @@ const CLOSE_ENOUGH: Duration = Duration::from_millis(100);
 pub struct Compacting {
     /// `None` unless the topic is compacted.
     pub settings: Option<Compaction>,
+    /// Until when a leader awaits the controller's answer about its next goal.
+    pub confirms_goal_until: Instant,
     wakes_at: Instant,
     is_confirming_settings: bool,
     /// Whether the controller has just confirmed the topic's settings. It is reset when the replica

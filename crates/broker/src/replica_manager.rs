@@ -252,10 +252,13 @@ impl ReplicaManager {
                 }
             }
             (task @ ConfirmSettings(_), _) => env.ask(Request::Barrier, WAIT_FOR_SETTINGS, task),
-            (RaiseCompactionGoal { replica_id, before, settings }, outcome) => {
-                if let Some(hosted) = self.replicas.edit(replica_id)
-                    && matches!(outcome, Outcome::Confirmed(true))
-                    && hosted.compacting.settings == Some(*settings)
+            (RaiseCompactionGoal { replica_id, epoch, before, settings }, outcome) => {
+                let Some(hosted) = self.replicas.edit(replica_id) else { return };
+                hosted.compacting.confirms_goal_until = Instant::default();
+                let topic = env.view.cluster.topic(hosted.replica.partition.topic);
+                if matches!(outcome, Outcome::Answered(Some(_)))
+                    && hosted.replica.leader().is_some_and(|it| it.epoch() == epoch)
+                    && topic.and_then(|it| it.settings.effective_compaction()) == Some(*settings)
                 {
                     hosted.replica.log.raise_compaction_goal(before);
                 }
@@ -281,8 +284,9 @@ impl ReplicaManager {
     }
 
     /// Handles a disk's report that the log is worth compacting up to `before`, under `settings`.
-    /// Only a confirmed leader acts on it, since a deposed one may have outdated settings. A report
-    /// that cannot be acted on now is dropped.
+    /// A leader acts on it once the controller has confirmed those settings, which is then after the
+    /// records were written. Its followers cannot confirm them, since they may be cut off with it.
+    /// A report that cannot be acted on now is dropped, and the disk repeats it.
     fn suggest_compaction(
         &mut self,
         env: &mut Env,
@@ -290,11 +294,18 @@ impl ReplicaManager {
         before: Offset,
         settings: Compaction,
     ) {
-        let leading = self.replicas.as_leading(replica_id);
-        if leading.is_some_and(|it| it.log.next_compaction_goal(before).is_some()) {
-            let task =
-                ReplicaTask::RaiseCompactionGoal { replica_id, before, settings: settings.into() };
-            self.confirm_leader(env, replica_id, task.into());
+        let now = env.view.now();
+        let leading = self.replicas.as_leading(replica_id).filter(|it| {
+            it.hosted.compacting.confirms_goal_until <= now
+                && it.log.next_compaction_goal(before).is_some()
+        });
+        if let Some(epoch) = leading.map(|it| it.leader.epoch())
+            && let Some(hosted) = self.replicas.edit(replica_id)
+        {
+            hosted.compacting.confirms_goal_until = now + WAIT_FOR_SETTINGS;
+            let settings = settings.into();
+            let task = ReplicaTask::RaiseCompactionGoal { replica_id, epoch, before, settings };
+            env.ask(Request::Barrier, WAIT_FOR_SETTINGS, task);
         }
     }
 

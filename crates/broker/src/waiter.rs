@@ -55,8 +55,10 @@ pub enum ReplicaTask {
     Compact(ReplicaId),
     /// Makes sure that a compacted topic's settings are current, before tombstones are deleted.
     ConfirmSettings(ReplicaId),
+    /// Takes the controller's answer, which shows whether `settings` are current.
     RaiseCompactionGoal {
         replica_id: ReplicaId,
+        epoch: LeaderEpoch,
         before: Offset,
         settings: Box<Compaction>,
     },

@@ -239,6 +239,50 @@ fn a_replica_that_has_not_heard_of_a_longer_tombstone_retention_purges_nothing_b
     sim.audit();
 }
 
+/// So many records with one key that their segments roll by size, which takes no controller.
+fn overwrite_at(sim: &mut Sim, leader: NodeId, depot: &mut Sender) -> usize {
+    let large = format!("{:300}", "");
+    (0..20).map(|_| sim.write_at(leader, &depot.pack_keyed("a", Some(&large))).unwrap()).count()
+}
+
+const ROLLING: [(&str, &str); 3] = [EAGER[0], EAGER[2], ("segment.bytes", "1024")];
+
+#[test]
+fn replicas_that_are_cut_off_together_compact_nothing_by_settings_that_have_changed() {
+    for (name, value) in [("cleanup.policy", "delete"), ("min.compaction.lag.ms", "86400000")] {
+        let (mut sim, parcels, mut depot) = compacted(&ROLLING);
+        write(&mut sim, &mut depot, &["b=1"]);
+        let is_replica = |node| [A, B, C].contains(&node);
+        sim.lose(move |packet| is_replica(packet.from) != is_replica(packet.to));
+        configure(&mut sim, D, parcels, name, value);
+
+        let written = overwrite_at(&mut sim, A, &mut depot);
+        sim.run_for(seconds(3));
+        sim.clear_all();
+        sim.run_for(seconds(10));
+
+        assert_eq!(contents(&mut sim, parcels).len(), 1 + written, "under {name}={value}");
+        sim.audit();
+    }
+}
+
+#[test]
+fn compaction_waits_for_the_controllers_and_resumes_without_another_write() {
+    let (mut sim, parcels, mut depot) = compacted(&ROLLING);
+    write(&mut sim, &mut depot, &["b=1"]);
+    let is_broker = |node| [A, B, C, D].contains(&node);
+    sim.lose(move |packet| is_broker(packet.from) != is_broker(packet.to));
+    let written = overwrite_at(&mut sim, A, &mut depot);
+    sim.run_for(seconds(12));
+    assert_eq!(sim.fetch_at(A, parcels, 1).unwrap()[0].header.base.get(), 1);
+
+    sim.clear_all();
+    sim.run_for(seconds(10));
+
+    assert!(contents(&mut sim, parcels).len() < written / 2);
+    sim.audit();
+}
+
 #[test]
 fn a_disk_from_before_a_purged_tombstone_does_not_bring_its_key_back() {
     let (mut sim, parcels, mut depot) = compacted(&EAGER);
