@@ -7,6 +7,7 @@ use hawser_sim::overdue;
 
 use crate::stage::*;
 use crate::transactions::truck_with;
+use crate::write_offs::corrupt;
 
 pub const EAGER: [(&str, &str); 4] = [
     ("cleanup.policy", "compact"),
@@ -281,6 +282,39 @@ fn compaction_waits_for_the_controllers_and_resumes_without_another_write() {
 
     assert!(contents(&mut sim, parcels).len() < written / 2);
     sim.audit();
+}
+
+// A known bug: journal/bugs/stale-and-purged-replicas-do-not-repair-one-another.md
+#[test]
+#[should_panic(expected = "neither replica repairs the other")]
+fn a_replica_from_before_a_purge_and_a_purged_one_repair_one_another() {
+    let mut sim = Sim::with(crate::groups::setup());
+    let settings = [EAGER[1], EAGER[2], EAGER[3], ("min.insync.replicas", "1")];
+    let parcels = sim.create_partition_with([A, B], &settings);
+    let mut depot = sim.sender(parcels);
+    write(&mut sim, &mut depot, &["a=first", "d=1", "d", "b=second", "z=1"]);
+    let batches = sim.consume_batches(parcels);
+    sim.run_for(seconds(5));
+    let bay = sim.disk_holding(parcels, B);
+    let backup = sim.back_up(bay);
+    configure(&mut sim, A, parcels, "cleanup.policy", "compact");
+    sim.run_for(seconds(10));
+    let live = ["a=first", "b=second", "z=1"];
+    assert_eq!(contents(&mut sim, parcels), live);
+    // This keeps the older image from being compacted before it is damaged.
+    configure(&mut sim, A, parcels, "cleanup.policy", "delete");
+    sim.kill(B, Crash);
+    sim.restore_image(bay, &backup);
+    sim.start(B);
+    sim.run_until_settled();
+    sim.run_for(seconds(5));
+
+    corrupt(&mut sim, parcels, A, &batches[0], &[0]);
+    corrupt(&mut sim, parcels, B, &batches[3], &[0]);
+    sim.run_for(seconds(30));
+
+    assert!(sim.fetch_at(A, parcels, 0).is_ok(), "neither replica repairs the other");
+    assert_eq!(contents(&mut sim, parcels), live);
 }
 
 #[test]

@@ -360,6 +360,35 @@ fn a_torn_transaction_is_hidden_in_its_other_partitions_too() {
     assert!(shown.is_empty(), "another partition shows its part");
 }
 
+// A known bug: journal/bugs/given-up-marker-stays-on-a-follower.md
+#[test]
+#[should_panic(expected = "only one replica has the marker")]
+fn a_marker_whose_header_only_a_follower_has_kept_is_on_all_replicas_or_none() {
+    let mut sim = Sim::with(crate::groups::setup());
+    let scans = sim.create_partition([A, B, C]);
+    let mut truck = Truck::new(&mut sim, "truck", Protocol::V2, scans);
+    truck.write(&mut sim, "before").unwrap();
+    truck.end(&mut sim, Commit).unwrap();
+    sim.run_for(millis(100));
+    sim.write(&Parcel::plain(scans, "after"));
+    let marker = sim.consume_batches(scans).remove(1);
+    sim.run_for(seconds(5));
+    sim.checks.expect_loss_before(scans, marker.header.end());
+    for (node, damage) in [(A, LOST_HEADER), (B, CORRUPT_BODY), (C, LOST_HEADER)] {
+        corrupt(&mut sim, scans, node, &marker, damage);
+    }
+    sim.run_for(seconds(8));
+
+    elect_unclean(&mut sim, scans);
+    sim.run_for(seconds(10));
+
+    let has_it = |sim: &mut Sim, node| sim.fetch_at(node, scans, 1).unwrap().contains(&marker);
+    let first_has_it = has_it(&mut sim, A);
+    reassign(&mut sim, scans, [B, A, C]);
+    lead_again(&mut sim, scans, B);
+    assert_eq!(has_it(&mut sim, B), first_has_it, "only one replica has the marker");
+}
+
 #[test]
 fn any_number_of_torn_transactions_are_hidden() {
     tear_1001_transactions(1);
