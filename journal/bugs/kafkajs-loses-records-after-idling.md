@@ -8,8 +8,10 @@ Found by a tester of the clients.
 
 **Fix.** A batch of KafkaJS waits for the page, up to its request's timeout. A batch that is pipelined behind it inherits a retriable error, as behind a search of the log. Other clients retry safely, and are answered as before.
 
+**The first fix caused a bug.** Pipelined batches waited too, woke out of turn, and one was refused as out of order. Seeds 1224 and 1288 of the simulator found that in CI. Now only the first waits.
+
 **Cost.** The batch is judged again every 10 ms while it waits.
 
-**Test.** `so_is_its_first_write_after_its_producer_was_archived`.
 
 **Review.** The case that showed it now passes. kafka-python 2.2 under a client id of its own also sends version 7: four such producers came back from the same idling with 20 batches each, which were stored once and in order. No fault was tried during the wait.
+**Tests.** `so_is_its_first_write_after_its_producer_was_archived`, and `a_batch_that_is_pipelined_behind_that_one_does_not_wait_with_it`.

@@ -2,6 +2,7 @@
 
 use hawser_protocol::batch::Outcome::Abort;
 use hawser_protocol::peer::transaction::Protocol;
+use hawser_sim::clients::requests;
 
 use crate::retries::{outlast_expiry, producers_in_memory, quick_expiry};
 use crate::stage::*;
@@ -37,4 +38,19 @@ fn so_is_its_first_write_after_its_producer_was_archived() {
     assert!(!producers_in_memory(&mut sim, scans).contains(&second.stamp().id.to_wire()));
 
     assert_eq!([(); 2].map(|()| sim.write_at(A, &second)), [Ok(25); 2]);
+}
+
+#[test]
+fn a_batch_that_is_pipelined_behind_that_one_does_not_wait_with_it() {
+    let (mut sim, scans, _) = three_replicas_in(quick_expiry(1));
+    let mut trucks = [(); 5].map(|()| sim.sender(scans));
+    trucks.iter_mut().for_each(|it| _ = sim.write(&it.pack("first")));
+    outlast_expiry(&mut sim, scans);
+    let (target, sent) = (sim.target(scans), ["second", "third"].map(|it| trucks[0].pack(it)));
+    let request = requests::produce(&sent.each_ref().map(|it| (&target, &it.batch)), seconds(10));
+
+    let response = sim.request(A, &request, PRODUCE_VERSION).unwrap();
+
+    let codes = response.responses.iter().flat_map(|it| &it.partition_responses);
+    assert!(codes.map(|it| it.error_code).eq([0, ErrorCode::NotLeaderOrFollower.code()]));
 }

@@ -67,10 +67,12 @@ pub fn decide(
             Verdict::Unverifiable
         }
         // Waiting for the page would let the producer's later batches overtake this one, and be
-        // refused. But KafkaJS has no other in flight, and can lose records when it retries.
+        // refused. But KafkaJS has no other in flight, and can lose records when it retries. Another
+        // client may pass for it, so a batch that is behind another never waits.
         Verdict::Unread(page) => {
             cx.want_archived(replica_id, page, stamp.id);
-            if !origin.is_kafkajs || batch.contents.kind != Kind::Plain {
+            let is_first = refusals.inherited(origin, cx.view.now()).is_none();
+            if !(origin.is_kafkajs && is_first && batch.contents.kind == Kind::Plain) {
                 return Err(ErrorCode::NotLeaderOrFollower);
             }
             refusals.record(origin, None, ErrorCode::NotLeaderOrFollower, cx.view.now());
