@@ -192,6 +192,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [After a coordinator had moved, sarama and aiokafka could not read their offsets](offset-fetch-hides-a-moved-coordinator.md)
 - [After a move of a compacted partition, KafkaJS stalled and kafka-go read the log again and again](removed-offsets-stop-kafkajs.md)
 - [On a slow disk, a retry in a topic with `LogAppendTime` was never answered](retry-never-gets-its-append-time.md)
+- [On a slow disk, the search for a retry's original took too long, or never ended](retry-search-starts-too-far-back.md)
 - [Skipped offsets crashed kafka-go, and could stall KafkaJS](skip-stops-consumers.md)
 - [Once a disk had been retired, one dead broker at a restart of everything needed an operator](retired-disk-counts-as-absent.md)
 - [A controller whose disk hung was reported as healthy](hung-controller-looks-healthy.md)

@@ -2,7 +2,7 @@
 
 Found by fresh seeds of torture, on a busy machine.
 
-**How it showed.** Every disk took 100 ms for each operation, and a partition with `message.timestamp.type=LogAppendTime` took no write for 30 s, in seeds 7310000, 7310002, 7310003, 7310011 and 7310012. Its only producer was repeating a batch.
+**How it showed.** Every disk took 100 ms for each operation, and a partition with `message.timestamp.type=LogAppendTime` took no write for 30 s, in seeds 7310000, 7310002, 7310003 and 7310012. Its only producer was repeating a batch.
 
 **Cause.** The answer to a retry has the original's append time, which is read from its header. A read that outlasts its request is kept for the next retry. But that retry used it only if the original's offset was unknown, and otherwise read the header again.
 

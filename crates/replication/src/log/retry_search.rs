@@ -9,6 +9,7 @@
 //!
 //! So a search for an epoch's first batch passes every header of that epoch and of later ones.
 
+use std::cmp::Reverse;
 use std::ops::Range;
 
 use hawser_model::{Offset, ProducerEpoch};
@@ -18,8 +19,10 @@ use super::Log;
 use super::producers::is_original;
 use crate::producer_state::Verdict;
 
-/// How many offsets the first window has.
-const FIRST_WINDOW: u64 = 1024;
+/// The first window has what is in memory, within these numbers of offsets. A window is read from its
+/// start, perhaps one segment at a time, and most originals are near its end. So it must begin small.
+const SMALLEST_FIRST_WINDOW: u64 = 16;
+const LARGEST_FIRST_WINDOW: u64 = 1024;
 
 #[derive(Debug)]
 pub struct RetrySearch {
@@ -39,7 +42,9 @@ impl Log {
     pub fn begin_retry_search(&self, stamp: Stamp, base: Option<Offset>) -> RetrySearch {
         let latest = base.or_else(|| self.producer(stamp.id)?.latest_batch());
         let (floor, end) = (base.unwrap_or_default(), latest.map_or(self.end(), |it| it + 1));
-        let window = before(end, FIRST_WINDOW).max(floor)..end;
+        let [earliest, last] =
+            [LARGEST_FIRST_WINDOW, SMALLEST_FIRST_WINDOW].map(|it| before(end, it));
+        let window = self.tail.start().clamp(earliest, last).max(floor)..end;
         let mut search =
             RetrySearch { stamp, floor, next: window.start, window, newest: None, highest: None };
         if let Some(batches) = self.in_memory(search.window.clone()) {
@@ -57,6 +62,12 @@ impl RetrySearch {
     /// Whether only the header at this offset is wanted.
     pub fn is_for(&self, base: Offset) -> bool {
         self.floor == base && self.window.end == base + 1
+    }
+
+    /// Whether this has come further than another search for the same batch.
+    pub fn is_ahead_of(&self, other: &Self) -> bool {
+        let progress = |it: &Self| (Reverse(it.window.end), it.next);
+        self.stamp == other.stamp && progress(self) > progress(other)
     }
 
     /// The offsets whose headers are wanted next. `None` once the search is over.

@@ -122,3 +122,40 @@ fn a_retry_that_needs_its_append_time_is_answered_although_each_read_outlasts_it
 
     assert_eq!([(); 2].map(retry), [Err(ErrorCode::RequestTimedOut), Ok(0)]);
 }
+
+/// The leader has a segment for each of these batches, and none in memory.
+fn with_many_segments() -> (Sim, Vec<Parcel>) {
+    let mut sim = Sim::with(short_memory(3));
+    let scans = sim.create_partition_with([A, B, C], &[("segment.bytes", "1024")]);
+    let mut truck = sim.sender(scans);
+    let sent = Vec::from_iter((0..300).map(|number| truck.pack(&format!("{number:.<1000}"))));
+    sent.iter().for_each(|scan| _ = sim.write(scan));
+    sim.run_for(seconds(30));
+    (sim, sent)
+}
+
+/// Sends a batch again on `N` connections at once. A read that it needs outlasts them all.
+fn retry_slowly<const N: usize>(sim: &mut Sim, scan: &Parcel) -> [Result<u64, ErrorCode>; N] {
+    let (disk, target) = (sim.disk_holding(scan.partition, A), sim.target(scan.partition));
+    let request = requests::produce(&[(&target, &scan.batch)], seconds(1));
+    let pace = std::mem::replace(&mut sim.drive(disk).pace, Pace::WorkQueueHung(WorkQueue::Reads));
+    let pending = [(); N].map(|()| sim.begin(A, &request, 9));
+    sim.run_for(millis(1500));
+    sim.drive(disk).pace = pace;
+    pending.map(|it| sim.receipt(&it))
+}
+
+#[test]
+fn a_retry_of_a_recent_batch_does_not_wait_for_hundreds_of_older_segments_to_be_read() {
+    let (mut sim, sent) = with_many_segments();
+
+    assert_eq!(retry_slowly(&mut sim, &sent[292]), [Err(ErrorCode::RequestTimedOut)]);
+    assert_eq!(retry_slowly(&mut sim, &sent[292]), [Ok(292)]);
+}
+
+#[test]
+fn a_search_that_began_later_does_not_take_the_place_of_one_that_has_come_further() {
+    let (mut sim, sent) = with_many_segments();
+
+    assert!((0..40).any(|_| retry_slowly::<2>(&mut sim, &sent[0]).contains(&Ok(0))));
+}

@@ -32,11 +32,15 @@ pub enum Original {
 pub struct UnfinishedSearches(Generations<Option<Box<RetrySearch>>>);
 
 impl UnfinishedSearches {
-    /// Keeps one search for each producer: that for its oldest batch, which it retries first.
+    /// Keeps one search for each producer: that for its oldest batch, which it retries first. A
+    /// retry that finds the search taken begins another, so of two the one that is ahead stays.
     pub fn keep(&mut self, partition: PartitionId, search: Box<RetrySearch>) {
         let Stamp { id, epoch, sequence } = search.stamp();
-        let kept = self.0.get((partition, id, epoch)).and_then(|it| it.as_ref()?.stamp().sequence);
-        if sequence.zip(kept).is_none_or(|(new, kept)| !new.is_after(kept)) {
+        let stays = |kept: &RetrySearch| {
+            kept.is_ahead_of(&search)
+                || sequence.zip(kept.stamp().sequence).is_some_and(|(new, kept)| new.is_after(kept))
+        };
+        if !self.0.get((partition, id, epoch)).and_then(|it| it.as_deref()).is_some_and(stays) {
             self.0.insert((partition, id, epoch), Some(search));
         }
     }
