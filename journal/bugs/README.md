@@ -10,6 +10,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Restored controllers used offsets again if the disks that should show an added broker were full or had been emptied](added-broker-leaves-no-trace.md)
 - [One bad sector in the journal lost all that followed it](bad-sector-loses-the-rest-of-the-journal.md)
 - [Calling off a move discarded the only replica that knew of a commit](called-off-move-discards-a-witness.md)
+- [A disk counted as gone when its broker's mounts were swapped](swapped-mounts-pass-for-a-replaced-disk.md)
 - [Clocks that were wrong together deleted fresh records](clocks-wrong-together.md)
 - [`hawser topic delete` deleted another topic, in another cluster](command-acts-on-another-cluster.md)
 - [A corrupt batch that the last replica did not know to be committed ended its log](corrupt-uncommitted-batch-ends-the-log.md)
@@ -389,6 +390,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Open
 
+- [An intact disk counts as gone if an empty one is at its path, and it cannot be opened at another](empty-disk-beside-a-path-that-cannot-be-opened.md)
 - [A partition that skipped under restored controllers goes offline when its late holder returns](late-holder-stops-a-partition-that-skipped.md)
 - [Some classes in a pattern are refused although Kafka takes them](patterns-that-kafka-takes-are-refused.md)
 - [`remove-broker` removes the only complete replica just after the one with a gap has restarted](restart-hides-a-gap-from-a-removal.md)

@@ -180,6 +180,7 @@ fn log_disk_changes(
             Some(Reopening::Unclean | Reopening::DamagedEnd | Reopening::Intact) => {
                 ChangeKind::DiskOpened
             }
+            None if old.disks.get(&id).is_some_and(|it| it.state == disk.state) => continue,
             Some(Reopening::Lossy) | None => {
                 notable.push((disk.path.as_str(), disk.state, found.is_some()));
                 continue;
@@ -256,9 +257,17 @@ fn is_unreadable(disk: &Disk, heartbeat: &Heartbeat) -> bool {
     disk.state == DiskState::Absent && heartbeat.unreadable.contains(&disk.path)
 }
 
+/// Mounts can be swapped. So a disk that has come from another path replaces nothing, and the one whose
+/// path it has taken is now expected at the path that it left.
 fn attach(broker: &mut Broker, opened: &OpenedDisk) {
-    for disk in broker.disks.values_mut().filter(|disk| disk.path == opened.path) {
-        disk.state = DiskState::Replaced;
+    let is_listed = |disk: &Disk| disk.state != DiskState::Replaced;
+    let known = broker.disks.get(&opened.disk).filter(|it| is_listed(it) && it.path != opened.path);
+    let left = known.map(|disk| disk.path.clone());
+    for disk in broker.disks.values_mut().filter(|it| is_listed(it) && it.path == opened.path) {
+        match &left {
+            Some(path) => disk.path.clone_from(path),
+            None => disk.state = DiskState::Replaced,
+        }
     }
     let OpenedDisk { path, disk_session, .. } = opened.clone();
     let disk =

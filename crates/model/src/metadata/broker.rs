@@ -65,7 +65,7 @@ pub enum DiskState {
     /// A read, write or fsync failed, or the disk could not be opened. The broker may open it again
     /// later, in a new disk session.
     Failed,
-    /// Another disk was found at this disk's path.
+    /// Another disk has taken this disk's place, or an operator has removed it.
     Replaced,
 }
 

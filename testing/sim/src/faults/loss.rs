@@ -216,7 +216,6 @@ impl Losses {
                 && !self.backups.contains_key(bay)
                 && !self.corrupt.contains(bay)
         };
-        // Until both have arrived, each looks like a disk that has been replaced.
         if bays.iter().all(is_plain)
             && bays.iter().all(|&it| self.can_afford(sim, it, Harm::Failure))
         {

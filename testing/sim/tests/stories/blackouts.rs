@@ -449,3 +449,44 @@ fn very_many_offline_partitions_are_not_reported_in_every_heartbeat_and_still_ge
     sim.run_for(seconds(5));
     assert_eq!(status(&mut sim, A).totals.offline, 0);
 }
+
+#[test]
+fn a_disk_is_not_gone_while_it_may_be_at_a_path_that_has_not_opened() {
+    for hangs in [false, true] {
+        let (mut sim, scans, disks) = after_a_blackout(Setup::default(), &[A, B]);
+        let intact = sim.bays(C).find(|&it| it != disks[2]).unwrap();
+        sim.swap_disks(C);
+        match hangs {
+            true => sim.drive(intact).pace = Pace::Hung,
+            false => sim.break_disk(intact, Fault::Eio),
+        }
+        start_all(&mut sim);
+        sim.run_for(seconds(60));
+        assert_eq!(sim.leader(scans), None, "{hangs}");
+
+        sim.drive(intact).pace = Pace::Normal;
+        if !hangs {
+            sim.heal_disk(intact);
+            sim.reopen(intact);
+        }
+
+        assert_eq!(sim.consume(scans), ["first", "second"]);
+        assert_eq!(sim.write(&Parcel::plain(scans, "third")), 2);
+        sim.audit();
+    }
+}
+
+// A known bug: journal/bugs/empty-disk-beside-a-path-that-cannot-be-opened.md
+#[test]
+#[should_panic(expected = "an intact disk counts as gone")]
+fn nor_is_a_disk_gone_that_cannot_be_opened_at_another_path_while_an_empty_one_is_at_its_own() {
+    let (mut sim, scans, disks) = after_a_blackout(Setup::default(), &[]);
+    let intact = sim.bays(C).find(|&it| it != disks[2]).unwrap();
+    sim.swap_disks(C);
+    sim.wipe(disks[2]);
+    sim.break_disk(intact, Fault::Eio);
+    start_all(&mut sim);
+    sim.run_for(seconds(60));
+
+    assert_eq!(sim.leader(scans), None, "an intact disk counts as gone");
+}

@@ -1,0 +1,14 @@
+# A disk counted as gone when its broker's mounts were swapped
+
+Found by a tester of the core.
+
+**How it showed.** All nodes were killed, and two holders came back with old images. The third's two disks had changed paths, and the intact one opened 4 s late. A leader was elected without it, an
+acknowledged record was lost, and the status said Healthy. With no old images, a clean restart skipped billions of offsets.
+
+**Cause.** A disk was marked as replaced as soon as any other opened at its path, although it might be about to open at another.
+
+**Fix.** A known disk that opens at another's path replaces nothing: the other is then expected at the path that was left. [The case of an empty disk stays open](empty-disk-beside-a-path-that-cannot-be-opened.md).
+
+**Cost.** None.
+
+**Test.** `a_disk_is_not_gone_while_it_may_be_at_a_path_that_has_not_opened`.
