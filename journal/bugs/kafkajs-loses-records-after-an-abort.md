@@ -16,5 +16,5 @@ KafkaJS still loses records in this way whenever a fault makes it retry, [as wit
 **Test.** `its_first_write_after_an_abort_is_taken`.
 
 **Review.** The cases that showed it now pass, with and without keys. So did 1,200 aborts that were followed by a pause of 20 ms, some under SASL, and the transactions of kafka-python 2.2, 2.3 and sarama under client ids of their own.
-**With no pause it is rarer, but not gone:** on a busy machine, 4 of about 6,500 aborts were followed by a committed transaction that lost or doubled a record, with keys too. Without aborts, none of 9,500 was wrong.
+**With no pause it is rarer, but [not gone](kafkajs-sends-at-once-after-an-abort.md):** on a busy machine, 4 of about 6,500 aborts were followed by a committed transaction that lost or doubled a record, with keys too. Without aborts, none of 9,500 was wrong.
 The closure behind the answer to the abort then fails the next AddPartitionsToTxn, and so the `send` is retried. Kafka 4.4 also makes KafkaJS retry if it does not pause. With offsets sent first, one transaction failed with an error, and none was wrong.

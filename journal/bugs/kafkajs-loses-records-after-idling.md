@@ -12,6 +12,6 @@ Found by a tester of the clients.
 
 **Cost.** The batch is judged again every 10 ms while it waits.
 
+**Tests.** `its_first_write_after_its_producer_was_archived_is_taken`, and `a_batch_that_is_pipelined_behind_that_one_does_not_wait_with_it`.
 
-**Review.** The case that showed it now passes. kafka-python 2.2 under a client id of its own also sends version 7: four such producers came back from the same idling with 20 batches each, which were stored once and in order. No fault was tried during the wait.
-**Tests.** `so_is_its_first_write_after_its_producer_was_archived`, and `a_batch_that_is_pipelined_behind_that_one_does_not_wait_with_it`.
+**Review.** The case that showed it now passes. kafka-python 2.2 under a client id of its own also sends version 7: four such producers came back from the same idling with 20 batches each, which were stored once and in order. No fault was tried during the wait. That was before the second fix.

@@ -8,6 +8,8 @@ Found by a tester of the operator's tools.
 
 **Fix.** Both look again every 5 s, and the consumer reads a new partition from its start. One with `--until` keeps to the partitions that it began with.
 
+**The first fix caused a stall.** It asked the bootstrap broker, so a tester who froze that one held both commands up for 10 s. They now ask a broker that they are using already. Only that tester's script shows it.
+
 **Cost.** One Metadata request in 5 s.
 
 **Test.** `running_commands_take_up_the_partitions_that_a_topic_gains`.

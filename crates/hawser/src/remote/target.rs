@@ -89,10 +89,7 @@ impl Target {
     }
 
     pub(super) fn metadata_with_errors(&self, topics: &[String]) -> Result<MetadataResponse> {
-        let named = topics.iter().map(|name| {
-            MetadataRequestTopic::default().with_name(Some(StrBytes::from(name.clone()).into()))
-        });
-        let request = metadata_request((!topics.is_empty()).then(|| named.collect()));
+        let request = request_about(topics);
         self.with_any_broker(|broker| broker.call(&request, METADATA_VERSION))
     }
 
@@ -186,6 +183,14 @@ impl Target {
 
 fn join(host: &str, port: &str) -> String {
     if host.contains(':') { format!("[{host}]:{port}") } else { format!("{host}:{port}") }
+}
+
+/// Asks about the named topics, or about all if none is named.
+pub(super) fn request_about(topics: &[String]) -> MetadataRequest {
+    let named = topics.iter().map(|name| {
+        MetadataRequestTopic::default().with_name(Some(StrBytes::from(name.clone()).into()))
+    });
+    metadata_request((!topics.is_empty()).then(|| named.collect()))
 }
 
 fn metadata_request(topics: Option<Vec<MetadataRequestTopic>>) -> MetadataRequest {

@@ -28,8 +28,31 @@ fn its_first_write_after_an_abort_is_taken() {
     assert_eq!(["first", "second"].map(write_and_abort), [Ok(0), Ok(2)]);
 }
 
+// A known bug: journal/bugs/kafkajs-sends-at-once-after-an-abort.md
 #[test]
-fn so_is_its_first_write_after_its_producer_was_archived() {
+#[should_panic(expected = "its next request may cross the closure")]
+fn the_connection_that_brought_its_abort_stays_open() {
+    let (mut sim, mut truck) = truck(Protocol::V1);
+    let coordinator = sim.leader(truck.log).unwrap();
+    let mut brokers = [A, B, C];
+    brokers.sort_by_key(|it| *it != coordinator);
+    reassign(&mut sim, truck.scans, brokers);
+    _ = sim.operate(Operation::ElectPreferred(truck.scans));
+    sim.run_until(|sim| sim.leader(truck.scans) == Some(coordinator));
+    sim.run_for(millis(500));
+    truck.begin(&mut sim);
+    let (kept, request) = (sim.open(coordinator), truck.write_request(&sim, "aborted"));
+    let pending = sim.begin_on(&kept, &request, PRODUCE_VERSION);
+    sim.receipt(&pending).unwrap();
+
+    assert_eq!(sim.request_on(&kept, &truck.end_request(Abort), 1).unwrap().error_code, 0);
+    sim.run_for(millis(100));
+
+    assert!(sim.is_open(&kept), "its next request may cross the closure");
+}
+
+#[test]
+fn its_first_write_after_its_producer_was_archived_is_taken() {
     let (mut sim, scans, _) = three_replicas_in(quick_expiry(1));
     let mut trucks = [(); 5].map(|()| sim.sender(scans));
     trucks.iter_mut().for_each(|it| _ = sim.write(&it.pack("first")));

@@ -14,6 +14,8 @@ use hawser_protocol::kafka::messages::{BrokerId, ListOffsetsRequest, TopicName};
 
 use super::Brokers;
 use crate::remote::check;
+use crate::remote::identity::METADATA_VERSION;
+use crate::remote::target::request_about;
 
 const LIST_OFFSETS_VERSION: i16 = 7;
 const EARLIEST: i64 = -2;
@@ -107,9 +109,20 @@ impl Brokers<'_> {
     pub fn choose_anew(&mut self, topic: &str, arguments: &[u32]) -> Result<Vec<i32>> {
         if self.refreshed_at.elapsed() >= REFRESH_INTERVAL {
             self.refreshed_at = Instant::now();
-            self.leaders.remove(topic);
+            self.retry(|it| it.forget_if_grown(topic))?;
         }
         self.retry(|it| it.choose(topic, arguments))
+    }
+
+    /// Asks a broker that is in use already, since any other may be frozen.
+    fn forget_if_grown(&mut self, topic: &str) -> Result<()> {
+        let Some(broker) = self.open.values_mut().next() else { return Ok(()) };
+        let listed = broker.call(&request_about(&[topic.to_owned()]), METADATA_VERSION)?.topics;
+        let count = listed.iter().map(|it| it.partitions.len()).sum::<usize>();
+        if self.leaders.get(topic).is_some_and(|known| known.len() < count) {
+            self.leaders.remove(topic);
+        }
+        Ok(())
     }
 
     /// Where a position lies in each partition. One that is out of range gives the nearer end.
