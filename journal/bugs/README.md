@@ -421,6 +421,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Deleting a topic does not free a full disk if uncommitted batches that exceed a journal file are spread over many](emergency-file-runs-out.md)
 - [Deleting a topic does not free a full disk that has thousands of gaps, or one in each of its oldest journal files](gaps-keep-a-disk-full.md)
 - [A full disk does not compact a segment whose live records exceed its free space](full-disk-cannot-copy-a-large-segment.md)
+- [A full disk compacts nothing while a large write waits for space](waiting-write-keeps-a-compacted-disk-full.md)
 - [A move does not end if the full disks that it keeps have no space for a batch that they were fed](move-waits-behind-a-batch-that-does-not-fit.md)
 - [Two damaged replicas do not repair one another if one has purged tombstones beyond where the other has been compacted](stale-and-purged-replicas-do-not-repair-one-another.md)
 - [A marker that was given up stays on a follower that had kept its header, so `hawser verify` fails](given-up-marker-stays-on-a-follower.md)

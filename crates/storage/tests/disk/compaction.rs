@@ -534,3 +534,50 @@ fn compaction_frees_a_disk_that_has_no_free_byte_if_each_segment_has_one_live_re
 
     assert!(!rig.is_full(), "the disk is still full");
 }
+
+/// Most of its 3 MB are replaced records. It has taken a write of 1 MiB while it did not count as
+/// full, and has so much space that is free or in the emergency file.
+fn with_a_large_write_waiting(room_bytes: u64) -> (Rig, Vec<String>) {
+    let segment = |n| [vec![format!("b{n}")], keys("a", 199, 10)].concat();
+    let (mut rig, log) = on_a_full_disk(&Vec::from_iter((0..15).flat_map(segment)), 200, 0);
+    rig.memory.set_capacity(Some(rig.memory.used_bytes() - rig.bytes_in("emergency") + room_bytes));
+    rig.pass(Duration::from_secs(2));
+    assert!(!rig.is_full());
+
+    let committed = Offset::new(3000);
+    let batches = vec![batch(committed, &[0], &vec![0; 1 << 20])];
+    rig.write(Change::Append { replica_id: REPLICA, batches, committed });
+    rig.pass(Duration::from_secs(2));
+    (rig, log)
+}
+
+fn compact_until_free(rig: &mut Rig) {
+    for _ in 0..3 {
+        rig.submit(Command::Compact { replica_id: REPLICA, order: order(0..3000, 0) });
+        rig.pass(Duration::from_secs(5));
+    }
+    assert!(!rig.is_full() && rig.bytes_in(".segment") < RESERVE_BYTES, "the disk is still full");
+}
+
+// A known bug: journal/bugs/waiting-write-keeps-a-compacted-disk-full.md
+#[test]
+#[should_panic(expected = "the disk is still full")]
+fn compaction_frees_a_full_disk_although_a_large_write_waits_for_space() {
+    let (mut rig, _) = with_a_large_write_waiting(2400 << 10);
+
+    compact_until_free(&mut rig);
+
+    assert!(rig.is_all_durable());
+}
+
+#[test]
+fn a_restart_lets_compaction_free_a_disk_on_which_a_large_write_waited() {
+    for room_bytes in [1800 << 10, 2400 << 10] {
+        let (mut rig, log) = with_a_large_write_waiting(room_bytes);
+
+        rig.restart();
+        compact_until_free(&mut rig);
+
+        assert!(contents(&mut rig, 3000).ends_with(&log[2990..]));
+    }
+}
