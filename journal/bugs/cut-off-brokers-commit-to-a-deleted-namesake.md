@@ -20,3 +20,9 @@ A dead broker whose machine refuses connections holds up nothing. The controller
 
 **Tests.** `a_name_is_not_used_again_while_cut_off_brokers_could_commit_to_its_deleted_topic` and `removing_one_cut_off_holder_frees_the_name_of_a_deleted_topic` fail without the fix.
 `a_name_is_free_at_once_beside_one_silent_holder_or_a_dead_last_one` bounds its cost.
+
+**Review.** On real processes, Java, librdkafka and franz-go deleted and created topics about 28,000 times, while controllers or brokers were killed or stopped, and no creation was refused for its name.
+Auto-creation, 4,000 topics at once, and the rise from level 2 held too. Behind a cut that drops packets, the name was kept through a move, a drain, a failover and a restart of the controllers. Two things did not hold:
+
+- **An acknowledged write is still lost** if a firewall refuses connections instead of dropping them, if the controllers are emptied or restored after the deletion, or if an unclean election came before it. Each was shown at least twice.
+- **A dead broker does hold up the name** if the active controller never had a connection to it, as after a blackout. Stopping it then does not help, although the refusal says so. Starting it again does.

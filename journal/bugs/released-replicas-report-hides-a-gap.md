@@ -11,3 +11,5 @@ Found by a tester of [the fix before](removal-misses-a-gap-while-no-replica-runs
 **Cost.** The removal is also refused if such a replica does have the records. Starting it ends that.
 
 **Test.** `nor_if_a_replica_that_is_down_and_was_released_had_reported_another_gap`.
+
+**Review.** A second reader found no fault, and the removal was refused when the case that first showed the bug was run again on real processes. No variation was tried.

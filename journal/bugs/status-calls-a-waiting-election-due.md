@@ -12,3 +12,5 @@ The partition [waited for that one](restarted-quorum-waits-for-a-dead-holder.md)
 **Cost.** None.
 
 **Test.** `so_it_does_if_the_replica_has_crashed_and_was_vouched_for`.
+
+**Review.** A second reader found no fault: only the status's text changes. It was not tried on real processes.
