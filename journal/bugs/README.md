@@ -393,6 +393,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [An intact disk counts as gone if an empty one is at its path, and it cannot be opened at another](empty-disk-beside-a-path-that-cannot-be-opened.md)
 - [KafkaJS can lose or double a record if it sends at once after an abort](kafkajs-sends-at-once-after-an-abort.md)
 - [A partition that skipped under restored controllers goes offline when its late holder returns](late-holder-stops-a-partition-that-skipped.md)
+- [A deleted topic's name can be used again while its cut-off holders still acknowledge writes to it](name-is-freed-beside-cut-off-holders.md)
 - [Some classes in a pattern are refused although Kafka takes them](patterns-that-kafka-takes-are-refused.md)
 - [`remove-broker` removes the only complete replica just after the one with a gap has restarted](restart-hides-a-gap-from-a-removal.md)
 - [A salvage can leave a partition without a holder, for the sake of a branch that never served it](salvage-demotes-holders-for-a-branch-that-never-served.md)

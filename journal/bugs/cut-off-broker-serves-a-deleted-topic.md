@@ -4,7 +4,7 @@ Open. A wrong answer. Found by a tester who cut links at random while topics wer
 
 **How it shows.** A partition's leader is cut off from the other nodes, but not from clients. The topic is deleted and created again. Until the cut ends, a client that gets its metadata from that broker reads the deleted records under the name of the new topic.
 If all the holders are cut off together, they also acknowledge writes to the deleted topic, which are deleted with it. But [no new topic gets the name meanwhile](cut-off-brokers-commit-to-a-deleted-namesake.md),
-unless one of them was removed, or its address refused the controller's connection, so that it passed for dead, or the controllers have lost their own log since the deletion.
+unless one of them was removed, or in [three other cases](name-is-freed-beside-cut-off-holders.md).
 
 **Cause.** Committed records are served without asking anybody, since a record that is committed stays so. Only the deletion of its topic undoes that, and the broker has not heard of it.
 

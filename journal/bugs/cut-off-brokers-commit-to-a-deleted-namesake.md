@@ -1,6 +1,6 @@
 # Cut-off brokers acknowledged writes to a deleted topic after a new one had taken its name
 
-Fixed from feature level 3. Lost data. Found by a tester who cut links at random while topics were deleted and created.
+Fixed from feature level 3, [but for three cases](name-is-freed-beside-cut-off-holders.md). Lost data. Found by a tester who cut links at random while topics were deleted and created.
 
 **How it showed.** The three brokers of a partition were cut off together from the other nodes, but not from clients. Its topic was deleted and created again, and both were acknowledged.
 For as long as the cut lasted, those brokers acknowledged writes to that name, and then deleted them with the old topic. With one replica, one cut-off broker was enough.
@@ -14,7 +14,7 @@ Otherwise it is refused with the retriable `REPLICA_NOT_AVAILABLE`, in a message
 A lease on leadership would also do, but would stop all traffic while the controllers are down.
 
 **Cost.** A name cannot be used again while all the holders of one of its old partitions are silent, until one is back or `hawser remove-broker` has removed it. For a topic of one replica that takes only one silent broker.
-A dead broker whose machine refuses connections holds up nothing. The controllers' log has a new note at feature level 3.
+A dead broker counts as silent unless the active controller saw its process end, so it does after a blackout. The controllers' log has a new note at feature level 3.
 
 [Cut-off brokers still serve the deleted topic](cut-off-broker-serves-a-deleted-topic.md).
 
@@ -25,4 +25,4 @@ A dead broker whose machine refuses connections holds up nothing. The controller
 Auto-creation, 4,000 topics at once, and the rise from level 2 held too. Behind a cut that drops packets, the name was kept through a move, a drain, a failover and a restart of the controllers. Two things did not hold:
 
 - **An acknowledged write is still lost** if a firewall refuses connections instead of dropping them, if the controllers are emptied or restored after the deletion, or if an unclean election came before it. Each was shown at least twice.
-- **A dead broker does hold up the name** if the active controller never had a connection to it, as after a blackout. Stopping it then does not help, although the refusal says so. Starting it again does.
+- **A dead broker does hold up the name** if the active controller never had a connection to it, as after a blackout. Stopping it then does not help, and the refusal no longer says that it does. Starting it again does.

@@ -83,7 +83,7 @@ pub fn check_name_is_free(pending: &PendingImage, name: &str) -> Outcome {
     let brokers = Vec::from_iter(holders.iter().map(NodeId::to_string)).join(" or ");
     let why = format!(
         "a deleted topic named '{name}' could still take writes, until broker {brokers} has heard \
-         of its deletion; try again when that broker is back or stopped, or, if it is gone for \
+         of its deletion; try again when that broker is back, or, if it is gone for \
          good, after `hawser remove-broker`"
     );
     reject(ErrorCode::ReplicaNotAvailable, why)

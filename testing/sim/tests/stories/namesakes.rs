@@ -8,6 +8,7 @@ use hawser_protocol::kafka::messages::{
 use hawser_protocol::peer::admin::Request;
 use hawser_sim::clients::TopicPlan;
 
+use crate::salvage::CONTROLLERS;
 use crate::stage::*;
 
 const NAME: &str = "topic-1";
@@ -57,6 +58,23 @@ fn a_name_is_not_used_again_while_cut_off_brokers_could_commit_to_its_deleted_to
     assert_eq!(create(&mut sim, C), None);
     sim.start(former);
     sim.audit();
+}
+
+// A known bug: journal/bugs/name-is-freed-beside-cut-off-holders.md
+#[test]
+#[should_panic(expected = "the name was used again")]
+fn nor_by_controllers_that_were_emptied_since() {
+    let mut sim = deleted_behind_a_cut();
+    sim.run_for(seconds(30));
+    for node in CONTROLLERS {
+        sim.kill(node, Crash);
+        sim.wipe(Bay::Store(node));
+    }
+    sim.checks.expect_lost_decisions();
+    start_all(&mut sim);
+    sim.run_for(seconds(30));
+
+    assert!(create(&mut sim, C).is_some(), "the name was used again");
 }
 
 #[test]
