@@ -391,6 +391,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 ## Open
 
 - [An intact disk counts as gone if an empty one is at its path, and it cannot be opened at another](empty-disk-beside-a-path-that-cannot-be-opened.md)
+- [An intact disk counts as gone if the disk that it replaced is mounted at its path](replaced-disk-makes-its-successor-gone.md)
 - [KafkaJS can lose or double a record if it sends at once after an abort](kafkajs-sends-at-once-after-an-abort.md)
 - [A partition that skipped under restored controllers goes offline when its late holder returns](late-holder-stops-a-partition-that-skipped.md)
 - [A deleted topic's name can be used again while its cut-off holders still acknowledge writes to it](name-is-freed-beside-cut-off-holders.md)

@@ -16,3 +16,6 @@ So every record that is compacted was written before a controller confirmed thos
 A leader that is cut off with its whole ISR does not hear of a raised `min.insync.replicas`, and [goes on under the old one](../../docs/guarantees.md#silence-delay-and-clocks). By reading, that deletes nothing: each write is on all of that ISR.
 
 **Tests.** `replicas_that_are_cut_off_together_compact_nothing_by_settings_that_have_changed` was seen to fail without the fix. `compaction_waits_for_the_controllers_and_resumes_without_another_write` shows the cost.
+
+**Review.** On real processes the case with `cleanup.policy` now keeps all 60 records. 200 partitions were compacted within 5 s, with no further write: without a fault, after all controllers had been down or paused, and after
+their leader's death. The coordinators' topics and full disks were not tried.

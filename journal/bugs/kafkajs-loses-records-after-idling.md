@@ -15,3 +15,4 @@ Found by a tester of the clients.
 **Tests.** `its_first_write_after_its_producer_was_archived_is_taken`, and `a_batch_that_is_pipelined_behind_that_one_does_not_wait_with_it`.
 
 **Review.** The case that showed it now passes. kafka-python 2.2 under a client id of its own also sends version 7: four such producers came back from the same idling with 20 batches each, which were stored once and in order. No fault was tried during the wait. That was before the second fix.
+After the second fix that case still passes. 32 producers that passed for KafkaJS came back from the archive again and again, with five pipelined batches and old retries, while leaders were killed and paused. None was refused for good or doubled.

@@ -13,3 +13,6 @@ further. That could go on for ever. Stories show both faults. The run's logs do 
 **Cost.** Up to six more reads for an original that lies far back.
 
 **Tests.** `a_retry_of_a_recent_batch_does_not_wait_for_hundreds_of_older_segments_to_be_read`, `a_search_that_began_later_does_not_take_the_place_of_one_that_has_come_further`.
+
+**Review.** On real processes with 1 MiB of tail, 32 producers pipelined 1,147 retries of any age among new batches, under both kinds of timestamp, while leaders were killed and paused. Each got its original's offset,
+and nothing was doubled. No disk was slow, so the stall itself was not repeated.

@@ -12,3 +12,6 @@ acknowledged record was lost, and the status said Healthy. With no old images, a
 **Cost.** None.
 
 **Test.** `a_disk_is_not_gone_while_it_may_be_at_a_path_that_has_not_opened`.
+
+**Review.** Both cases that showed it pass on real processes. In 14 crashes of all nodes, a broker's three mounts were shuffled and opened in a random order, mostly with one emptied. The cluster was healthy at once, with every record.
+By reading, a dead disk whose path a sibling has taken is now awaited until an empty one is at the path that was left, or an operator removes it. [A disk that was replaced earlier](replaced-disk-makes-its-successor-gone.md) still makes its successor gone.

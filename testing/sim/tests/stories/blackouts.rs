@@ -490,3 +490,27 @@ fn nor_is_a_disk_gone_that_cannot_be_opened_at_another_path_while_an_empty_one_i
 
     assert_eq!(sim.leader(scans), None, "an intact disk counts as gone");
 }
+
+// A known bug: journal/bugs/replaced-disk-makes-its-successor-gone.md
+#[test]
+#[should_panic(expected = "an intact disk counts as gone")]
+fn nor_is_a_disk_gone_when_the_one_that_it_replaced_is_mounted_at_its_path() {
+    let (mut sim, scans, _) = three_replicas_in(Setup::default());
+    sim.kill(C, PowerLoss);
+    let bays = Vec::from_iter(sim.bays(C));
+    let replaced = Vec::from_iter(bays.iter().map(|&it| sim.back_up(it)));
+    bays.iter().for_each(|&it| sim.wipe(it));
+    sim.start(C);
+    sim.run_for(seconds(60));
+    sim.write(&Parcel::plain(scans, "first"));
+    sim.kill(A, Blackout);
+    start_all_but(&mut sim, C);
+    sim.run_for(seconds(60));
+    assert_eq!(sim.leader(scans), None);
+
+    bays.iter().zip(&replaced).for_each(|(&bay, disk)| sim.restore_image(bay, disk));
+    sim.start(C);
+    sim.run_for(seconds(60));
+
+    assert_eq!(sim.leader(scans), None, "an intact disk counts as gone");
+}
