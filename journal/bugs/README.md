@@ -60,6 +60,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [`remove-broker` removed the only complete replica, if a released one had once reported another gap](released-replicas-report-hides-a-gap.md)
 - [`remove-broker` removed the only complete replica, and the status advised that as no loss](removal-ignores-the-gaps-of-others.md)
 - [`remove-broker` removed the only complete replica if no other replica ran, and the active controller had no report of their gap](removal-misses-a-gap-while-no-replica-runs.md)
+- [`remove-broker` removed the only complete replica after the one with a gap had restarted](restart-hides-a-gap-from-a-removal.md)
 - [A replica was cut back to a holder whose disk was older still](replica-cut-back-to-an-older-holder.md)
 - [Brokers deleted acknowledged topics when the controllers' metadata had gone back](restored-controllers-delete-topics.md)
 - [Restored controllers used offsets again if their first leader was replaced before its first decision](successor-misses-a-restart-of-the-quorum.md)
@@ -377,6 +378,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [`hawser verify` came to no conclusion while retention deleted quickly](verify-loses-a-race-with-retention.md)
 - [A second process that was kept waiting still made the paused broker exit](waiting-process-ends-a-paused-broker.md)
 - [`hawser remove-disk` could not name a disk that shared its path with its successor](remove-disk-cannot-name-a-shared-path.md)
+- [`hawser status` advised a `remove-broker` without saying that another partition could hold it up](status-advises-a-refused-removal.md)
 
 ## Not fixed: no bug, or beyond any cure
 
@@ -396,7 +398,8 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A partition that skipped under restored controllers goes offline when its late holder returns](late-holder-stops-a-partition-that-skipped.md)
 - [A deleted topic's name can be used again while its cut-off holders still acknowledge writes to it](name-is-freed-beside-cut-off-holders.md)
 - [Some classes in a pattern are refused although Kafka takes them](patterns-that-kafka-takes-are-refused.md)
-- [`remove-broker` removes the only complete replica just after the one with a gap has restarted](restart-hides-a-gap-from-a-removal.md)
+- [`remove-broker` can remove the only complete replica if the one with a gap stopped before its next checkpoint](gap-is-forgotten-before-its-checkpoint.md)
+- [A journal file that was missing at one start is not read once it has been put back](journal-file-put-back-is-not-read.md)
 - [A salvage can leave a partition without a holder, for the sake of a branch that never served it](salvage-demotes-holders-for-a-branch-that-never-served.md)
 - [A bad sector costs the rest of a journal file of feature level 2 that has no outline](journal-of-level-2-is-not-read-past-damage.md)
 - [An abort is fatal to librdkafka if its AddPartitionsToTxn never reaches the coordinator, and its last transaction was committed](empty-abort-kills-librdkafka.md)

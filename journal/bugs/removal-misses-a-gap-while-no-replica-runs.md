@@ -19,5 +19,5 @@ The partition is offline until then anyway, and its last holder could never be r
 
 **Review.** On real processes the removal stayed refused after a failover, also after either of the other brokers had run for 0.7 to 5 s. The build before the fix accepted it.
 In nine clusters that lost two or three of six brokers, the commands that the status gives brought every partition back, and no record that a running broker had was lost. In three, the removals that it advised were refused until another partition had had its unclean election.
-But two older ways to lose the record remain. A broker forgets a corrupt batch when it restarts, and passes for complete until the batch is read again. With a log of 270 MB, starting the holder that the refusal names let the removal succeed 20 s later, in two runs of two.
+But the tester found two older ways to lose the record. A broker [forgot a corrupt batch when it restarted](restart-hides-a-gap-from-a-removal.md), and passed for complete until the batch was read again. With a log of 270 MB, starting the holder that the refusal names let the removal succeed 20 s later, in two runs of two.
 And a stopped replica that had been released before the batch was written counts as having it, if its last report was of another gap. That removal succeeded in three runs of three, with no failover.

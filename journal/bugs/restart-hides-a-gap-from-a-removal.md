@@ -1,13 +1,13 @@
-# `remove-broker` removes the only complete replica just after the one with a gap has restarted
+# `remove-broker` removed the only complete replica after the one with a gap had restarted
 
-Open. Lost data (P39). Found by a tester of [an earlier fix](removal-misses-a-gap-while-no-replica-runs.md), and older than that.
+Fixed, but for [a remainder](gap-is-forgotten-before-its-checkpoint.md). Lost data (P39). Found by a tester of [an earlier fix](removal-misses-a-gap-while-no-replica-runs.md), and older than that.
 
-**How it shows.** Broker 1 is down with the only intact copy of a record, and its removal is refused because broker 2 has reported a corrupt batch. Broker 2 restarts. For 0.1 to 1.1 s after it has registered, the removal is accepted. On a large disk, whose scrub takes days, that lasts until the batch is next read.
+**How it showed.** Broker 1 was down with the only intact copy of a record, and its removal was refused because broker 2 had reported a corrupt batch. Broker 2 restarted, and the removal was then accepted until that batch was next read. On a large disk, whose scrub takes days, that could be long.
 
-**Cause.** The restarted broker reports no gap until it has found the corruption again, and that report replaces the earlier one.
+**Cause.** A gap that corruption had opened was only in memory until the next checkpoint, and a disk that takes no writes takes no checkpoint. The restarted broker reported no gap, and that report replaced the earlier one.
 
-**Fix.** None has been tried, for lack of time. The controller could keep a reported gap until the replica says that it was filled, or the disk could record it. Waiting a few seconds would only narrow the window.
+**Fix.** A new gap makes the disk take a checkpoint at once (`has_new_gap` in `storage/src/catalog.rs`). The checkpoint also says where the batches lay, so they are still read again in case the sector comes back. A draft left out the gaps that recovery finds, and lost the record on real processes: the next recovery need not read the same batches.
 
-**Until then.** Do not repeat a refused removal after a restart, and keep the removed broker's disks until `hawser verify` passes. The record comes back if that broker is started again.
+**Cost.** One more checkpoint whenever corruption is found, paced like any other. A restart no longer closes the gap of a sector that works again: a backfill or the next round of rereading does. No format has changed.
 
-**Test.** `nor_just_after_the_replica_with_the_gap_has_restarted` is expected to fail.
+**Tests.** In `crates/storage/tests/disk/gaps.rs`, `a_gap_that_a_reader_has_found_outlasts_a_restart` fails without the fix, and `so_does_one_that_recovery_has_found` covers that draft's case. `a_file_that_was_missing_for_a_while_costs_nothing` shows that the checkpoint does not give those batches up.

@@ -56,6 +56,8 @@ pub struct Catalog {
     pub severed: BTreeMap<ReplicaId, Offset>,
     /// The ranges that have been found corrupt, until the broker has been told.
     pub unreported: Vec<(ReplicaId, Range<Offset>)>,
+    /// Whether corruption has opened a gap that no checkpoint has yet. A restart would forget it.
+    pub has_new_gap: bool,
     /// Files that nothing refers to any more, until maintenance has removed them.
     pub garbage: Vec<Name>,
     /// The segment files that a fill is appending to. Such a file must not be removed even if
@@ -183,6 +185,7 @@ impl Catalog {
             early_starts: BTreeMap::new(),
             severed: BTreeMap::new(),
             unreported: Vec::new(),
+            has_new_gap: false,
             garbage: Vec::new(),
             growing: Vec::new(),
             outlined: BTreeSet::new(),
@@ -347,6 +350,8 @@ impl Catalog {
         let remembers = self.contents.format.level >= LOST_SINCE;
         let lost =
             self.update(replica_id, |log| log.lose(corruption, remembers)).unwrap_or_default();
+        // A checkpoint that cannot say where the batches lay would give them up for good.
+        self.has_new_gap |= remembers && !lost.is_empty();
         self.unreported.extend(lost.into_iter().map(|range| (replica_id, range)));
     }
 

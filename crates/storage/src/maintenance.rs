@@ -157,7 +157,8 @@ impl Maintenance {
     pub fn follows_journal(&self, catalog: &Catalog, commits: &Commits) -> bool {
         let is_waiting =
             !self.fills.is_empty() || !self.compactor.is_empty() || self.free_space.has_news();
-        is_waiting || !catalog.garbage.is_empty() || commits.checkpointed < catalog.head().file
+        let needs_checkpoint = catalog.has_new_gap || commits.checkpointed < catalog.head().file;
+        is_waiting || !catalog.garbage.is_empty() || needs_checkpoint
     }
 
     pub fn next_job(&mut self, pacer: &mut Pacer, cx: &mut Context) -> Option<Job> {

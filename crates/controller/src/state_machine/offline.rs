@@ -75,7 +75,13 @@ pub fn awaited_for_election(
                 awaited.iter().map(|it| removal_command(pending, it)).collect();
             commands.dedup();
             let commands = commands.join(" and ");
-            lines.push(format!("or, if that is gone for good, {commands}, with no known loss"));
+            let proviso = match awaited.iter().all(|it| is_only_its_disk_away(pending, it)) {
+                true => "",
+                false => ", once no other partition may need that broker",
+            };
+            lines.push(format!(
+                "or, if that is gone for good, {commands}, with no known loss{proviso}"
+            ));
             return lines;
         }
         Comparison::Short { best, end, committed, .. } => format!(
@@ -139,11 +145,15 @@ fn describe_rivals(pending: &PendingImage, rivals: &[Replica]) -> Option<String>
 /// The command that declares an absent replica's broker gone, or only its disk if that is enough.
 fn removal_command(pending: &PendingImage, replica: &Replica) -> String {
     let broker = pending.broker(replica.node);
-    let disk = &broker.disks[&replica.disk];
-    match broker.is_up() || disk.state == DiskState::Failed {
-        true => format!("`hawser remove-disk {} {}`", broker.id, disk.path),
+    match is_only_its_disk_away(pending, replica) {
+        true => format!("`hawser remove-disk {} {}`", broker.id, broker.disks[&replica.disk].path),
         false => format!("`hawser remove-broker {}`", broker.id),
     }
+}
+
+fn is_only_its_disk_away(pending: &PendingImage, replica: &Replica) -> bool {
+    let broker = pending.broker(replica.node);
+    broker.is_up() || broker.disks[&replica.disk].state == DiskState::Failed
 }
 
 impl Environment for WithoutTheAbsent<'_> {

@@ -65,6 +65,7 @@ impl Checkpointer {
         let has_new_format = self.format != cx.catalog.contents.format;
         self.is_wanted
             || has_new_format
+            || cx.catalog.has_new_gap
             || self.step.is_some()
             || cx.commits.checkpointed < cx.catalog.head().file
     }
@@ -93,6 +94,7 @@ impl Checkpointer {
             }
         }
         (self.is_wanted, self.step, self.format) = (false, None, cx.catalog.contents.format);
+        cx.catalog.has_new_gap = false;
         for unused in cx.catalog.survey().unused {
             cx.catalog.contents.sealed.remove(&unused);
             self.freed.push(unused);

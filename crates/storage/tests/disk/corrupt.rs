@@ -14,11 +14,11 @@ use hawser_storage::{
 
 use crate::rig::{PLACES, REPLICA, Rig, batch, batches, offsets, quiet};
 
-const A_PASS_OF_THE_SCRUB: Duration = Duration::from_secs(4);
+pub const A_PASS_OF_THE_SCRUB: Duration = Duration::from_secs(4);
 const LARGE_STATE: [u8; 5000] = [3; 5000];
 
 /// Sixty batches in five segments, with nothing left for recovery to replay.
-fn settled(mut rig: Rig) -> Rig {
+pub fn settled(mut rig: Rig) -> Rig {
     rig.append(0..60);
     rig.save(60, &LARGE_STATE);
     rig.checkpoint();

@@ -6,6 +6,7 @@ mod damage;
 mod faults;
 mod forgery;
 mod freeing;
+mod gaps;
 mod golden;
 mod journal;
 mod maintenance;

@@ -305,6 +305,24 @@ fn one_of_three_dead_holders_is_removed_once_another_has_reported_that_it_lacks_
     }
 }
 
+#[test]
+fn the_status_says_that_another_partition_can_hold_up_the_removal_that_it_advises() {
+    let (mut sim, scans, mut truck) = three_replicas_in(Setup { brokers: 4, ..Setup::default() });
+    sim.create_partition([A]);
+    sim.write(&truck.pack("parcel"));
+    sim.run_for(seconds(5));
+    [A, B, C].into_iter().for_each(|node| sim.kill(node, Crash));
+    sim.run_for(seconds(5));
+    [B, C].into_iter().for_each(|node| sim.start(node));
+    sim.run_for(seconds(5));
+    assert_eq!(sim.leader(scans), None);
+
+    let advice = advice(&mut sim, D);
+
+    assert!(!is_a_removed(&mut sim));
+    assert!(advice.contains("no known loss, once no other partition may need"), "{advice}");
+}
+
 fn advice(sim: &mut Sim, node: NodeId) -> String {
     status(sim, node).under_replicated.into_iter().flat_map(|it| it.waiting_for).collect()
 }

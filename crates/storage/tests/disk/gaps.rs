@@ -1,0 +1,89 @@
+//! Which gaps a disk still knows of after a restart.
+
+use hawser_format::FeatureLevel;
+use hawser_storage::fs::{Access, FileSystem};
+use hawser_storage::{ReadError, WorkQueue};
+
+use crate::corrupt::{A_PASS_OF_THE_SCRUB, settled};
+use crate::rig::{PLACES, Rig, batches, offsets, quiet};
+
+#[test]
+fn a_gap_that_a_reader_has_found_outlasts_a_restart() {
+    for place in PLACES {
+        let mut rig = settled(Rig::keeping_in(place, quiet()));
+        rig.corrupt_record(place, 20);
+        assert_eq!(rig.read(0..60), Err(ReadError::Missing));
+        assert_eq!(rig.take_corruption(), [offsets(20..21)]);
+
+        assert_eq!(rig.restart().replicas[0].missing, [offsets(20..21)], "{place}");
+
+        rig.fill(15..25);
+        assert_eq!(rig.restart().replicas[0].missing, []);
+        assert_eq!(rig.read(0..60), Ok(batches(0..60)));
+    }
+}
+
+#[test]
+fn so_does_one_that_recovery_has_found() {
+    let mut rig = Rig::new();
+    rig.append(0..60);
+    rig.checkpoint();
+    rig.corrupt_record(".segment", 20);
+    assert_eq!(rig.restart().replicas[0].missing, [offsets(20..21)]);
+    rig.save(60, b"recovery reads no batch before this");
+
+    assert_eq!(rig.restart().replicas[0].missing, [offsets(20..21)]);
+}
+
+#[test]
+#[should_panic(expected = "the gap is forgotten")]
+fn so_does_one_that_was_reported_just_before_a_crash() {
+    let mut rig = settled(Rig::keeping_in(".segment", quiet()));
+    rig.corrupt_record(".segment", 20);
+    assert_eq!(rig.read_at_once(0..60), Err(ReadError::Missing));
+    rig.work(WorkQueue::Journal);
+    assert_eq!(rig.take_corruption(), [offsets(20..21)]);
+
+    assert_eq!(rig.restart().replicas[0].missing, [offsets(20..21)], "the gap is forgotten");
+}
+
+#[test]
+#[should_panic(expected = "the gap is forgotten")]
+fn so_does_one_at_feature_level_2() {
+    let mut rig = settled(Rig::at_level(FeatureLevel::new(2), quiet()));
+    rig.corrupt_record(".segment", 20);
+    assert_eq!(rig.read(0..60), Err(ReadError::Missing));
+
+    assert_eq!(rig.restart().replicas[0].missing, [offsets(20..21)], "the gap is forgotten");
+}
+
+fn is_read_once_its_file_is_put_back(place: &str, is_missing_at_start: bool) -> bool {
+    let mut rig = settled(Rig::keeping_in(place, quiet()));
+    let (name, _) = rig.find(place, 20);
+    let intact = rig.contents(&name);
+    rig.remove(&name);
+    if is_missing_at_start {
+        rig.restart();
+    }
+    assert_eq!(rig.read(0..60), Err(ReadError::Missing));
+    rig.pass(A_PASS_OF_THE_SCRUB);
+    rig.memory.create(&name, Access::Buffered).unwrap();
+    rig.overwrite(&name, 0, &intact);
+    rig.memory.sync_folder().unwrap();
+    rig.restart();
+    rig.pass(5 * A_PASS_OF_THE_SCRUB);
+    rig.read(0..60) == Ok(batches(0..60))
+}
+
+#[test]
+fn a_file_that_was_missing_for_a_while_costs_nothing() {
+    assert!(is_read_once_its_file_is_put_back(".segment", false));
+    assert!(is_read_once_its_file_is_put_back(".segment", true));
+    assert!(is_read_once_its_file_is_put_back(".journal", false));
+}
+
+#[test]
+#[should_panic(expected = "the gap stays")]
+fn nor_does_a_journal_file_that_was_missing_at_a_start() {
+    assert!(is_read_once_its_file_is_put_back(".journal", true), "the gap stays");
+}
