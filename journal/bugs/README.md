@@ -10,6 +10,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Restored controllers used offsets again if the disks that should show an added broker were full or had been emptied](added-broker-leaves-no-trace.md)
 - [One bad sector in the journal lost all that followed it](bad-sector-loses-the-rest-of-the-journal.md)
 - [Calling off a move discarded the only replica that knew of a commit](called-off-move-discards-a-witness.md)
+- [An intact disk counted as gone if the disk that it had replaced was mounted at its path](replaced-disk-makes-its-successor-gone.md)
 - [A disk counted as gone when its broker's mounts were swapped](swapped-mounts-pass-for-a-replaced-disk.md)
 - [Clocks that were wrong together deleted fresh records](clocks-wrong-together.md)
 - [`hawser topic delete` deleted another topic, in another cluster](command-acts-on-another-cluster.md)
@@ -393,7 +394,6 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 ## Open
 
 - [An intact disk counts as gone if an empty one is at its path, and it cannot be opened at another](empty-disk-beside-a-path-that-cannot-be-opened.md)
-- [An intact disk counts as gone if the disk that it replaced is mounted at its path](replaced-disk-makes-its-successor-gone.md)
 - [KafkaJS can lose or double a record if it sends at once after an abort](kafkajs-sends-at-once-after-an-abort.md)
 - [A partition that skipped under restored controllers goes offline when its late holder returns](late-holder-stops-a-partition-that-skipped.md)
 - [A deleted topic's name can be used again while its cut-off holders still acknowledge writes to it](name-is-freed-beside-cut-off-holders.md)

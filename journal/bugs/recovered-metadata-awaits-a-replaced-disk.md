@@ -16,4 +16,4 @@ if the *older* disk was mounted there, the later and intact one counted as gone,
 
 **Review.** On real processes the attempt cured the stall, and lost the record in two runs of two. That took restored controllers, old images of the other two holders, and the older disk's broker starting first.
 Without the old images it skipped offsets needlessly. Since the undoing, those cases keep the record and skip nothing.
-If the older disk opens only after the recovery, [the record is still lost](replaced-disk-makes-its-successor-gone.md), as it was before the attempt: attaching any disk marks the one that was at its path as replaced, although the guarantees say that only an empty one does.
+If the older disk opens only after the recovery, the record was lost before the attempt too, which [has been fixed since](replaced-disk-makes-its-successor-gone.md).

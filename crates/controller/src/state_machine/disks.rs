@@ -266,7 +266,9 @@ fn attach(broker: &mut Broker, opened: &OpenedDisk) {
     for disk in broker.disks.values_mut().filter(|it| is_listed(it) && it.path == opened.path) {
         match &left {
             Some(path) => disk.path.clone_from(path),
-            None => disk.state = DiskState::Replaced,
+            None if opened.witness.is_none() => disk.state = DiskState::Replaced,
+            // A disk that has been used may be the older of the two.
+            None => {}
         }
     }
     let OpenedDisk { path, disk_session, .. } = opened.clone();

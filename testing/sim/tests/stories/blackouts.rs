@@ -491,9 +491,7 @@ fn nor_is_a_disk_gone_that_cannot_be_opened_at_another_path_while_an_empty_one_i
     assert_eq!(sim.leader(scans), None, "an intact disk counts as gone");
 }
 
-// A known bug: journal/bugs/replaced-disk-makes-its-successor-gone.md
 #[test]
-#[should_panic(expected = "an intact disk counts as gone")]
 fn nor_is_a_disk_gone_when_the_one_that_it_replaced_is_mounted_at_its_path() {
     let (mut sim, scans, _) = three_replicas_in(Setup::default());
     sim.kill(C, PowerLoss);
