@@ -159,3 +159,12 @@ fn a_search_that_began_later_does_not_take_the_place_of_one_that_has_come_furthe
 
     assert!((0..40).any(|_| retry_slowly::<2>(&mut sim, &sent[0]).contains(&Ok(0))));
 }
+
+#[test]
+fn a_search_that_is_left_over_from_an_earlier_batch_holds_up_no_later_one() {
+    let (mut sim, sent) = with_many_segments();
+    assert_eq!(retry_slowly(&mut sim, &sent[291]), [Err(ErrorCode::RequestTimedOut)]);
+
+    assert_eq!(retry_slowly(&mut sim, &sent[292]), [Err(ErrorCode::RequestTimedOut)]);
+    assert_eq!(retry_slowly(&mut sim, &sent[292]), [Ok(292)]);
+}

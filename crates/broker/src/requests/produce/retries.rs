@@ -16,6 +16,9 @@ use hawser_replication::{Log, RetrySearch, Verdict};
 use crate::generations::Generations;
 use crate::view::Named;
 
+/// The most batches that a producer has in flight to one partition.
+const MOST_IN_FLIGHT: usize = 5;
+
 pub enum Original {
     At {
         base: Offset,
@@ -29,24 +32,24 @@ pub enum Original {
 /// The searches that outlasted their requests. The next retry goes on with its search, so that
 /// even a long one ends.
 #[derive(Default)]
-pub struct UnfinishedSearches(Generations<Option<Box<RetrySearch>>>);
+pub struct UnfinishedSearches(Generations<Vec<RetrySearch>>);
 
 impl UnfinishedSearches {
-    /// Keeps one search for each producer: that for its oldest batch, which it retries first. A
-    /// retry that finds the search taken begins another, so of two the one that is ahead stays.
+    /// Keeps the searches for the last few batches that a producer has retried. A retry that finds
+    /// its search taken begins another, so of two the one that is ahead stays.
     pub fn keep(&mut self, partition: PartitionId, search: Box<RetrySearch>) {
-        let Stamp { id, epoch, sequence } = search.stamp();
-        let stays = |kept: &RetrySearch| {
-            kept.is_ahead_of(&search)
-                || sequence.zip(kept.stamp().sequence).is_some_and(|(new, kept)| new.is_after(kept))
-        };
-        if !self.0.get((partition, id, epoch)).and_then(|it| it.as_deref()).is_some_and(stays) {
-            self.0.insert((partition, id, epoch), Some(search));
-        }
+        let Stamp { id, epoch, .. } = search.stamp();
+        let rival = self.take(partition, search.stamp()).filter(|it| it.is_ahead_of(&search));
+        let mut kept = self.0.get((partition, id, epoch)).map(std::mem::take).unwrap_or_default();
+        kept.drain(..kept.len().saturating_sub(MOST_IN_FLIGHT - 1));
+        kept.push(*rival.unwrap_or(search));
+        self.0.insert((partition, id, epoch), kept);
     }
 
     pub fn take(&mut self, partition: PartitionId, stamp: Stamp) -> Option<Box<RetrySearch>> {
-        self.0.get((partition, stamp.id, stamp.epoch))?.take_if(|it| it.stamp() == stamp)
+        let kept = self.0.get((partition, stamp.id, stamp.epoch))?;
+        let place = kept.iter().position(|it| it.stamp() == stamp)?;
+        Some(kept.remove(place).into())
     }
 }
 

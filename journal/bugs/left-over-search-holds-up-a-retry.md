@@ -1,0 +1,14 @@
+# On a slow disk, a search that was left over kept a later retry from ever being answered
+
+Found by torture, in seeds 7310002 and 7310020, after [two](retry-never-gets-its-append-time.md) [fixes](retry-search-starts-too-far-back.md) for the same symptom.
+
+**How it showed.** Every disk took 100 ms for each operation, and a partition whose only producer was repeating a batch took no write for 30 s.
+
+**Cause.** A search of the log that outlasts its request is kept for the next retry. Only one was kept for each producer: that for its oldest batch. If that batch was answered by another search, or never sent again,
+its search stayed for good, and none for a later batch was kept. A story shows that. The runs' logs fit it, but do not prove it.
+
+**Fix.** The searches for a producer's last five retried batches are kept.
+
+**Cost.** Up to five searches of a few hundred bytes for each such producer, where there was one.
+
+**Test.** `a_search_that_is_left_over_from_an_earlier_batch_holds_up_no_later_one`.
