@@ -11,3 +11,7 @@ Fixed, but for [a remainder](gap-is-forgotten-before-its-checkpoint.md). Lost da
 **Cost.** One more checkpoint whenever corruption is found, paced like any other. A restart no longer closes the gap of a sector that works again: a backfill or the next round of rereading does. No format has changed.
 
 **Tests.** In `crates/storage/tests/disk/gaps.rs`, `a_gap_that_a_reader_has_found_outlasts_a_restart` fails without the fix, and `so_does_one_that_recovery_has_found` covers that draft's case. `a_file_that_was_missing_for_a_while_costs_nothing` shows that the checkpoint does not give those batches up.
+
+**Review.** On real processes the removal stayed refused through four restarts, and the build before the fix accepted it at the first. With one replica, every record came back after sectors, segments or journal files had been unreadable, zeroed, cut short or away while the broker ran, also in 16 runs with random faults and kills. With the default settings that took 20 s after the restart, and no time before the fix.
+But one case is worse, and is not fixed. A full disk refuses to store what it has read again (`is_refused` in `storage/src/maintenance/fill.rs`), so the gap now outlasts a restart until space is freed. Meanwhile reads and a move stop at the gap, and the status offers `elect-unclean --accept-loss`, which gives up the intact record. Free space first: the record then came back at the next round of rereading.
+With 2,455 bad sectors and one replica, the disk took 362 checkpoints (244 MiB written) in 35 s, against 6 before. No write took over 10 ms, but the disk was in memory. A full disk with as many could still be restarted and freed.
