@@ -13,3 +13,8 @@ A replaced disk without replicas is forgotten, so the controller took it for new
 **Cost.** If a disk's successor has been used before, elections wait for the old one until `hawser remove-disk`, and its repair waits for `controller.repair_grace`. So they do if restored controllers have forgotten a replacement.
 
 **Test.** `nor_is_a_disk_gone_when_the_one_that_it_replaced_is_mounted_at_its_path`.
+
+**Review.** On real processes both cases keep the record, and the plain one does at feature level 2 too. Replacements by an empty disk heal unaided within two seconds, as before: live, with the broker stopped, of all its disks,
+with the controllers down or failing over, with the broker or all nodes killed as the disk opens, and after a blackout. The cost also falls on a disk that was mounted late. The bare mount point has been used, so after a restart with
+the right disk its replicas are rebuilt only after `controller.repair_grace`, and after a blackout their partitions wait for `hawser remove-disk`. If the path then became unreadable, that command was refused, because two missing disks had the path.
+An empty disk there ended the wait.
