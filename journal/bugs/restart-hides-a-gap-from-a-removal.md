@@ -16,6 +16,6 @@ Fixed, but for [a remainder](gap-is-forgotten-before-its-checkpoint.md). Lost da
 But one case is worse, and is not fixed. A full disk refuses to store what it has read again (`is_refused` in `storage/src/maintenance/fill.rs`), so the gap now outlasts a restart until space is freed. Meanwhile reads and a move stop at the gap, and the status offers `elect-unclean --accept-loss`, which gives up the intact record. Free space first: the record then came back at the next round of rereading.
 With 2,455 bad sectors and one replica, the disk took 362 checkpoints (244 MiB written) in 35 s, against 6 before. No write took over 10 ms, but the disk was in memory. A full disk with as many could still be restarted and freed.
 
-**Review.** On real processes the removal is refused through kills and clean restarts of the replica with the gap, also with a log of 270 MB. A damaged batch, a damaged header and a missing segment were served again within about 20 seconds
-of coming back. Replicas with different corrupt batches mended each other, and a lasting gap caused no more writes than before. If a batch in the journal is corrupt on every replica, the partition now refuses writes after they all restart,
+**Second review.** On real processes the removal is refused through kills and clean restarts of the replica with the gap, also with a log of 270 MB. A damaged batch, a damaged header and a missing segment were served again within about 20 seconds
+of coming back. Replicas with different corrupt batches mended each other, and one lasting gap made an idle broker write no more than before. If a batch in the journal is corrupt on every replica, the partition now refuses writes after they all restart,
 until the batch comes back or is given up. That was so before for a batch in a segment.
