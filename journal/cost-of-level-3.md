@@ -33,4 +33,19 @@ An earlier comparison, of `26c88fc`, showed none in p99 either (48.6, 47.1 and 5
 
 The medians rose by 4 ms at p50 and 5 ms at p99, though the ranges overlap.
 
+Both commands were run again near the end of the round, on a machine of the same kind:
+
+| | `ab53891` | `87b2c6e` |
+|---|---|---|
+| events acknowledged a second | 59,944, 59,972, 59,821 | 60,011, 59,775, 59,847 |
+| p50, in ms | 17.7, 16.4, 15.2 | 18.3, 18.8, 20.9 |
+| p99, in ms | 52.2, 55.0, 58.4 | 57.6, 61.2, 57.9 |
+| p99.9, in ms | 78, 71, 91 | 78, 87, 79 |
+| cores that the nodes used | 8.5, 7.1, 6.4 | 6.3, 6.9, 6.4 |
+| the load's longest stall after a broker is killed, in ms | 148, 173, 150 | 195, 185, 187 |
+| the same after a disk fails | 132, 119, 114 | 133, 133, 132 |
+
+So all the fixes together cost about 2 ms at p50, 3 ms at p99 (where the ranges overlap), and 35 and 15 ms of those stalls. No cost in CPU shows.
+They also cost memory and space: 150 idle brokers with 20,000 partitions take 12 GB, where [they took 2.7](../docs/scale.md), and their 1,800 disks hold 27 GB before the first write.
+
 Not measured: the highest rate, large batches (which are now hashed with SHA-256), and capped devices, where the second fsync and the outline's bytes will cost more.

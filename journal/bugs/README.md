@@ -194,6 +194,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 - [On a slow disk, a search that was left over kept a later retry from ever being answered](left-over-search-holds-up-a-retry.md)
 - [After a coordinator had moved, sarama and aiokafka could not read their offsets](offset-fetch-hides-a-moved-coordinator.md)
+- [`hawser remove-disk` could name neither of two missing disks at one path](remove-disk-refuses-two-missing-disks.md)
 - [After a move of a compacted partition, KafkaJS stalled and kafka-go read the log again and again](removed-offsets-stop-kafkajs.md)
 - [On a slow disk, a retry in a topic with `LogAppendTime` was never answered](retry-never-gets-its-append-time.md)
 - [On a slow disk, the search for a retry's original took too long, or never ended](retry-search-starts-too-far-back.md)
@@ -401,6 +402,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Some classes in a pattern are refused although Kafka takes them](patterns-that-kafka-takes-are-refused.md)
 - [`remove-broker` can remove the only complete replica if the one with a gap stopped before its next checkpoint](gap-is-forgotten-before-its-checkpoint.md)
 - [A journal file that was missing at one start is not read once it has been put back](journal-file-put-back-is-not-read.md)
+- [On a disk that crawls, a retry in a topic with `LogAppendTime` can hold its producer up for over 30 s](retry-waits-behind-slow-reads.md)
 - [A salvage can leave a partition without a holder, for the sake of a branch that never served it](salvage-demotes-holders-for-a-branch-that-never-served.md)
 - [A bad sector costs the rest of a journal file of feature level 2 that has no outline](journal-of-level-2-is-not-read-past-damage.md)
 - [An abort is fatal to librdkafka if its AddPartitionsToTxn never reaches the coordinator, and its last transaction was committed](empty-abort-kills-librdkafka.md)

@@ -9,6 +9,8 @@ its search stayed for good, and none for a later batch was kept. A story shows t
 
 **Fix.** The searches for a producer's last five retried batches are kept.
 
+Both seeds [still fail](retry-waits-behind-slow-reads.md).
+
 **Cost.** Up to five searches of a few hundred bytes for each such producer, where there was one.
 
 **Test.** `a_search_that_is_left_over_from_an_earlier_batch_holds_up_no_later_one`.

@@ -118,8 +118,9 @@ pub fn run(command: Command) -> Result<()> {
         }
         Command::RemoveDisk { broker, disk, options } => {
             let broker = NodeId::new(broker);
-            let disk = choose_disk_to_remove(&disks_of(&options.target, broker)?, broker, &disk)?;
-            options.begin(Operation::RemoveDisk(Place { broker, disk }))
+            let disks = choose_disks_to_remove(&disks_of(&options.target, broker)?, broker, &disk)?;
+            let remove = |disk| options.begin(Operation::RemoveDisk(Place { broker, disk }));
+            disks.into_iter().try_for_each(remove)
         }
         Command::ApplyTopicDefaults(options) => options.begin(Operation::ApplyTopicDefaults),
         Command::TrustClocks(options) => options.begin(Operation::TrustClocks),
@@ -230,6 +231,17 @@ fn choose_disk_to_use(disks: &[DiskStatus], broker: NodeId, path: &str) -> Resul
         broker,
         path,
     )
+}
+
+/// If several disks have been at one path, and nothing works there now, all of them are meant.
+fn choose_disks_to_remove(disks: &[DiskStatus], broker: NodeId, path: &str) -> Result<Vec<DiskId>> {
+    let listed = disks.iter().filter(|it| it.state != DiskState::Replaced);
+    let matching = Vec::from_iter(listed.filter(|it| Path::new(&it.path).ends_with(path)));
+    let is_missing_there = |it: &&DiskStatus| !it.state.is_in_use() && it.path == matching[0].path;
+    if matching.len() > 1 && matching.iter().all(is_missing_there) {
+        return Ok(matching.iter().map(|it| it.id).collect());
+    }
+    Ok(vec![choose_disk_to_remove(disks, broker, path)?])
 }
 
 /// Recovered metadata can list a disk beside its successor, at the same path. The one in use cannot be
@@ -362,22 +374,25 @@ mod tests {
         chosen(choose_disk_to_remove, disks, path)
     }
 
+    fn listed(disks: &[(&str, DiskState)]) -> Vec<DiskStatus> {
+        Vec::from_iter(disks.iter().zip(100..).map(|(&(path, state), id)| DiskStatus {
+            id: DiskId::new(id),
+            path: path.to_owned(),
+            state,
+            draining: false,
+            replicas: 0,
+            log_bytes: 0,
+            total_bytes: 0,
+            free_bytes: 0,
+        }))
+    }
+
     fn chosen(
         choose: fn(&[DiskStatus], NodeId, &str) -> Result<DiskId>,
         disks: &[(&str, DiskState)],
         path: &str,
     ) -> Option<usize> {
-        let disks =
-            Vec::from_iter(disks.iter().zip(100..).map(|(&(path, state), id)| DiskStatus {
-                id: DiskId::new(id),
-                path: path.to_owned(),
-                state,
-                draining: false,
-                replicas: 0,
-                log_bytes: 0,
-                total_bytes: 0,
-                free_bytes: 0,
-            }));
+        let disks = listed(disks);
         let chosen = choose(&disks, NodeId::new(4), path).ok()?;
         disks.iter().position(|it| it.id == chosen)
     }
@@ -394,6 +409,16 @@ mod tests {
         let used = |path| chosen(choose_disk_to_use, &disks, path);
         assert_eq!([used("/a/disk"), used("/b/disk"), used("disk")], [Some(1), Some(2), None]);
         assert_eq!(chosen(choose_disk, &disks, "/a/disk"), None);
+    }
+
+    #[test]
+    fn all_the_disks_that_are_missing_at_one_path_are_removed_if_none_works_there() {
+        let count = |disks| {
+            choose_disks_to_remove(&listed(disks), NodeId::new(4), "disk").map_or(0, |it| it.len())
+        };
+        assert_eq!(count(&[("/a/disk", Absent), ("/a/disk", Absent)]), 2);
+        assert_eq!(count(&[("/a/disk", Absent), ("/b/disk", Absent)]), 0);
+        assert_eq!(count(&[("/a/disk", Absent), ("/a/disk", Absent), ("/a/disk", Online)]), 0);
     }
 
     #[test]

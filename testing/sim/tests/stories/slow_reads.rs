@@ -168,3 +168,18 @@ fn a_search_that_is_left_over_from_an_earlier_batch_holds_up_no_later_one() {
     assert_eq!(retry_slowly(&mut sim, &sent[292]), [Err(ErrorCode::RequestTimedOut)]);
     assert_eq!(retry_slowly(&mut sim, &sent[292]), [Ok(292)]);
 }
+
+// A known bug: journal/bugs/retry-waits-behind-slow-reads.md
+#[test]
+#[should_panic(expected = "the retry waits for the disk")]
+fn a_retry_of_a_producers_last_batch_needs_no_read_for_its_append_time() {
+    let mut sim = Sim::with(short_memory(3));
+    let stamped = [("message.timestamp.type", "LogAppendTime")];
+    let scans = sim.create_partition_with([A, B, C], &stamped);
+    let scan = sim.sender(scans).pack("scan");
+    sim.write(&scan);
+    let mut other = sim.sender(scans);
+    write_history(&mut sim, &mut other, 10);
+
+    assert_eq!(retry_slowly(&mut sim, &scan), [Ok(0)], "the retry waits for the disk");
+}
