@@ -428,6 +428,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A broker's death can still hang a librdkafka client that asks for all topics](dead-broker-leaves-a-listing-of-all-topics.md)
 - [Deleting a topic does not free a full disk if uncommitted batches that exceed a journal file are spread over many](emergency-file-runs-out.md)
 - [Deleting a topic does not free a full disk that has thousands of gaps, or one in each of its oldest journal files](gaps-keep-a-disk-full.md)
+- [A full disk keeps the gap of a sector or a file that can be read again](full-disk-keeps-a-healed-gap.md)
 - [A full disk does not compact a segment whose live records exceed its free space](full-disk-cannot-copy-a-large-segment.md)
 - [A full disk compacts nothing while a large write waits for space](waiting-write-keeps-a-compacted-disk-full.md)
 - [A move does not end if the full disks that it keeps have no space for a batch that they were fed](move-waits-behind-a-batch-that-does-not-fit.md)

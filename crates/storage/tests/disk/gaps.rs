@@ -2,7 +2,7 @@
 
 use hawser_format::FeatureLevel;
 use hawser_storage::fs::{Access, FileSystem};
-use hawser_storage::{ReadError, WorkQueue};
+use hawser_storage::{Options, ReadError, WorkQueue};
 
 use crate::corrupt::{A_PASS_OF_THE_SCRUB, settled};
 use crate::rig::{PLACES, Rig, batches, offsets, quiet};
@@ -86,4 +86,43 @@ fn a_file_that_was_missing_for_a_while_costs_nothing() {
 #[should_panic(expected = "the gap stays")]
 fn nor_does_a_journal_file_that_was_missing_at_a_start() {
     assert!(is_read_once_its_file_is_put_back(".journal", true), "the gap stays");
+}
+
+/// A reader found a segment missing, which was put back before a restart.
+fn full_disk_whose_file_was_put_back() -> Rig {
+    const MIB: u64 = 1 << 20;
+    let mut rig = settled(Rig::keeping_in(".segment", Options { reserve_bytes: MIB, ..quiet() }));
+    // Less than the reserve is left, which is still enough for a checkpoint.
+    rig.memory.create("filler", Access::Buffered).unwrap();
+    rig.overwrite("filler", 0, &vec![1; 32 * MIB as usize]);
+    rig.memory.set_capacity(Some(rig.memory.used_bytes() + MIB / 2));
+    let (name, _) = rig.find(".segment", 20);
+    let intact = rig.contents(&name);
+    rig.remove(&name);
+    assert_eq!(rig.read(0..60), Err(ReadError::Missing));
+    rig.memory.create(&name, Access::Buffered).unwrap();
+    rig.overwrite(&name, 0, &intact);
+    rig.memory.sync_folder().unwrap();
+    rig.restart();
+    rig.pass(5 * A_PASS_OF_THE_SCRUB);
+    assert!(rig.is_full());
+    rig
+}
+
+#[test]
+#[should_panic(expected = "the full disk keeps the gap")]
+fn a_full_disk_serves_a_file_that_was_put_back() {
+    let mut rig = full_disk_whose_file_was_put_back();
+
+    assert!(rig.read(0..60) == Ok(batches(0..60)), "the full disk keeps the gap");
+}
+
+#[test]
+fn a_file_that_was_put_back_on_a_full_disk_is_served_once_space_is_freed() {
+    let mut rig = full_disk_whose_file_was_put_back();
+
+    rig.memory.set_capacity(None);
+    rig.pass(10 * A_PASS_OF_THE_SCRUB);
+
+    assert_eq!(rig.read(0..60), Ok(batches(0..60)));
 }
