@@ -11,3 +11,5 @@ Found by a tester of the operator's tools.
 **Cost.** The line can no longer be pasted whole.
 
 **Test.** `grow_and_shrink` in `crates/hawser/tests/processes/controllers.rs` demanded the line. It now demands the new entry, and no other.
+
+**Review.** By reading only: the test is stricter than before, when any `controllers` line passed. It checks neither the entry's address nor the advice of `hawser controller remove`, and did not before.

@@ -14,3 +14,8 @@ Both seeds [still fail](retry-waits-behind-slow-reads.md).
 **Cost.** Up to five searches of a few hundred bytes for each such producer, where there was one.
 
 **Test.** `a_search_that_is_left_over_from_an_earlier_batch_holds_up_no_later_one`.
+
+**Review.** On real processes 78 retries timed out on slow disks, up to seven for each producer. They were sent again after new writes and changes of leader, and each got its original's offset and time. So did 1,135 retries among pipelined batches, while leaders were killed and paused.
+Nothing was doubled. A search reads only committed batches from the disk, and no truncation made one give a wrong offset.
+But the review found an older bug: a kept search outlives a truncation, and still ends where its producer's latest batch then was. If its batch is stored beyond that, and the same process leads again, one retry is refused as out of order.
+That took over 1,024 uncommitted batches, and a batch older than its producer's last five. It showed in two runs of two, in one of one before this fix, and not without the slow read.

@@ -11,3 +11,6 @@ A regression from [letting only an unused disk replace another](replaced-disk-ma
 **Cost.** They cannot be removed one at a time.
 
 **Test.** `all_the_disks_that_are_missing_at_one_path_are_removed_if_none_works_there`.
+
+**Review.** On real processes one command removed both disks, and every partition took writes again with all its records. That held too when the broker's other disk had moved to the path, and when a removed disk was opened again. An empty disk at the path
+was not removed. The review found an older bug: with `--plan`, the command crashed two of three controllers, also for a single disk, since a dry run could not undo a change to a broker.

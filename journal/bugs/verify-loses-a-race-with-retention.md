@@ -22,3 +22,5 @@ if the log's start had moved, and kept the old connections and the old list of i
 
 It now goes on only after an error that a broker has answered, and only while some of the range is left. The tester's three scripts then gave the answers from before the fix.
 `verify_asks_nothing_more_on_a_connection_that_still_owes_an_answer` and `verify_compares_the_newer_records_if_all_that_it_meant_to_read_are_deleted` each fail without that narrowing.
+
+**Review.** Another reviewer read those two tests, and did not run them. The older test keeps all its assertions and its workload. The one about newer records would also pass if its own write or deletion failed, since the relay drops that error.
