@@ -105,6 +105,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Restored controllers used offsets again if a broker that was back showed them only empty disks](empty-disk-passes-for-a-heard-broker.md)
 - [A move that was ending was shown as stalled, with no reason](ending-move-is-called-stalled.md)
 - [`hawser rebalance` said "Done" although none of its moves had arrived](given-up-rebalance-called-done.md)
+- [A retry was refused as out of order, by a search that was older than a truncation](kept-search-outlives-a-truncation.md)
 - [`hawser group reset --to TIME` could pass a record that was dated after that time](reset-to-a-time-passes-a-record.md)
 - [Four recipes left out a step or a warning, and a log line blamed a suspension that had not happened](runbooks-leave-out-steps.md)
 - [A running `hawser consume` or `hawser produce` never learned that its topic had grown](running-commands-miss-new-partitions.md)
@@ -194,6 +195,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 - [On a slow disk, a search that was left over kept a later retry from ever being answered](left-over-search-holds-up-a-retry.md)
 - [After a coordinator had moved, sarama and aiokafka could not read their offsets](offset-fetch-hides-a-moved-coordinator.md)
+- [`hawser remove-disk --plan` crashed the controllers](plan-of-remove-disk-crashes-controllers.md)
 - [`hawser remove-disk` could name neither of two missing disks at one path](remove-disk-refuses-two-missing-disks.md)
 - [After a move of a compacted partition, KafkaJS stalled and kafka-go read the log again and again](removed-offsets-stop-kafkajs.md)
 - [On a slow disk, a retry in a topic with `LogAppendTime` was never answered](retry-never-gets-its-append-time.md)

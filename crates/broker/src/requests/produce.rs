@@ -192,7 +192,7 @@ impl Producers {
                     self.write(cx, place, origin, batch, Some(search), request.timeout)
                 } else {
                     if let Ok(named) = cx.view.find(&origin.topic, origin.index) {
-                        self.refusals.unfinished_searches.keep(named.id, search);
+                        self.refusals.unfinished_searches.keep(named, search);
                     }
                     Err(ErrorCode::RequestTimedOut)
                 }

@@ -5,7 +5,7 @@ use hawser_model::Nonce;
 use hawser_model::metadata::ReplicaState::{Behind, Doubtful, Eligible, InSync};
 use hawser_model::metadata::{Address, BrokerState, DiskState, Record};
 use hawser_protocol::peer::Message;
-use hawser_protocol::peer::admin::{Operation, Place};
+use hawser_protocol::peer::admin::{Operation, Place, Request};
 use hawser_protocol::peer::control::{FromBroker, Registration, WitnessReport};
 
 use crate::world::*;
@@ -199,8 +199,13 @@ fn a_failed_disk_whose_broker_vouches_for_nothing_is_waited_for_until_it_is_remo
         assert_eq!(world.leader(scans), None);
         let advice = world.status().under_replicated.remove(0).waiting_for.concat();
         assert!(advice.contains(&format!("`hawser remove-disk {broker} disk-")), "{advice}");
-        let disk = world.disk(broker, scans).id;
-        world.operate(Operation::RemoveDisk(Place { broker, disk })).unwrap();
+        let removal = Operation::RemoveDisk(Place { broker, disk: world.disk(broker, scans).id });
+        let before = (world.cluster().broker(broker).cloned(), world.partition(scans).clone());
+        world.ask(Request::Operate { operations: vec![removal.clone()], dry_run: true });
+        world.run_for(seconds(5));
+        let after = (world.cluster().broker(broker).cloned(), world.partition(scans).clone());
+        assert_eq!(before, after, "a plan changes nothing");
+        world.operate(removal).unwrap();
     }
 
     assert_eq!(world.leader(scans), Some(A));

@@ -169,6 +169,17 @@ fn a_search_that_is_left_over_from_an_earlier_batch_holds_up_no_later_one() {
     assert_eq!(retry_slowly(&mut sim, &sent[292]), [Ok(292)]);
 }
 
+#[test]
+fn a_search_is_not_taken_up_in_a_later_leader_epoch() {
+    let (mut sim, sent) = with_many_segments();
+    assert_eq!(retry_slowly(&mut sim, &sent[292]), [Err(ErrorCode::RequestTimedOut)]);
+
+    crate::late_requests::lead_elsewhere(&mut sim, sent[292].partition, |_| {});
+
+    assert_eq!(retry_slowly(&mut sim, &sent[292]), [Err(ErrorCode::RequestTimedOut)]);
+    assert_eq!(retry_slowly(&mut sim, &sent[292]), [Ok(292)]);
+}
+
 // A known bug: journal/bugs/retry-waits-behind-slow-reads.md
 #[test]
 #[should_panic(expected = "the retry waits for the disk")]

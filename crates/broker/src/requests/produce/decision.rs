@@ -82,7 +82,7 @@ pub fn decide(
     };
     let (has_waited, may_begin_epoch) = (search.is_some(), verdict == Verdict::MayBeginEpoch);
     if may_begin_epoch {
-        let earlier = search.or_else(|| refusals.unfinished_searches.take(named.id, stamp));
+        let earlier = search.or_else(|| refusals.unfinished_searches.take(named, stamp));
         let mut own = earlier.unwrap_or_else(|| log.begin_retry_search(stamp, None).into());
         if let Some(range) = own.advance(log) {
             // The batches behind it inherit this. A refusal would make the client take another epoch.
@@ -96,7 +96,7 @@ pub fn decide(
     let is_used = matches!(verdict, Verdict::Duplicate(_) | Verdict::SequenceUsed);
     if has_waited && batch.contents.kind == Kind::Transactional && !is_used {
         let finished = search.filter(|_| may_begin_epoch);
-        finished.into_iter().for_each(|it| refusals.unfinished_searches.keep(named.id, it));
+        finished.into_iter().for_each(|it| refusals.unfinished_searches.keep(named, it));
         return Err(ErrorCode::RequestTimedOut);
     }
     let attempt = Attempt::of(batch, named.id, origin.connection)
@@ -112,7 +112,7 @@ pub fn decide(
         // An archived state does not show whether a given-up batch has been appended again.
         let base = base.filter(|_| given_up.is_none());
         let search = search.or_else(|| {
-            let unfinished = refusals.unfinished_searches.take(named.id, stamp);
+            let unfinished = refusals.unfinished_searches.take(named, stamp);
             unfinished.filter(|it| base.is_none_or(|base| it.is_for(base)))
         });
         match find_original(log, named, (batch, stamp), base, search)? {

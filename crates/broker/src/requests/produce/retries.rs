@@ -8,7 +8,7 @@
 use std::ops::Range;
 
 use hawser_model::metadata::Partition;
-use hawser_model::{Offset, PartitionId, Timestamp, TimestampKind};
+use hawser_model::{LeaderEpoch, Offset, Timestamp, TimestampKind};
 use hawser_protocol::batch::{Kind, Stamp, Submitted};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_replication::{Log, RetrySearch, Verdict};
@@ -30,26 +30,26 @@ pub enum Original {
 }
 
 /// The searches that outlasted their requests. The next retry goes on with its search, so that
-/// even a long one ends.
+/// even a long one ends. But not in another leader epoch, since the log may have been truncated.
 #[derive(Default)]
-pub struct UnfinishedSearches(Generations<Vec<RetrySearch>>);
+pub struct UnfinishedSearches(Generations<Vec<(LeaderEpoch, RetrySearch)>>);
 
 impl UnfinishedSearches {
     /// Keeps the searches for the last few batches that a producer has retried. A retry that finds
     /// its search taken begins another, so of two the one that is ahead stays.
-    pub fn keep(&mut self, partition: PartitionId, search: Box<RetrySearch>) {
+    pub fn keep(&mut self, named: Named, search: Box<RetrySearch>) {
         let Stamp { id, epoch, .. } = search.stamp();
-        let rival = self.take(partition, search.stamp()).filter(|it| it.is_ahead_of(&search));
-        let mut kept = self.0.get((partition, id, epoch)).map(std::mem::take).unwrap_or_default();
+        let rival = self.take(named, search.stamp()).filter(|it| it.is_ahead_of(&search));
+        let mut kept = self.0.get((named.id, id, epoch)).map(std::mem::take).unwrap_or_default();
         kept.drain(..kept.len().saturating_sub(MOST_IN_FLIGHT - 1));
-        kept.push(*rival.unwrap_or(search));
-        self.0.insert((partition, id, epoch), kept);
+        kept.push((named.partition.epoch, *rival.unwrap_or(search)));
+        self.0.insert((named.id, id, epoch), kept);
     }
 
-    pub fn take(&mut self, partition: PartitionId, stamp: Stamp) -> Option<Box<RetrySearch>> {
-        let kept = self.0.get((partition, stamp.id, stamp.epoch))?;
-        let place = kept.iter().position(|it| it.stamp() == stamp)?;
-        Some(kept.remove(place).into())
+    pub fn take(&mut self, named: Named, stamp: Stamp) -> Option<Box<RetrySearch>> {
+        let kept = self.0.get((named.id, stamp.id, stamp.epoch))?;
+        let (epoch, search) = kept.remove(kept.iter().position(|(_, it)| it.stamp() == stamp)?);
+        (epoch == named.partition.epoch).then(|| search.into())
     }
 }
 

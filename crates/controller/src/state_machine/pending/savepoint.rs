@@ -26,8 +26,8 @@ pub(super) struct Undo {
 }
 
 impl PendingImage {
-    /// Until the rollback, partitions may be changed and brokers removed, and nothing else may be
-    /// recorded.
+    /// Until the rollback, partitions and brokers may be changed and brokers removed, and nothing
+    /// else may be recorded.
     pub fn begin_savepoint(&mut self) -> Savepoint {
         Savepoint {
             outer: self.undo.replace(Vec::new()),
@@ -58,17 +58,22 @@ impl PendingImage {
     }
 
     pub(super) fn undo_for(&self, record: &Record) -> Undo {
+        let restore_broker = |id| {
+            let broker = self.cluster.broker(id).expect("no operation adds a broker");
+            Undo {
+                record: Record::Broker(Box::new(broker.clone())),
+                election: None,
+                displaced: None,
+            }
+        };
         match *record {
             Record::Partition(id, _) => Undo {
                 record: Record::Partition(id, self.partition(id).clone()),
                 election: self.elections.get(&id).cloned(),
                 displaced: self.displaced.get(&id).copied(),
             },
-            Record::RemoveBroker(id) => {
-                let broker = self.cluster.broker(id).expect("only a known broker is removed");
-                let record = Record::Broker(Box::new(broker.clone()));
-                Undo { record, election: None, displaced: None }
-            }
+            Record::Broker(ref broker) => restore_broker(broker.id),
+            Record::RemoveBroker(id) => restore_broker(id),
             _ => unreachable!("no operation records {record:?}"),
         }
     }
