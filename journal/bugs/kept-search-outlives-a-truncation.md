@@ -11,3 +11,5 @@ Found by a tester of [another fix to those searches](left-over-search-holds-up-a
 **Cost.** After a change of leader epoch, the search begins again.
 
 **Test.** `a_search_is_not_taken_up_in_a_later_leader_epoch` shows the rule. The refusal itself was shown only on real processes.
+
+**Review.** On real processes, the case that showed the bug now gives the retry its original offset, in 2 of 2 runs. One run with `LogAppendTime` gave the original offset and time. Changes of leader that come faster than a search can end were not tried.
