@@ -404,6 +404,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Some classes in a pattern are refused although Kafka takes them](patterns-that-kafka-takes-are-refused.md)
 - [`remove-broker` can remove the only complete replica if the one with a gap stopped before its next checkpoint](gap-is-forgotten-before-its-checkpoint.md)
 - [A journal file that was missing at one start is not read once it has been put back](journal-file-put-back-is-not-read.md)
+- [`hawser remove-broker --plan` leaves two small traces in the active controller](plan-of-remove-broker-leaves-traces.md)
 - [On a disk that crawls, a retry in a topic with `LogAppendTime` can hold its producer up for over 30 s](retry-waits-behind-slow-reads.md)
 - [A salvage can leave a partition without a holder, for the sake of a branch that never served it](salvage-demotes-holders-for-a-branch-that-never-served.md)
 - [A bad sector costs the rest of a journal file of feature level 2 that has no outline](journal-of-level-2-is-not-read-past-damage.md)

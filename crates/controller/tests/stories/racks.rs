@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use hawser_controller::Settings;
 use hawser_model::{NodeId, PartitionId};
-use hawser_protocol::peer::admin::{Operation, Place};
+use hawser_protocol::peer::admin::{Operation, Place, Request};
 
 use crate::world::*;
 
@@ -126,4 +126,24 @@ fn a_rack_that_is_drained_is_not_missed() {
     world.settle();
 
     assert_eq!((world.status().totals.poorly_spread, in_fewer_racks_than(3, &world)), (0, 20));
+}
+
+// A known bug: journal/bugs/plan-of-remove-broker-leaves-traces.md
+#[test]
+#[should_panic(expected = "the plan has changed the status")]
+fn the_plan_of_a_removal_leaves_the_count_of_poorly_spread_partitions_alone() {
+    let mut world = three_racks(Settings { self_heal: false, ..Settings::default() });
+    world.create_partition(&[A, D]);
+    world.run_for(seconds(5));
+    world.kill(A);
+    world.run_for(seconds(5));
+    let count = |world: &mut World| {
+        let totals = world.status().totals;
+        totals.poorly_spread + totals.poorly_spread_on_request
+    };
+    assert_eq!(count(&mut world), 1);
+
+    world.ask(Request::Operate { operations: vec![Operation::RemoveBroker(A)], dry_run: true });
+
+    assert_eq!(count(&mut world), 1, "the plan has changed the status");
 }
