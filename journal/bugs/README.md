@@ -196,6 +196,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [On a slow disk, a search that was left over kept a later retry from ever being answered](left-over-search-holds-up-a-retry.md)
 - [After a coordinator had moved, sarama and aiokafka could not read their offsets](offset-fetch-hides-a-moved-coordinator.md)
 - [`hawser remove-disk --plan` crashed the controllers](plan-of-remove-disk-crashes-controllers.md)
+- [Recovered metadata made a partition wait five minutes for a disk that had been replaced](recovered-metadata-awaits-a-replaced-disk.md)
 - [`hawser remove-disk` could name neither of two missing disks at one path](remove-disk-refuses-two-missing-disks.md)
 - [After a move of a compacted partition, KafkaJS stalled and kafka-go read the log again and again](removed-offsets-stop-kafkajs.md)
 - [On a slow disk, a retry in a topic with `LogAppendTime` was never answered](retry-never-gets-its-append-time.md)
@@ -440,7 +441,6 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Creating one huge topic, and some large Metadata requests, each hold up writes for one long step](large-changes-and-listings-take-one-step.md)
 - [Two histories of the metadata that both changed topics cannot be joined](diverged-metadata.md)
 - [Emptied controllers found a second cluster if an emptied broker reaches them first](empty-broker-founds-a-second-cluster.md)
-- [Recovered metadata makes a partition wait five minutes for a disk that has been replaced](recovered-metadata-awaits-a-replaced-disk.md)
 - [A change of coordinator fails the transactions of franz-go, if it is held to Kafka 2.0](old-franz-go-fails-at-a-new-coordinator.md)
 - [A link that drops many packets gets a running broker fenced](lossy-link-fences-a-broker.md)
 - [Writes stop if every controller lacks a link to some broker that is needed](no-controller-reaches-every-needed-broker.md)

@@ -10,8 +10,8 @@ A replaced disk without replicas is forgotten, so the controller took it for new
 
 **Fix.** Only a disk that has never been written under any metadata replaces another. Otherwise the other stays absent.
 
-**Cost.** If a disk's successor has been used before, elections wait for the old one until `hawser remove-disk`, and its repair waits for `controller.repair_grace`. So they do if restored controllers have forgotten a replacement.
-That includes a disk that was mounted late, because the broker has used the bare mount point meanwhile. After a restart with the right disk, the mount point's replicas are rebuilt only after `controller.repair_grace`, and no longer at once.
+**Cost.** If a disk's successor has been used before, elections wait for the old one until `hawser remove-disk`. So they do if restored controllers have forgotten a replacement.
+That includes a disk that was mounted late, because the broker has used the bare mount point meanwhile. At first its repair waited for `controller.repair_grace` too, which [is fixed](recovered-metadata-awaits-a-replaced-disk.md).
 If that restart was a blackout, their partitions are offline until `hawser remove-disk`. A replacement by an empty disk costs nothing more.
 
 **Test.** `nor_is_a_disk_gone_when_the_one_that_it_replaced_is_mounted_at_its_path`.

@@ -107,7 +107,7 @@ impl Repair {
             && pending.broker(place.broker).state == BrokerState::Live;
         pending.index().disk(place).partitions.is_empty()
             && match pending.disk_state(place) {
-                Some(DiskState::Absent) => is_long_gone,
+                Some(DiskState::Absent) => is_long_gone || is_path_taken(pending, place),
                 state => state == Some(DiskState::Replaced),
             }
     }
@@ -128,6 +128,9 @@ impl Repair {
             None | Some(DiskState::Replaced) => RepairAction::Leave(MoveReason::Repair),
             _ if !pending.settings().self_heal => RepairAction::SelfHealingIsOff,
             Some(DiskState::Failed) => RepairAction::Leave(MoveReason::Repair),
+            Some(DiskState::Absent) if is_path_taken(pending, place) => {
+                RepairAction::Leave(MoveReason::Repair)
+            }
             _ if self.is_mass_outage => RepairAction::MassOutage,
             _ if grace_left.is_zero() => RepairAction::Leave(MoveReason::Repair),
             _ => RepairAction::Grace(grace_left),
@@ -174,6 +177,13 @@ impl Repair {
             }
         }
     }
+}
+
+/// Whether another disk is in use at this one's path, so that it will not come back by itself. It
+/// may still be intact, so elections wait for it, as for one that has failed.
+fn is_path_taken(pending: &PendingImage, place: Place) -> bool {
+    let disks = &pending.broker(place.broker).disks;
+    disks.values().any(|it| it.state.is_in_use() && it.path == disks[&place.disk].path)
 }
 
 /// For each partition, the disks of its target that it should leave, and why.

@@ -276,3 +276,23 @@ fn a_disk_that_fails_and_will_not_reopen_is_retired_though_the_first_report_was_
 
     sim.run_until(|sim| sim.cluster().disk_state(&replica) == Some(DiskState::Failed));
 }
+
+#[test]
+fn replicas_are_rebuilt_at_once_if_an_earlier_disk_has_taken_the_path_of_theirs() {
+    let (mut sim, scans, mut truck) = three_replicas();
+    sim.kill(C, PowerLoss);
+    let bays = Vec::from_iter(sim.bays(C));
+    let earlier = Vec::from_iter(bays.iter().map(|&it| sim.back_up(it)));
+    bays.iter().for_each(|&it| sim.wipe(it));
+    sim.start(C);
+    sim.run_for(seconds(30));
+    sim.write(&truck.pack("first"));
+
+    sim.kill(C, PowerLoss);
+    bays.iter().zip(&earlier).for_each(|(&bay, disk)| sim.restore_image(bay, disk));
+    sim.start(C);
+    sim.run_for(seconds(30));
+
+    assert_eq!(sim.partition(scans).in_sync().count(), 3);
+    assert_eq!(sim.cluster().broker(C).unwrap().disks.len(), bays.len());
+}

@@ -272,9 +272,7 @@ fn late_holder_beside_an_emptied_follower() -> (Sim, PartitionId) {
     (sim, scans)
 }
 
-// A known bug: journal/bugs/recovered-metadata-awaits-a-replaced-disk.md
 #[test]
-#[should_panic(expected = "it waits for a disk that was replaced")]
 fn the_late_holders_partition_does_not_wait_for_the_old_disk_of_its_emptied_follower() {
     let (mut sim, scans) = late_holder_beside_an_emptied_follower();
 
@@ -282,19 +280,6 @@ fn the_late_holders_partition_does_not_wait_for_the_old_disk_of_its_emptied_foll
     let is_written = [A, B, C, D].into_iter().any(|node| sim.write_at(node, &parcel).is_ok());
 
     assert!(is_written, "it waits for a disk that was replaced");
-}
-
-#[test]
-fn the_removal_of_that_disk_ends_the_wait() {
-    let (mut sim, scans) = late_holder_beside_an_emptied_follower();
-    let disk = sim.replica_on(scans, D).unwrap().disk;
-    let disks = &sim.cluster().broker(D).unwrap().disks;
-    assert_eq!(disks.values().filter(|it| it.path == disks[&disk].path).count(), 2);
-
-    sim.operate(Operation::RemoveDisk(Place { broker: D, disk })).unwrap();
-    sim.run_for(seconds(10));
-
-    sim.write(&Parcel::plain(scans, "second"));
     assert_eq!(sim.consume(scans), ["first", "second"]);
 }
 
